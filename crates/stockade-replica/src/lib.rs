@@ -1,0 +1,7 @@
+//! The deterministic, sans-I/O replica. The server and the simulator drive it through [`Protocol`].
+
+mod protocol;
+mod status;
+
+pub use protocol::*;
+pub use status::*;

@@ -1,0 +1,134 @@
+//! The contract between a replica and its driver.
+//!
+//! The driver repeats: pass every available input and submission, call [`Protocol::make_progress`] once, execute
+//! every output in order, flush the transport, and wait for an input or for [`Protocol::get_deadline`].
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_types::{
+    Channel, DeliveredBlock, EpochChain, HistoryRequest, Instant, LogRecord, Member, Message, Now, ReplicaId,
+    SecretKey, SigningState,
+};
+
+use crate::ReplicaStatus;
+
+#[derive(Clone, Debug)]
+pub struct ReplicaConfig {
+    pub replica: ReplicaId,
+    pub key: SecretKey,
+    /// From the group file. Epochs beyond the stored log only supply peers and reject forged branches.
+    pub epochs: EpochChain,
+    /// Fresh random bytes for each start: the source of nonces and of the choice among holders.
+    pub seed: [u8; 32],
+    /// Bounds the rate of the replica's own lanes to this value divided by the number of peers.
+    pub uplink_bytes_per_s: u64,
+}
+
+#[derive(Clone, Debug)]
+pub enum Input {
+    /// A new link replaces any earlier one. Both ends get the same `link_key`, which nobody else knows.
+    Connected {
+        peer: ReplicaId,
+        link_key: [u8; 16],
+    },
+    Disconnected {
+        peer: ReplicaId,
+    },
+    RoundTrip {
+        peer: ReplicaId,
+        round_trip: Duration,
+    },
+    /// A frame from the current link.
+    Frame {
+        peer: ReplicaId,
+        frame: Bytes,
+    },
+    /// Everything up to the [`Output::Sync`] with this token is durable.
+    Synced {
+        token: u64,
+    },
+    /// While `true`, the replica replies busy and grants no lane credit. The driver sets it when disk space is low.
+    SpaceLow(bool),
+}
+
+#[derive(Clone, Debug)]
+pub enum Output {
+    Send {
+        peer: ReplicaId,
+        channel: Channel,
+        frame: Bytes,
+    },
+    /// Appends to the log. The record must be readable soon, but need not be durable before the next sync.
+    Append(LogRecord),
+    /// Makes all earlier appends and `signing_state` durable, then answers with [`Input::Synced`]. At most one
+    /// sync is outstanding. `signing_state` is `None` if it has not changed.
+    Sync {
+        token: u64,
+        signing_state: Option<SigningState>,
+    },
+    /// Reads history off the event loop, with `build_history_response`, and sends the result on [`Channel::Sync`]
+    /// unless the link has changed since. The driver bounds the outstanding reads per peer and drops the excess.
+    ServeHistory {
+        peer: ReplicaId,
+        request_id: u64,
+        request: HistoryRequest,
+    },
+    /// The next final block. It follows the append of its [`LogRecord::Final`].
+    Deliver(Arc<DeliveredBlock>),
+    /// The epoch chain of the delivered log; emitted at start and before the delivery of each closing block.
+    SetEpochs(EpochChain),
+    /// The members to keep connections with; emitted at start and on each change. It excludes the replica itself.
+    SetPeers(Vec<Member>),
+    /// The peer did something that no correct member does, so the transport reads it at the base quota only.
+    Throttle {
+        peer: ReplicaId,
+    },
+}
+
+/// The immediate result of a submission. Only a receipt acknowledges a message.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admission {
+    /// The message is queued, or already was. An [`Output::Deliver`] normally follows, but is not guaranteed.
+    Admitted,
+    /// The message is already delivered at `index`.
+    Duplicate {
+        index: u64,
+    },
+    Busy {
+        retry_after: Duration,
+    },
+    /// The replica is catching up, is not a voter, or is cut off from a quorum.
+    Unavailable,
+    /// The newest final block's timestamp is past the expiry. Only stored history knows whether it was saved.
+    PastExpiry,
+    /// The expiry is more than `max_ahead` after the replica's clock.
+    ExpiryTooFar {
+        max_ahead: Duration,
+    },
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("record is not accepted: {0}")]
+pub struct RecordRejection(pub String);
+
+/// Implemented by the replica, and by test adversaries that wrap one.
+pub trait Protocol {
+    fn handle_input(&mut self, now: Now, input: Input);
+
+    fn submit_message(&mut self, now: Now, message: Message) -> Admission;
+
+    /// Verifies an encoded governance record, such as an operator's approval, and queues it for ordering.
+    fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection>;
+
+    /// Runs timers and every rule that the inputs since the last call have enabled.
+    fn make_progress(&mut self, now: Now);
+
+    fn poll_output(&mut self) -> Option<Output>;
+
+    /// Returns when [`Self::make_progress`] is next due if no input arrives.
+    fn get_deadline(&self) -> Instant;
+
+    /// Builds a snapshot of the replica's state. It costs O(members), so call it a few times per second at most.
+    fn get_status(&self, now: Now) -> ReplicaStatus;
+}

@@ -1,0 +1,58 @@
+//! A replica's view of itself and its peers, for the API, metrics and diagnosis.
+
+use serde::{Deserialize, Serialize};
+use stockade_types::ReplicaId;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Waiting for a quorum to confirm that the signing state is current.
+    Recovering,
+    /// Following the log without signing: the signing state is lost or stale, or the key is not a member's.
+    Observer,
+    Voter,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReplicaStatus {
+    pub replica: ReplicaId,
+    pub role: Role,
+    /// Whether the replica is a caught-up voter with links to a quorum.
+    pub is_ready: bool,
+    pub epoch: u64,
+    pub view: u64,
+    pub leader: ReplicaId,
+    /// Height of the newest delivered block.
+    pub height: u64,
+    /// Height of the newest verified certificate. It exceeds `height` while the replica catches up.
+    pub certified_height: u64,
+    pub block_timestamp_ms: u64,
+    pub message_count: u64,
+    /// Delivered messages that have not expired.
+    pub live_message_count: u64,
+    /// Charged bytes that this replica admitted and that are not ordered yet.
+    pub unordered_bytes: u64,
+    /// Why the replica suspects the leader, if it does.
+    pub suspicion: Option<String>,
+    pub peers: Vec<PeerStatus>,
+}
+
+/// Counters start at zero with the process.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PeerStatus {
+    pub replica: ReplicaId,
+    pub is_connected: bool,
+    /// Time since the peer's last status frame; `None` if it has sent none.
+    pub silence_ms: Option<u64>,
+    pub round_trip_ms: f64,
+    /// The peer's own claim.
+    pub height: u64,
+    /// Delivered blocks since the newest block for which the peer's commit vote arrived.
+    pub vote_lag_blocks: u64,
+    /// Frames dropped because they were beyond credit, unrequested or malformed.
+    pub rejected_frame_count: u64,
+    pub request_count: u64,
+    pub stalled_request_count: u64,
+    /// Requests to this peer that another holder was asked in addition for.
+    pub hedged_request_count: u64,
+}

@@ -1,0 +1,115 @@
+//! Block headers and proposals. A block carries no payload: it names one new tip for each lane that advanced.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Digest, LaneId, Signature};
+
+/// Names a batch and, through the hash chain, its ancestors.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct LaneTip {
+    pub lane: LaneId,
+    pub sequence: u64,
+    /// Charged bytes of the lane up to and including the batch.
+    pub offset: u64,
+    pub digest: Digest,
+}
+
+impl LaneTip {
+    /// Returns the tip of a lane that has no batch.
+    pub const fn empty(lane: LaneId) -> Self {
+        Self { lane, sequence: 0, offset: 0, digest: Digest::ZERO }
+    }
+}
+
+/// The first block has height 1, and its parent is the group id.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct BlockHeader {
+    pub format_version: u16,
+    pub group_id: Digest,
+    pub epoch: u64,
+    /// The view in which the block was first proposed.
+    pub view: u64,
+    pub height: u64,
+    pub parent: Digest,
+    pub timestamp_ms: u64,
+    /// Level of the leaky bucket that enforces the group's capacity, after this block.
+    pub backlog_bytes: u64,
+    /// The new tips, in ascending order of lane. Each orders its ancestors above the lane's previous sequence.
+    pub cut: Vec<LaneTip>,
+    /// Digest of the next epoch if this block closes its epoch. Such a block has an empty cut and no child in
+    /// its own epoch.
+    pub next_epoch: Option<Digest>,
+}
+
+impl BlockHeader {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::of_value("stockade/block", self)
+    }
+}
+
+/// What a vote refers to. The derived order ranks certificates: by epoch, then view, then height.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct BlockRef {
+    pub epoch: u64,
+    /// The view of the vote. It exceeds the header's view only when a closing block is proposed again.
+    pub view: u64,
+    pub height: u64,
+    pub digest: Digest,
+}
+
+/// A header with the prepare signature of the leader of `view`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct Proposal {
+    pub view: u64,
+    pub header: BlockHeader,
+    pub signature: Signature,
+    /// Digest of `header`; computed, not encoded.
+    #[borsh(skip)]
+    pub digest: Digest,
+}
+
+impl Proposal {
+    pub fn to_block_ref(&self) -> BlockRef {
+        BlockRef {
+            epoch: self.header.epoch,
+            view: self.view,
+            height: self.header.height,
+            digest: self.digest,
+        }
+    }
+}
+
+impl BorshDeserialize for Proposal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (view, header, signature) = <(u64, BlockHeader, Signature)>::deserialize_reader(reader)?;
+        Ok(Self { view, digest: header.compute_digest(), header, signature })
+    }
+}

@@ -1,0 +1,170 @@
+//! The configuration of one epoch: members, keys, addresses, parameters and leader order.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BULK_WINDOW_BYTES, Digest, FORMAT_VERSION, LaneId, MemberSet, PublicKey, ReplicaId};
+
+/// Smallest group that tolerates a faulty member.
+pub const MIN_MEMBERS: usize = 4;
+/// Upper bound on the group name and on each address.
+pub const MAX_NAME_BYTES: usize = 255;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Member {
+    pub replica: ReplicaId,
+    pub public_key: PublicKey,
+    /// Advertised UDP `host:port` for peers.
+    pub peer_address: String,
+    /// Advertised TCP `host:port` for clients.
+    pub api_address: String,
+    /// Number of the epoch in which the member last joined or rejoined. Its batches carry this value.
+    #[serde(default)]
+    pub incarnation: u64,
+    /// Nonce of the rejoin request that started this incarnation, if one did.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rejoin_nonce: Option<Digest>,
+}
+
+/// Limits on which all members must agree.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    /// Minimum time between blocks. A lower value reduces latency and increases CPU use.
+    pub block_interval_ms: u64,
+    /// Charged bytes that the group orders per second, divided max-min fairly among lanes.
+    pub capacity_bytes_per_s: u64,
+    /// Unordered charged bytes that a main lane may hold; beyond it the entry replica replies busy.
+    pub lane_window_bytes: u64,
+    /// A message whose expiry is further than this after its block's timestamp is not delivered.
+    pub max_lifetime_ms: u64,
+    /// Upper bound on delivered, unexpired messages, which is the size of the deduplication table.
+    pub max_live_messages: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            block_interval_ms: 25,
+            capacity_bytes_per_s: 32_000_000,
+            lane_window_bytes: 2 << 20,
+            max_lifetime_ms: 180_000,
+            max_live_messages: 2_000_000,
+        }
+    }
+}
+
+impl Parameters {
+    /// Returns the bound on the unordered charged bytes of `lane`.
+    pub fn get_window_bytes(&self, lane: LaneId) -> u64 {
+        if lane.is_bulk() { BULK_WINDOW_BYTES } else { self.lane_window_bytes }
+    }
+
+    /// Returns the size of the largest frame that a correct member sends: a window of batches and its framing.
+    pub fn get_max_frame_bytes(&self) -> usize {
+        self.lane_window_bytes.max(BULK_WINDOW_BYTES) as usize + (768 << 10)
+    }
+
+    fn validate(&self) -> Result<(), EpochError> {
+        let ranges = [
+            ("block_interval_ms", self.block_interval_ms, 5, 1_000),
+            ("capacity_bytes_per_s", self.capacity_bytes_per_s, 100_000, 10_000_000_000),
+            ("lane_window_bytes", self.lane_window_bytes, 512 << 10, 64 << 20),
+            ("max_lifetime_ms", self.max_lifetime_ms, 10_000, 3_600_000),
+            ("max_live_messages", self.max_live_messages, 1_000, 1_000_000_000),
+        ];
+        match ranges.into_iter().find(|(_, value, minimum, maximum)| !(minimum..=maximum).contains(&value)) {
+            Some((name, value, minimum, maximum)) => {
+                Err(EpochError::OutOfRange { name, value, minimum, maximum })
+            }
+            None => Ok(()),
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Epoch {
+    pub format_version: u16,
+    pub name: String,
+    /// 0 for the first epoch, whose digest is the group id.
+    pub number: u64,
+    /// Digest of the previous epoch. In epoch 0 it is a random value that makes the group id unique.
+    pub previous: Digest,
+    /// The leader of view `v` is `leader_order[v % leader_order.len()]`.
+    pub leader_order: Vec<ReplicaId>,
+    pub parameters: Parameters,
+    /// In ascending order of `replica`.
+    pub members: Vec<Member>,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EpochError {
+    #[error("format_version {0} is not supported; this release reads version {FORMAT_VERSION}")]
+    UnsupportedVersion(u16),
+    #[error("member count {0} is below the minimum {MIN_MEMBERS}")]
+    TooFewMembers(usize),
+    #[error("replica {0} is repeated or out of order; members must be in ascending order of replica")]
+    MemberOrder(ReplicaId),
+    #[error("public_key of replica {0} is also the key of another member")]
+    DuplicateKey(ReplicaId),
+    #[error("public_key of replica {0} is not an Ed25519 public key")]
+    InvalidKey(ReplicaId),
+    #[error("leader_order entry {0} is repeated or is not a member")]
+    InvalidLeader(ReplicaId),
+    #[error("leader_order has {length} entries, but needs more than the {max_faulty} that may be faulty")]
+    TooFewLeaders { length: usize, max_faulty: usize },
+    #[error("{name} {value} is outside the range {minimum} to {maximum}")]
+    OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("a name or address of {0} bytes exceeds the limit {MAX_NAME_BYTES}")]
+    NameTooLong(usize),
+}
+
+impl Epoch {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::of_value("stockade/epoch", self)
+    }
+
+    pub fn get_member(&self, replica: ReplicaId) -> Option<&Member> {
+        self.members.iter().find(|member| member.replica == replica)
+    }
+
+    pub fn get_member_set(&self) -> MemberSet {
+        self.members.iter().map(|member| member.replica).collect()
+    }
+
+    /// Checks everything except the keys' encoding, which [`crate::Membership::new`] checks.
+    pub(crate) fn validate(&self) -> Result<(), EpochError> {
+        if self.format_version != FORMAT_VERSION {
+            return Err(EpochError::UnsupportedVersion(self.format_version));
+        }
+        if self.members.len() < MIN_MEMBERS {
+            return Err(EpochError::TooFewMembers(self.members.len()));
+        }
+        if let Some(pair) = self.members.windows(2).find(|pair| pair[0].replica >= pair[1].replica) {
+            return Err(EpochError::MemberOrder(pair[1].replica));
+        }
+        let mut public_keys = BTreeSet::new();
+        if let Some(member) = self.members.iter().find(|member| !public_keys.insert(member.public_key)) {
+            return Err(EpochError::DuplicateKey(member.replica));
+        }
+        let addresses = self.members.iter().flat_map(|member| [&member.peer_address, &member.api_address]);
+        if let Some(name) = addresses.chain([&self.name]).find(|name| name.len() > MAX_NAME_BYTES) {
+            return Err(EpochError::NameTooLong(name.len()));
+        }
+        let (members, mut leaders) = (self.get_member_set(), MemberSet::EMPTY);
+        if let Some(&leader) =
+            self.leader_order.iter().find(|&&id| !members.contains(id) || !leaders.insert(id))
+        {
+            return Err(EpochError::InvalidLeader(leader));
+        }
+        let max_faulty = crate::Thresholds::from_member_count(members.len()).max_faulty;
+        if leaders.len() <= max_faulty {
+            return Err(EpochError::TooFewLeaders { length: leaders.len(), max_faulty });
+        }
+        self.parameters.validate()
+    }
+}

@@ -1,0 +1,114 @@
+//! The certified chain of a group's epochs.
+//!
+//! Invariant: the chain only grows, so a holder rejects every branch below the newest epoch that it knows.
+//! Memory: one [`Membership`] per epoch; the group rate-limits epoch changes.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{BlockHeader, Certificate, Digest, Epoch, EpochError, Membership, ReceiptError};
+
+/// Proves that the previous epoch's members adopted `epoch`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EpochProof {
+    /// The block that closed the previous epoch.
+    pub closing_header: BlockHeader,
+    pub certificate: Certificate,
+    pub epoch: Epoch,
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum EpochChainError {
+    #[error("epoch {0} conflicts with the known epoch of that number")]
+    Branch(u64),
+    #[error("epoch {epoch} does not follow the newest known epoch {newest_known}")]
+    NotNext { epoch: u64, newest_known: u64 },
+    #[error("the certified header does not name epoch {0}")]
+    NotNamed(u64),
+    #[error(transparent)]
+    Certificate(#[from] ReceiptError),
+    #[error(transparent)]
+    Epoch(#[from] EpochError),
+}
+
+#[derive(Clone, Debug)]
+pub struct EpochChain {
+    /// Indexed by epoch number; never empty.
+    memberships: Vec<Arc<Membership>>,
+    /// `proofs[k]` proves epoch `k + 1`.
+    proofs: Vec<Arc<EpochProof>>,
+}
+
+impl EpochChain {
+    pub fn from_genesis(genesis: Epoch) -> Result<Self, EpochError> {
+        Ok(Self { memberships: vec![Arc::new(Membership::from_genesis(genesis)?)], proofs: Vec::new() })
+    }
+
+    pub fn get_group_id(&self) -> Digest {
+        self.memberships[0].group_id
+    }
+
+    pub fn get_genesis(&self) -> &Arc<Membership> {
+        &self.memberships[0]
+    }
+
+    pub fn get_newest(&self) -> &Arc<Membership> {
+        &self.memberships[self.proofs.len()]
+    }
+
+    pub fn get_membership(&self, epoch: u64) -> Option<&Arc<Membership>> {
+        self.memberships.get(usize::try_from(epoch).ok()?)
+    }
+
+    /// Returns the proofs of epochs 1 and later, in order.
+    pub fn get_proofs(&self) -> &[Arc<EpochProof>] {
+        &self.proofs
+    }
+
+    /// Appends the next epoch. A proof of an epoch that is already known is a no-op.
+    pub fn append_proof(&mut self, proof: Arc<EpochProof>) -> Result<(), EpochChainError> {
+        let EpochProof { closing_header, certificate, epoch } = proof.as_ref();
+        let epoch_digest = epoch.compute_digest();
+        if let Some(known) = self.get_membership(epoch.number) {
+            return (known.epoch_digest == epoch_digest)
+                .then_some(())
+                .ok_or(EpochChainError::Branch(epoch.number));
+        }
+        let newest = self.get_newest();
+        let newest_known = newest.epoch.number;
+        if (epoch.number, epoch.previous, certificate.block.epoch)
+            != (newest_known + 1, newest.epoch_digest, newest_known)
+        {
+            return Err(EpochChainError::NotNext { epoch: epoch.number, newest_known });
+        }
+        let block = (closing_header.height, closing_header.compute_digest());
+        if closing_header.next_epoch != Some(epoch_digest)
+            || (certificate.block.height, certificate.block.digest) != block
+        {
+            return Err(EpochChainError::NotNamed(epoch.number));
+        }
+        self.verify_certificate(certificate)?;
+        self.memberships.push(Arc::new(Membership::new(self.get_group_id(), epoch.clone())?));
+        self.proofs.push(proof);
+        Ok(())
+    }
+
+    /// Checks the signatures of `certificate`, and that its height lies within its epoch.
+    pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), ReceiptError> {
+        let (epoch, height) = (certificate.block.epoch, certificate.block.height);
+        let newest_known = self.get_newest().epoch.number;
+        let membership =
+            self.get_membership(epoch).ok_or(ReceiptError::UnknownEpoch { epoch, newest_known })?;
+        let get_closing_height =
+            |epoch: u64| self.proofs.get(epoch as usize).map(|proof| proof.closing_header.height);
+        let previous_closing_height = epoch.checked_sub(1).and_then(get_closing_height).unwrap_or(0);
+        if height <= previous_closing_height
+            || get_closing_height(epoch).is_some_and(|closing| height > closing)
+        {
+            return Err(ReceiptError::HeightOutsideEpoch { height, epoch });
+        }
+        Ok(certificate.verify(membership)?)
+    }
+}

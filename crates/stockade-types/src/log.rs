@@ -1,0 +1,133 @@
+//! What a replica stores: log records and the signing state. Storage and the simulator share these types.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{
+    Batch, BlockHeader, BlockRef, Certificate, DeliverySummary, Digest, Epoch, EpochProof, LaneId, LaneTip,
+    MerkleTree, Message, PrepareCertificate, Proposal, ReplicaId,
+};
+
+/// Covers every statement that the replica has signed. It is synced before the statement is sent.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SigningState {
+    /// The incarnation in which this disk votes. `None` until the first signature; the default value is what
+    /// explicit initialization writes.
+    pub incarnation: Option<u64>,
+    pub epoch: u64,
+    pub view: u64,
+    /// The highest prepare vote or proposal of `epoch`.
+    pub last_prepare: Option<BlockRef>,
+    /// The highest prepare certificate of `epoch`. No commit vote ranks above it.
+    pub prepared: Option<Arc<PrepareCertificate>>,
+    /// The highest view of `epoch` for which a leave vote was signed.
+    pub leave_view: Option<u64>,
+    /// The newest signed batch of each own lane that has one.
+    pub lane_tips: Vec<LaneTip>,
+}
+
+/// Locates a delivered message in its block.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct DeliveredMessage {
+    pub id: Digest,
+    pub expires_at_ms: u64,
+    /// Index in [`FinalBlock::batches`]. For a large message, the index of its first fragment.
+    pub batch_index: u32,
+    /// Index among the batch's messages. For a large message, the number of its fragments.
+    pub entry_index: u32,
+}
+
+/// A final block with the result of its delivery.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FinalBlock {
+    pub header: BlockHeader,
+    pub summary: DeliverySummary,
+    /// `None` if only a descendant has a certificate. A closing block always has one.
+    pub certificate: Option<Arc<Certificate>>,
+    /// Every batch that the block orders: by lane, then by sequence. Each was appended to the log earlier.
+    pub batches: Vec<LaneTip>,
+    /// In index order, from `summary.first_index`.
+    pub messages: Vec<DeliveredMessage>,
+    /// The governance records that the block orders, each with the owner of its lane.
+    pub records: Vec<(ReplicaId, Bytes)>,
+    /// The epoch that `header.next_epoch` names.
+    pub next_epoch: Option<Epoch>,
+}
+
+impl FinalBlock {
+    pub fn get_message_lane(&self, message: &DeliveredMessage) -> Option<LaneId> {
+        self.batches.get(message.batch_index as usize).map(|batch| batch.lane)
+    }
+
+    pub fn to_epoch_proof(&self) -> Option<EpochProof> {
+        let (certificate, epoch) = (self.certificate.as_deref()?.clone(), self.next_epoch.clone()?);
+        Some(EpochProof { closing_header: self.header.clone(), certificate, epoch })
+    }
+}
+
+/// A final block with its data in memory, for receipts, subscribers and the service.
+#[derive(Debug)]
+pub struct DeliveredBlock {
+    pub block: Arc<FinalBlock>,
+    /// Parallel to `block.messages`.
+    pub messages: Vec<Message>,
+    pub tree: MerkleTree,
+}
+
+/// The replica's derived state after the final block at `height`, so that a restart replays only later blocks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Checkpoint {
+    pub height: u64,
+    /// The deduplication table is rebuilt from the final blocks at this height and later. At most `height + 1`.
+    pub replay_from_height: u64,
+    pub state: Bytes,
+}
+
+#[derive(Clone, Debug)]
+pub enum LogRecord {
+    /// A batch that no final block has ordered yet. The same batch may be appended more than once.
+    Batch(Arc<Batch>),
+    /// A proposal above the final height, appended before the replica votes for it or for a descendant.
+    Proposal(Arc<Proposal>),
+    /// Appended for every height, in order.
+    Final(Arc<FinalBlock>),
+    /// Appended directly after the final block of its height.
+    Checkpoint(Arc<Checkpoint>),
+}
+
+/// What storage hands to a starting replica, besides the final blocks to replay.
+#[derive(Debug, Default)]
+pub struct RecoveredState {
+    /// `None` if the disk was never initialized or both copies are damaged; the replica then rejoins.
+    pub signing_state: Option<SigningState>,
+    /// The newest checkpoint whose replay range is intact.
+    pub checkpoint: Option<Arc<Checkpoint>>,
+    /// The proofs of every epoch change in the intact log, in order.
+    pub epoch_proofs: Vec<Arc<EpochProof>>,
+    /// At least every stored batch whose sequence is above its lane's final tip, in the order of appending.
+    pub batches: Vec<Arc<Batch>>,
+    /// At least every stored proposal above the final height, in the order of appending.
+    pub proposals: Vec<Arc<Proposal>>,
+}
+
+/// A request for stored history. Storage answers it; the requester verifies the answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum HistoryRequest {
+    /// Consecutive headers from `first_height` up to a block that has a certificate, with that certificate.
+    Headers { first_height: u64 },
+    /// The batches of `entry_count` consecutive cut entries, starting at entry `first_entry` of the block at
+    /// `height` and continuing into later blocks.
+    Batches { height: u64, first_entry: u16, entry_count: u16 },
+    /// The stored [`FinalBlock`] at `height`, to repair a damaged record.
+    FinalBlock { height: u64 },
+}
+
+/// Read access to final blocks. Each method returns `None` for data that is absent, pruned or damaged.
+pub trait HistoryReader {
+    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>>;
+
+    /// Returns the encodings of the batches at `batch_indexes` in [`FinalBlock::batches`] of the block at `height`.
+    fn read_batches(&self, height: u64, batch_indexes: std::ops::Range<usize>) -> Option<Vec<Bytes>>;
+}

@@ -1,0 +1,86 @@
+//! A validated epoch with parsed keys: thresholds, leaders and signature checks.
+//!
+//! Invariant: single and batch verification accept exactly the same signatures (ZIP-215), so honest replicas
+//! never disagree on a signature's validity.
+
+use ed25519_zebra::{VerificationKey, batch};
+use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+
+use crate::{Digest, Epoch, EpochError, MAX_MEMBERS, MemberSet, ReplicaId, Signature, Statement, Thresholds};
+
+#[derive(Debug)]
+pub struct Membership {
+    pub group_id: Digest,
+    pub epoch: Epoch,
+    pub epoch_digest: Digest,
+    pub members: MemberSet,
+    pub thresholds: Thresholds,
+    /// Indexed by replica id.
+    keys: Vec<Option<VerificationKey>>,
+}
+
+/// One signature of a batch verification, with the result of [`Statement::to_signed_bytes`].
+pub type SignatureCheck<'a> = (ReplicaId, &'a [u8], Signature);
+
+impl Membership {
+    /// Validates the first epoch of a group, whose digest is the group id.
+    pub fn from_genesis(epoch: Epoch) -> Result<Self, EpochError> {
+        if epoch.number != 0 {
+            return Err(EpochError::OutOfRange {
+                name: "number",
+                value: epoch.number,
+                minimum: 0,
+                maximum: 0,
+            });
+        }
+        Self::new(epoch.compute_digest(), epoch)
+    }
+
+    /// Validates an epoch of the group `group_id`. The caller establishes that the group adopted it.
+    pub fn new(group_id: Digest, epoch: Epoch) -> Result<Self, EpochError> {
+        epoch.validate()?;
+        let mut keys = vec![None; MAX_MEMBERS];
+        for member in &epoch.members {
+            let key = VerificationKey::try_from(member.public_key.0);
+            keys[member.replica.to_index()] = Some(key.map_err(|_| EpochError::InvalidKey(member.replica))?);
+        }
+        Ok(Self {
+            group_id,
+            epoch_digest: epoch.compute_digest(),
+            members: epoch.get_member_set(),
+            thresholds: Thresholds::from_member_count(epoch.members.len()),
+            keys,
+            epoch,
+        })
+    }
+
+    pub fn get_leader(&self, view: u64) -> ReplicaId {
+        self.epoch.leader_order[(view % self.epoch.leader_order.len() as u64) as usize]
+    }
+
+    /// Returns whether `signer` is a member and `signature` is its signature of `statement`.
+    pub fn verify_statement(
+        &self,
+        signer: ReplicaId,
+        statement: &impl Statement,
+        signature: &Signature,
+    ) -> bool {
+        self.verify_signature(&(signer, &statement.to_signed_bytes(self.group_id), *signature))
+    }
+
+    pub fn verify_signature(&self, (signer, signed_bytes, signature): &SignatureCheck<'_>) -> bool {
+        self.keys[signer.to_index()].is_some_and(|key| key.verify(&signature.0.into(), signed_bytes).is_ok())
+    }
+
+    /// Returns whether every check passes, at about half the cost of separate checks.
+    pub fn verify_signatures(&self, checks: &[SignatureCheck<'_>]) -> bool {
+        let mut verifier = batch::Verifier::new();
+        for (signer, signed_bytes, signature) in checks {
+            let Some(key) = self.keys[signer.to_index()] else { return false };
+            verifier.queue((key.into(), signature.0.into(), *signed_bytes));
+        }
+        // The coefficients are a hash of all inputs, so they are deterministic and no signer can choose them.
+        let seed = Digest::of_value("stockade/batch-verification", &(self.epoch_digest, checks));
+        verifier.verify(ChaCha20Rng::from_seed(seed.0)).is_ok()
+    }
+}

@@ -1,0 +1,60 @@
+//! Merkle trees over the ids of a block's delivered messages.
+//!
+//! Leaves are the ids themselves, whose hash domain differs from the domain of inner nodes. A node without a
+//! sibling is promoted unchanged. The root of an empty tree is zero.
+
+use crate::Digest;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct MerkleTree {
+    /// The leaves first; the last level has at most one node.
+    levels: Vec<Vec<Digest>>,
+}
+
+fn hash_children(left: &Digest, right: &Digest) -> Digest {
+    Digest::of_parts("stockade/node", [&left.0[..], &right.0[..]])
+}
+
+impl MerkleTree {
+    pub fn from_leaves(leaves: Vec<Digest>) -> Self {
+        let mut levels = vec![leaves];
+        while let Some(level) = levels.last().filter(|level| level.len() > 1) {
+            let parents = level
+                .chunks(2)
+                .map(|pair| pair.get(1).map_or(pair[0], |right| hash_children(&pair[0], right)));
+            levels.push(parents.collect());
+        }
+        Self { levels }
+    }
+
+    pub fn get_root(&self) -> Digest {
+        self.levels.last().and_then(|level| level.first()).copied().unwrap_or(Digest::ZERO)
+    }
+
+    /// Returns the siblings on the path from the leaf at `leaf_index` to the root, lowest first.
+    pub fn get_path(&self, leaf_index: usize) -> Vec<Digest> {
+        let siblings =
+            self.levels.iter().enumerate().map(|(depth, level)| level.get((leaf_index >> depth) ^ 1));
+        siblings.flatten().copied().collect()
+    }
+}
+
+/// Returns the root that `path` leads to, or `None` if its length does not fit `leaf_index` and `leaf_count`.
+pub fn compute_root_from_path(
+    leaf: Digest,
+    leaf_index: u64,
+    leaf_count: u64,
+    path: &[Digest],
+) -> Option<Digest> {
+    let (mut node, mut node_index, mut level_width, mut siblings) =
+        (leaf, leaf_index, leaf_count, path.iter());
+    while level_width > 1 {
+        if node_index % 2 == 1 {
+            node = hash_children(siblings.next()?, &node);
+        } else if node_index + 1 < level_width {
+            node = hash_children(&node, siblings.next()?);
+        }
+        (node_index, level_width) = (node_index / 2, level_width.div_ceil(2));
+    }
+    (leaf_index < leaf_count && siblings.next().is_none()).then_some(node)
+}

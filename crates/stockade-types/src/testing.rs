@@ -1,0 +1,60 @@
+//! Deterministic groups and certificates for tests and simulations. The keys are public knowledge.
+
+use std::sync::Arc;
+
+use crate::{
+    BlockRef, Certificate, CommitSignature, CommitStatement, Digest, Epoch, EpochChain, FORMAT_VERSION,
+    Member, Membership, Parameters, ReplicaId, SecretKey,
+};
+
+pub struct TestGroup {
+    /// Indexed by replica id.
+    pub keys: Vec<SecretKey>,
+    pub epochs: EpochChain,
+    pub membership: Arc<Membership>,
+}
+
+impl TestGroup {
+    pub fn new(member_count: usize) -> Self {
+        Self::with_parameters(member_count, Parameters::default())
+    }
+
+    /// # Panics
+    /// If `member_count` or `parameters` is outside its limits.
+    pub fn with_parameters(member_count: usize, parameters: Parameters) -> Self {
+        let keys: Vec<_> = (0..member_count)
+            .map(|index| SecretKey::from_seed(Digest::of_value("stockade/test-key", &index).0))
+            .collect();
+        let members = keys.iter().enumerate().map(|(index, key)| Member {
+            replica: ReplicaId::from_index(index),
+            public_key: key.get_public_key(),
+            peer_address: format!("127.0.0.1:{}", 2000 + index),
+            api_address: format!("127.0.0.1:{}", 1000 + index),
+            incarnation: 0,
+            rejoin_nonce: None,
+        });
+        let genesis = Epoch {
+            format_version: FORMAT_VERSION,
+            name: "test".into(),
+            number: 0,
+            previous: Digest::ZERO,
+            leader_order: (0..member_count).map(ReplicaId::from_index).collect(),
+            parameters,
+            members: members.collect(),
+        };
+        let epochs =
+            EpochChain::from_genesis(genesis).expect("member_count and parameters are within their limits");
+        Self { membership: epochs.get_newest().clone(), keys, epochs }
+    }
+
+    /// Returns a certificate in which the first quorum of members attests `summary`.
+    pub fn create_certificate(&self, block: BlockRef, summary: Digest) -> Certificate {
+        let statement = CommitStatement { block, summary: Some(summary) };
+        let signatures = (0..self.membership.thresholds.quorum).map(|index| CommitSignature {
+            signer: ReplicaId::from_index(index),
+            attests_summary: true,
+            signature: self.keys[index].sign_statement(self.membership.group_id, &statement),
+        });
+        Certificate { block, summary, signatures: signatures.collect() }
+    }
+}
