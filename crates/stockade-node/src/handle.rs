@@ -1,0 +1,224 @@
+//! The queues between the event loop and the API.
+//!
+//! Invariant: the API sees admissions, epoch changes and blocks in the order in which the replica produced them.
+//! Rationale: a wake-up costs more than a message, so submissions wait for the event loop's next tick, and
+//! admissions that need no reply wait for the next block.
+//! Memory: [`MAX_QUEUED_SUBMISSION_BYTES`] plus one submission, and [`MAX_QUEUED_EVENT_BYTES`] plus the output of
+//! one iteration of the event loop.
+
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+use bytes::Bytes;
+use stockade_replica::{Admission, RecordRejection, ReplicaStatus};
+use stockade_transport::{PeerStats, Waker};
+use stockade_types::{DeliveredBlock, Digest, EpochChain, Message, ReplicaId};
+use tokio::sync::{Notify, oneshot};
+
+/// Beyond it, submissions fail with [`SubmitError::QueueFull`].
+pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
+/// Beyond it, the event loop waits for the API before it takes more input.
+pub const MAX_QUEUED_EVENT_BYTES: usize = 32 << 20;
+/// Charged per queue entry and per message, in addition to the encoding.
+const ENTRY_OVERHEAD_BYTES: usize = 128;
+/// Charged per governance record, since each costs signature checks on the event loop.
+const RECORD_OVERHEAD_BYTES: usize = 256 << 10;
+
+/// The state of the node at one moment. It is replaced a few times per second, so the newest
+/// [`NodeEvent::Delivered`] may be ahead of it.
+#[derive(Clone, Debug)]
+pub struct NodeSnapshot {
+    pub status: ReplicaStatus,
+    /// The epochs of the delivered log. Replaced before the delivery of each closing block.
+    pub epochs: EpochChain,
+    /// Transport counters of each peer.
+    pub links: Vec<(ReplicaId, PeerStats)>,
+    pub is_space_low: bool,
+}
+
+#[derive(Debug)]
+pub enum NodeEvent {
+    /// The result of one [`NodeHandle::submit_messages`] call, in the order of its messages. If all of them are
+    /// [`Admission::Admitted`], the event does not wake the receiver and arrives with the next one that does.
+    Admissions { token: u64, admissions: Vec<(Digest, Admission)> },
+    /// Every final block since the start of the process, in order of height.
+    Delivered(Arc<DeliveredBlock>),
+}
+
+#[derive(Debug)]
+pub enum Submission {
+    Messages { token: u64, messages: Vec<Message> },
+    Record { record: Bytes, reply: oneshot::Sender<Result<(), RecordRejection>> },
+}
+
+/// Nothing was admitted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    #[error("the submission queue holds more than {MAX_QUEUED_SUBMISSION_BYTES} bytes")]
+    QueueFull,
+    #[error("the replica is stopping")]
+    Stopped,
+}
+
+struct Queue<T> {
+    entries: VecDeque<T>,
+    size_bytes: usize,
+    is_closed: bool,
+}
+
+impl<T> Queue<T> {
+    fn new() -> Mutex<Self> {
+        Mutex::new(Self { entries: VecDeque::new(), size_bytes: 0, is_closed: false })
+    }
+
+    fn push_entry(&mut self, entry: T, size_bytes: usize) {
+        self.entries.push_back(entry);
+        self.size_bytes += ENTRY_OVERHEAD_BYTES + size_bytes;
+    }
+
+    fn take_entries(&mut self) -> VecDeque<T> {
+        self.size_bytes = 0;
+        std::mem::take(&mut self.entries)
+    }
+}
+
+struct Shared {
+    submissions: Mutex<Queue<Submission>>,
+    events: Mutex<Queue<NodeEvent>>,
+    event_notify: Notify,
+    snapshot: Mutex<Arc<NodeSnapshot>>,
+    waker: Option<Waker>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds a queue lock")
+}
+
+fn get_charged_bytes(messages: &[Message]) -> usize {
+    messages.iter().map(|message| ENTRY_OVERHEAD_BYTES + message.get_encoding().len()).sum()
+}
+
+/// The API's access to the replica.
+#[derive(Clone)]
+pub struct NodeHandle(Arc<Shared>);
+
+/// The API's end of the event queue.
+pub struct EventReceiver(Arc<Shared>);
+
+/// The event loop's end of both queues. A test can use it in place of a replica.
+pub struct DriverHandle(Arc<Shared>);
+
+/// Creates the queues. `waker` interrupts the event loop; without one, the owner of the [`DriverHandle`] polls.
+pub fn create_handles(
+    snapshot: NodeSnapshot,
+    waker: Option<Waker>,
+) -> (NodeHandle, EventReceiver, DriverHandle) {
+    let shared = Arc::new(Shared {
+        submissions: Queue::new(),
+        events: Queue::new(),
+        event_notify: Notify::new(),
+        snapshot: Mutex::new(Arc::new(snapshot)),
+        waker,
+    });
+    (NodeHandle(shared.clone()), EventReceiver(shared.clone()), DriverHandle(shared))
+}
+
+impl NodeHandle {
+    /// Queues `messages`; a [`NodeEvent::Admissions`] with the caller's `token` follows. It does not block, and
+    /// under load it makes no system call.
+    pub fn submit_messages(&self, token: u64, messages: Vec<Message>) -> Result<(), SubmitError> {
+        let size_bytes = get_charged_bytes(&messages);
+        self.push_submission(Submission::Messages { token, messages }, size_bytes)
+    }
+
+    /// Submits an encoded governance record and returns the replica's verdict.
+    pub async fn submit_record(&self, record: Bytes) -> Result<Result<(), RecordRejection>, SubmitError> {
+        let (reply, verdict) = oneshot::channel();
+        let size_bytes = RECORD_OVERHEAD_BYTES + record.len();
+        self.push_submission(Submission::Record { record, reply }, size_bytes)?;
+        verdict.await.map_err(|_| SubmitError::Stopped)
+    }
+
+    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
+        lock(&self.0.snapshot).clone()
+    }
+
+    fn push_submission(&self, submission: Submission, size_bytes: usize) -> Result<(), SubmitError> {
+        let mut queue = lock(&self.0.submissions);
+        if queue.is_closed {
+            return Err(SubmitError::Stopped);
+        }
+        if queue.size_bytes > MAX_QUEUED_SUBMISSION_BYTES {
+            return Err(SubmitError::QueueFull);
+        }
+        let was_empty = queue.entries.is_empty();
+        queue.push_entry(submission, size_bytes);
+        drop(queue);
+        if was_empty && let Some(waker) = &self.0.waker {
+            waker.wake_within_tick();
+        }
+        Ok(())
+    }
+}
+
+impl EventReceiver {
+    /// Waits for events and returns all that are queued, or `None` once the event loop has stopped. Cancel-safe.
+    pub async fn receive_events(&mut self) -> Option<VecDeque<NodeEvent>> {
+        loop {
+            {
+                let mut queue = lock(&self.0.events);
+                if !queue.entries.is_empty() {
+                    return Some(queue.take_entries());
+                }
+                if queue.is_closed {
+                    return None;
+                }
+            }
+            self.0.event_notify.notified().await;
+        }
+    }
+}
+
+impl DriverHandle {
+    pub fn take_submissions(&self) -> VecDeque<Submission> {
+        lock(&self.0.submissions).take_entries()
+    }
+
+    pub fn push_event(&self, event: NodeEvent) {
+        let (size_bytes, is_urgent) = match &event {
+            NodeEvent::Admissions { admissions, .. } => (
+                size_of_val(admissions.as_slice()),
+                admissions.iter().any(|(_, admission)| *admission != Admission::Admitted),
+            ),
+            NodeEvent::Delivered(block) => (get_charged_bytes(&block.messages), true),
+        };
+        let mut queue = lock(&self.0.events);
+        queue.push_entry(event, size_bytes);
+        let is_full = queue.size_bytes > MAX_QUEUED_EVENT_BYTES;
+        drop(queue);
+        if is_urgent || is_full {
+            self.0.event_notify.notify_one();
+        }
+    }
+
+    /// Returns whether the API is more than [`MAX_QUEUED_EVENT_BYTES`] behind.
+    pub fn is_event_queue_full(&self) -> bool {
+        lock(&self.0.events).size_bytes > MAX_QUEUED_EVENT_BYTES
+    }
+
+    pub fn set_snapshot(&self, snapshot: NodeSnapshot) {
+        *lock(&self.0.snapshot) = Arc::new(snapshot);
+    }
+}
+
+impl Drop for DriverHandle {
+    fn drop(&mut self) {
+        let mut submissions = lock(&self.0.submissions);
+        submissions.is_closed = true;
+        submissions.take_entries();
+        lock(&self.0.events).is_closed = true;
+        self.0.event_notify.notify_one();
+    }
+}
