@@ -1,0 +1,230 @@
+//! A replica's configuration file.
+//!
+//! Invariant: every key is known and every value is in range, or loading fails with an error that names the key.
+
+use std::{
+    io,
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use stockade_transport::{Limits, TransportError};
+use stockade_types::{Digest, Parameters, ReplicaId};
+
+/// Below it, the log cannot hold its preallocated segments and its reserve.
+const MIN_DISK_BYTES: u64 = 512 << 20;
+const MAX_API_THREADS: usize = 256;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The group that `group_file` must describe.
+    pub group_id: Digest,
+    pub replica: ReplicaId,
+    pub group_file: PathBuf,
+    pub key_file: PathBuf,
+    pub data_directory: PathBuf,
+    /// UDP. Peers connect to the `peer_address` of the group file, which may differ.
+    pub peer_listen_address: SocketAddr,
+    /// TCP. Clients connect to the `api_address` of the group file, which may differ.
+    pub api_listen_address: SocketAddr,
+    #[serde(default = "get_default_api_thread_count")]
+    pub api_thread_count: NonZeroUsize,
+    /// The replica does not start if its quotas allow more memory than this.
+    #[serde(default = "get_default_max_memory_bytes")]
+    pub max_memory_bytes: u64,
+    /// Size of the log at which the replica replies busy. `None` leaves only the file system's limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_disk_bytes: Option<u64>,
+    #[serde(default = "get_default_peer_bytes_per_s")]
+    pub peer_bytes_per_s: u64,
+    #[serde(default = "get_default_uplink_bytes_per_s")]
+    pub uplink_bytes_per_s: u64,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub transport: TransportOverrides,
+}
+
+fn get_default_api_thread_count() -> NonZeroUsize {
+    NonZeroUsize::MIN
+}
+
+fn get_default_max_memory_bytes() -> u64 {
+    4 << 30
+}
+
+fn get_default_peer_bytes_per_s() -> u64 {
+    Limits::default().peer_bytes_per_s
+}
+
+fn get_default_uplink_bytes_per_s() -> u64 {
+    Limits::default().uplink_bytes_per_s
+}
+
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
+}
+
+/// The `[transport]` table. Each value replaces the default of the same field of [`Limits`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TransportOverrides {
+    pub peer_packets_per_s: Option<u64>,
+    pub peer_datagrams_per_s: Option<u64>,
+    pub peer_handshakes_per_s: Option<u64>,
+    pub throttled_bytes_per_s: Option<u64>,
+    pub throttled_packets_per_s: Option<u64>,
+    pub sync_bytes_per_s: Option<u64>,
+    pub queue_bytes: Option<usize>,
+    pub window_bytes: Option<usize>,
+    pub socket_buffer_bytes: Option<usize>,
+    pub max_udp_payload_bytes: Option<u16>,
+    pub tick_us: Option<u64>,
+    pub max_queue_delay_ms: Option<u64>,
+    pub idle_timeout_ms: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ConfigError {
+    #[error("cannot read configuration file {path}: {cause}")]
+    Read { path: PathBuf, cause: io::Error },
+    #[error("configuration file {path}: {cause}")]
+    Invalid { path: PathBuf, cause: Box<ConfigError> },
+    #[error(transparent)]
+    Syntax(#[from] toml::de::Error),
+    #[error(transparent)]
+    Unrepresentable(#[from] toml::ser::Error),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error("max_disk_bytes {0} is below the minimum {MIN_DISK_BYTES}")]
+    DiskLimitTooLow(u64),
+    #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
+    TooManyApiThreads(NonZeroUsize),
+}
+
+impl NodeConfig {
+    /// Returns the default configuration for the layout that `stockade init` writes.
+    pub fn new(
+        group_id: Digest,
+        replica: ReplicaId,
+        peer_listen_address: SocketAddr,
+        api_listen_address: SocketAddr,
+    ) -> Self {
+        Self {
+            group_id,
+            replica,
+            group_file: "../group.toml".into(),
+            key_file: "replica.key".into(),
+            data_directory: "data".into(),
+            peer_listen_address,
+            api_listen_address,
+            api_thread_count: get_default_api_thread_count(),
+            max_memory_bytes: get_default_max_memory_bytes(),
+            max_disk_bytes: None,
+            peer_bytes_per_s: get_default_peer_bytes_per_s(),
+            uplink_bytes_per_s: get_default_uplink_bytes_per_s(),
+            transport: TransportOverrides::default(),
+        }
+    }
+
+    /// Reads and validates the file at `path`, and resolves its paths against the file's directory.
+    pub fn read_from(path: &Path) -> Result<Self, ConfigError> {
+        let text =
+            std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let config = Self::from_toml(&text)
+            .map_err(|cause| ConfigError::Invalid { path: path.into(), cause: cause.into() })?;
+        Ok(config.resolve_paths(path))
+    }
+
+    pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
+        let config: Self = toml::from_str(text)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    pub fn to_toml(&self) -> Result<String, ConfigError> {
+        Ok(format!(
+            "# Stockade replica. Relative paths start at this file's directory.\n{}",
+            toml::to_string(self)?
+        ))
+    }
+
+    pub fn resolve_paths(mut self, config_path: &Path) -> Self {
+        let directory = config_path.parent().unwrap_or(Path::new(""));
+        for path in [&mut self.group_file, &mut self.key_file, &mut self.data_directory] {
+            *path = directory.join(&*path);
+        }
+        self
+    }
+
+    pub fn validate(&self) -> Result<(), ConfigError> {
+        if let Some(max_disk_bytes) = self.max_disk_bytes.filter(|&bytes| bytes < MIN_DISK_BYTES) {
+            return Err(ConfigError::DiskLimitTooLow(max_disk_bytes));
+        }
+        if self.api_thread_count.get() > MAX_API_THREADS {
+            return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
+        }
+        Ok(self.to_transport_limits(&Parameters::default()).validate()?)
+    }
+
+    pub fn to_transport_limits(&self, parameters: &Parameters) -> Limits {
+        let (overrides, default) = (&self.transport, Limits::default());
+        Limits {
+            peer_bytes_per_s: self.peer_bytes_per_s,
+            uplink_bytes_per_s: self.uplink_bytes_per_s,
+            max_frame_bytes: parameters.get_max_frame_bytes(),
+            peer_packets_per_s: overrides.peer_packets_per_s.unwrap_or(default.peer_packets_per_s),
+            peer_datagrams_per_s: overrides.peer_datagrams_per_s.unwrap_or(default.peer_datagrams_per_s),
+            peer_handshakes_per_s: overrides.peer_handshakes_per_s.unwrap_or(default.peer_handshakes_per_s),
+            throttled_bytes_per_s: overrides.throttled_bytes_per_s.unwrap_or(default.throttled_bytes_per_s),
+            throttled_packets_per_s: overrides
+                .throttled_packets_per_s
+                .unwrap_or(default.throttled_packets_per_s),
+            sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
+            queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
+            window_bytes: overrides.window_bytes.unwrap_or(default.window_bytes),
+            socket_buffer_bytes: overrides.socket_buffer_bytes.unwrap_or(default.socket_buffer_bytes),
+            max_udp_payload_bytes: overrides.max_udp_payload_bytes.unwrap_or(default.max_udp_payload_bytes),
+            tick: overrides.tick_us.map_or(default.tick, Duration::from_micros),
+            max_queue_delay: overrides
+                .max_queue_delay_ms
+                .map_or(default.max_queue_delay, Duration::from_millis),
+            idle_timeout: overrides.idle_timeout_ms.map_or(default.idle_timeout, Duration::from_millis),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_text() -> String {
+        let address = "127.0.0.1:1".parse().unwrap();
+        NodeConfig::new(Digest::ZERO, ReplicaId::from_index(1), address, address).to_toml().unwrap()
+    }
+
+    #[test]
+    fn resolves_only_relative_paths_against_the_file() {
+        let text =
+            format!("\u{feff}{}", create_text().replace('\n', "\r\n").replace("\"data\"", "\"/srv/data\""));
+        let config =
+            NodeConfig::from_toml(&text).unwrap().resolve_paths(Path::new("/etc/replica/config.toml"));
+        assert_eq!(config.key_file, Path::new("/etc/replica/replica.key"));
+        assert_eq!(config.data_directory, Path::new("/srv/data"));
+    }
+
+    #[test]
+    fn names_unknown_keys_and_values_out_of_range() {
+        for (line, expected) in [
+            ("max_disc_bytes = 1", "max_disc_bytes"),
+            ("max_disk_bytes = 1", "max_disk_bytes 1"),
+            ("transport.windows_bytes = 1", "windows_bytes"),
+            ("transport.window_bytes = 1", "window_bytes is 1"),
+        ] {
+            let error = NodeConfig::from_toml(&(create_text() + line)).unwrap_err().to_string();
+            assert!(error.contains(expected), "{error}");
+        }
+    }
+}

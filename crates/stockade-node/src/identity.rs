@@ -1,0 +1,98 @@
+//! Key files, and the check that a configuration, its key and its group file belong together.
+//!
+//! Invariant: no error or log line contains any part of a key file.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
+
+use stockade_types::{Digest, EpochChain, GroupFile, GroupFileError, PublicKey, ReplicaId, SecretKey};
+
+use crate::NodeConfig;
+
+/// A key file is this prefix and the Ed25519 seed in hex.
+const KEY_PREFIX: &str = "stockade-secret-key-v1:";
+const MAX_KEY_FILE_BYTES: u64 = 1024;
+
+#[derive(Debug, thiserror::Error)]
+pub enum IdentityError {
+    #[error("cannot read key file {path}: {cause}")]
+    ReadKey { path: PathBuf, cause: io::Error },
+    #[error("key file {path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`")]
+    KeyPermissions { path: PathBuf, mode: u32 },
+    #[error(
+        "key file {path} is not `{KEY_PREFIX}` followed by 64 hex digits, as `stockade keygen` writes it"
+    )]
+    MalformedKey { path: PathBuf },
+    #[error(transparent)]
+    GroupFile(#[from] GroupFileError),
+    #[error(
+        "group file {path} describes another group: its group_id is {found}, but the configuration has {expected}"
+    )]
+    OtherGroup { path: PathBuf, found: Digest, expected: Digest },
+    #[error(
+        "key file {path} has public key {public_key}, which the group file does not list for replica {replica}; \
+         if the group has since added this key, run `stockade group update`"
+    )]
+    WrongKey { path: PathBuf, public_key: PublicKey, replica: ReplicaId },
+}
+
+/// Returns 32 bytes from the operating system's random number generator.
+pub fn generate_seed() -> [u8; 32] {
+    let mut seed = [0; 32];
+    getrandom::fill(&mut seed).expect("the operating system provides random bytes");
+    seed
+}
+
+pub(crate) fn encode_key(key: &SecretKey) -> String {
+    format!("{KEY_PREFIX}{}\n", hex::encode(key.to_seed()))
+}
+
+/// Reads a key file that only its owner can access.
+pub fn read_key_file(path: &Path) -> Result<SecretKey, IdentityError> {
+    let to_error = |cause| IdentityError::ReadKey { path: path.into(), cause };
+    let (file, mut text) = (File::open(path).map_err(to_error)?, String::new());
+    let mode = file.metadata().map_err(to_error)?.permissions().mode() & 0o777;
+    file.take(MAX_KEY_FILE_BYTES).read_to_string(&mut text).map_err(to_error)?;
+    let digits = text.trim_start_matches('\u{feff}').trim().strip_prefix(KEY_PREFIX);
+    let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
+    let key = SecretKey::from_seed(seed.ok_or(IdentityError::MalformedKey { path: path.into() })?);
+    if mode & 0o077 != 0 {
+        return Err(IdentityError::KeyPermissions { path: path.into(), mode });
+    }
+    Ok(key)
+}
+
+/// Reads the key and the group file of `config`, and checks that some epoch lists the key for `config.replica`.
+pub fn load_identity(config: &NodeConfig) -> Result<(SecretKey, EpochChain), IdentityError> {
+    let (key, epochs) = read_key_and_group(config)?;
+    check_member_key(config, &key, &epochs)?;
+    Ok((key, epochs))
+}
+
+pub(crate) fn read_key_and_group(config: &NodeConfig) -> Result<(SecretKey, EpochChain), IdentityError> {
+    let epochs = GroupFile::read_from(&config.group_file)?.epochs;
+    let (found, expected) = (epochs.get_group_id(), config.group_id);
+    if found != expected {
+        return Err(IdentityError::OtherGroup { path: config.group_file.clone(), found, expected });
+    }
+    Ok((read_key_file(&config.key_file)?, epochs))
+}
+
+pub(crate) fn check_member_key(
+    config: &NodeConfig,
+    key: &SecretKey,
+    epochs: &EpochChain,
+) -> Result<(), IdentityError> {
+    let (public_key, replica) = (key.get_public_key(), config.replica);
+    let later_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
+    let mut members =
+        later_epochs.chain([&epochs.get_genesis().epoch]).filter_map(|epoch| epoch.get_member(replica));
+    if members.any(|member| member.public_key == public_key) {
+        return Ok(());
+    }
+    Err(IdentityError::WrongKey { path: config.key_file.clone(), public_key, replica })
+}
