@@ -1,0 +1,201 @@
+//! One scheduling pass: it runs the timers, then assigns holders to the needs that lack a request.
+//!
+//! Invariant: a holder that is not proven is asked only if no proven one can be, or as a *probe*: an additional
+//! request on which the need does not wait. Background requests also go to untested holders, one at a time.
+//! Cost: O(requests + needs), plus O(members) for each need that lacks a request.
+
+use std::time::Duration;
+
+use stockade_types::{Instant, MemberSet, ReplicaId};
+
+use super::{
+    FetchSpec, Fetcher, MAX_REQUESTS_PER_S, Urgency,
+    holder::{Request, Tier},
+    need::Need,
+};
+
+/// A response of at least this size queues behind other large responses.
+const MIN_BULK_BYTES: u64 = 128 << 10;
+/// A need without an available holder is examined again after this time, in which a request token accrues.
+const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
+
+fn is_bulk(spec: &FetchSpec) -> bool {
+    spec.urgency == Urgency::Background || spec.expected_bytes >= MIN_BULK_BYTES
+}
+
+impl<K: Ord + Clone> Fetcher<K> {
+    pub(super) fn schedule_requests(&mut self, now: Instant) {
+        let mut active_bytes = self.run_timers(now);
+        let round_trips = self.connected.iter().map(|peer| self.holders[peer.to_index()].round_trip);
+        self.latency.set_round_trips(round_trips.collect());
+
+        let mut needs = std::mem::take(&mut self.needs);
+        let mut lacking_needs: Vec<_> = needs.iter_mut().filter(|(_, need)| need.lacks_request()).collect();
+        lacking_needs.sort_unstable_by_key(|(_, need)| (need.spec.urgency, need.priority));
+        let mut is_budget_exhausted = [false; 3];
+        let need_deadline = lacking_needs
+            .into_iter()
+            .filter_map(|(key, need)| {
+                let index = need.spec.urgency as usize;
+                // Smaller, later needs must not overtake a need that waits for the budget. A completed or
+                // overdue request frees the budget, and both start a pass.
+                is_budget_exhausted[index] |= !self.has_budget(&need.spec, active_bytes[index]);
+                (!is_budget_exhausted[index])
+                    .then(|| self.serve_need(now, key, need, &mut active_bytes[index]))?
+            })
+            .min();
+        self.needs = needs;
+
+        let requests = self.connected.iter().flat_map(|peer| &self.holders[peer.to_index()].requests);
+        self.deadline = requests.map(Request::get_deadline).chain(need_deadline).min();
+    }
+
+    /// Marks overdue requests and expires old ones. Returns the bytes of the others, indexed by urgency.
+    fn run_timers(&mut self, now: Instant) -> [u64; 3] {
+        let mut active_bytes = [0; 3];
+        for peer in self.connected.iter() {
+            let holder = &mut self.holders[peer.to_index()];
+            for request in holder.requests.iter_mut().filter(|request| !request.is_overdue) {
+                request.is_overdue = now >= request.overdue_at;
+                if !request.is_overdue {
+                    active_bytes[request.urgency as usize] += request.expected_bytes;
+                } else if let Some(need) = self.needs.get_mut(&request.key) {
+                    holder.counters.hedged_request_count += u64::from(need.awaited.contains(peer));
+                    need.record_overdue(peer);
+                }
+            }
+            while let Some(key) = holder.expire_request(now) {
+                if let Some(need) = self.needs.get_mut(&key) {
+                    need.record_refusal(now, peer);
+                }
+            }
+        }
+        active_bytes
+    }
+
+    fn has_budget(&self, spec: &FetchSpec, active_bytes: u64) -> bool {
+        let limit_bytes = match spec.urgency {
+            Urgency::Background => self.latency.background_window_bytes,
+            urgency => urgency.get_limits().total_bytes,
+        };
+        active_bytes == 0 || active_bytes + spec.expected_bytes <= limit_bytes
+    }
+
+    /// Sends the requests that `need` lacks. Returns when to try again, if only time can enable one.
+    fn serve_need(
+        &mut self,
+        now: Instant,
+        key: &K,
+        need: &mut Need,
+        active_bytes: &mut u64,
+    ) -> Option<Instant> {
+        let mut is_served_by_proven_holder = false;
+        while need.lacks_request() && self.has_budget(&need.spec, *active_bytes) {
+            let unasked = ((need.spec.holders | need.spec.fallback) & self.connected) - need.asked;
+            if unasked.is_empty() {
+                return None;
+            }
+            if (unasked - need.refused).is_empty() {
+                if now < need.retry_at {
+                    return Some(need.retry_at);
+                }
+                need.clear_refusals();
+            }
+            let Some(peer) = self.select_holder(now, need, unasked - need.refused) else {
+                // The remaining candidates may be busy for as long as they stall, so refusals also expire here.
+                if !need.refused.is_empty() && now >= need.retry_at {
+                    need.clear_refusals();
+                }
+                return Some(now + BUSY_RETRY_DELAY);
+            };
+            is_served_by_proven_holder |= self.get_tier(now, peer) == Tier::Proven;
+            self.send_request(now, peer, key, need, active_bytes);
+            need.awaited.insert(peer);
+        }
+        // A background probe may overdraw the window, which background needs otherwise keep full.
+        if is_served_by_proven_holder
+            && (need.spec.urgency == Urgency::Background || self.has_budget(&need.spec, *active_bytes))
+            && let Some(peer) = self.select_probe(now, need)
+        {
+            self.send_request(now, peer, key, need, active_bytes);
+        }
+        None
+    }
+
+    fn get_tier(&self, now: Instant, peer: ReplicaId) -> Tier {
+        if self.demoted.contains(peer) { Tier::Demoted } else { self.holders[peer.to_index()].get_tier(now) }
+    }
+
+    fn select_holder(&mut self, now: Instant, need: &Need, candidates: MemberSet) -> Option<ReplicaId> {
+        let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
+        let is_awaiting_advertiser = !(need.awaited & holders).is_empty();
+        let mut has_trusted_candidate = false;
+        let mut ranking = Vec::with_capacity(candidates.len());
+        for peer in candidates.iter() {
+            let tier = match self.get_tier(now, peer) {
+                Tier::Untested if urgency == Urgency::Background => Tier::Proven,
+                tier => tier,
+            };
+            let is_trusted = tier <= Tier::Untested;
+            has_trusted_candidate |= is_trusted && holders.contains(peer);
+            // One request goes to an advertiser even if all of them have failed before, since nobody else may
+            // have the artifact. The others go to fallbacks, since all of those advertisers may be lying.
+            let group = match (holders.contains(peer), is_trusted) {
+                (true, true) => 0,
+                (true, false) if !is_awaiting_advertiser => 1,
+                (false, true) => 2,
+                (true, false) => 3,
+                (false, false) => 4,
+            };
+            let holder = &mut self.holders[peer.to_index()];
+            if holder.has_free_slot(urgency, expected_bytes) && holder.has_request_token(now, urgency) {
+                let cost = holder.draw_cost(urgency, is_bulk(&need.spec), &mut self.random);
+                ranking.push((group, tier, holder.get_recent_failure_level(now), cost, peer));
+            }
+        }
+        let (_, tier, .., peer) = ranking.into_iter().min()?;
+        let should_wait = urgency == Urgency::Background && has_trusted_candidate && tier > Tier::Untested;
+        (!should_wait).then_some(peer)
+    }
+
+    fn select_probe(&mut self, now: Instant, need: &Need) -> Option<ReplicaId> {
+        let candidates = (need.spec.holders & self.connected) - need.asked - need.refused - self.demoted;
+        let due_peers: Vec<_> = (candidates.iter())
+            .filter(|peer| {
+                let holder = &mut self.holders[peer.to_index()];
+                holder.is_probe_due(now) && holder.has_request_token(now, need.spec.urgency)
+            })
+            .collect();
+        self.random.choice(due_peers)
+    }
+
+    fn send_request(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        key: &K,
+        need: &mut Need,
+        active_bytes: &mut u64,
+    ) {
+        let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
+        let is_bulk = is_bulk(&need.spec);
+        let holder = &mut self.holders[peer.to_index()];
+        let id = holder.allocate_request_id(now);
+        holder.requests.push(Request {
+            id,
+            key: key.clone(),
+            urgency,
+            expected_bytes,
+            is_bulk,
+            was_advertised: holders.contains(peer),
+            sent_at: now,
+            overdue_at: now + self.latency.get_hedge_delay(holder.round_trip, expected_bytes, is_bulk),
+            stalled_at: now + self.latency.get_stall_delay(holder.round_trip, expected_bytes, is_bulk),
+            is_overdue: false,
+            is_answered: false,
+        });
+        need.asked.insert(peer);
+        *active_bytes += expected_bytes;
+        self.outbox.push_back((peer, id, key.clone()));
+    }
+}
