@@ -1,0 +1,37 @@
+//! Parameters of a data directory.
+
+use std::path::PathBuf;
+
+use stockade_types::{Digest, PublicKey};
+
+#[derive(Clone, Debug)]
+pub struct StorageConfig {
+    pub directory: PathBuf,
+    /// The directory is bound to this group and to `public_key` when it is created.
+    pub group_id: Digest,
+    pub public_key: PublicKey,
+    /// Space is low once the log and its indexes come within the reserve of this size. Default: unlimited.
+    pub max_disk_bytes: u64,
+    /// Space that is left for votes and empty blocks when space is reported as low. It applies to the file
+    /// system's free space, and to `max_disk_bytes` up to a quarter of that limit. Default: 512 MiB.
+    pub reserve_bytes: u64,
+    /// Size of a log segment: the unit of pruning, and the amount that a start scans. Default: 64 MiB.
+    pub segment_bytes: u64,
+    /// Read rate of the background checksum verification; 0 disables it. Default: 1 MiB/s.
+    pub scrub_bytes_per_s: u64,
+}
+
+impl StorageConfig {
+    /// Returns a configuration with the default limits.
+    pub fn new(directory: impl Into<PathBuf>, group_id: Digest, public_key: PublicKey) -> Self {
+        Self {
+            directory: directory.into(),
+            group_id,
+            public_key,
+            max_disk_bytes: u64::MAX,
+            reserve_bytes: 512 << 20,
+            segment_bytes: 64 << 20,
+            scrub_bytes_per_s: 1 << 20,
+        }
+    }
+}

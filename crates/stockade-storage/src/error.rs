@@ -1,0 +1,59 @@
+//! Errors of opening, writing and reading.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use stockade_types::{Digest, PublicKey};
+
+use crate::STORAGE_FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StorageError {
+    #[error("data directory {directory} is already in use by another process")]
+    InUse { directory: PathBuf },
+    #[error("data directory {directory} already contains a log; initializing it again could erase votes")]
+    AlreadyInitialized { directory: PathBuf },
+    #[error("data directory {directory} belongs to group {actual}, not to group {expected}")]
+    WrongGroup { directory: PathBuf, actual: Digest, expected: Digest },
+    #[error("data directory {directory} belongs to public_key {actual}, not to public_key {expected}")]
+    WrongKey { directory: PathBuf, actual: PublicKey, expected: PublicKey },
+    #[error(
+        "data directory {directory} has format version {version}, but this program reads only version \
+         {STORAGE_FORMAT_VERSION}"
+    )]
+    UnsupportedVersion { directory: PathBuf, version: u16 },
+    #[error(
+        "{path} is missing or both of its copies are damaged; restore that file, or move the data directory \
+         away so that the replica rejoins and fetches the history from its peers"
+    )]
+    IdentityDamaged { path: PathBuf },
+    #[error("final block has height {height}, but the log ends at height {stored_height}")]
+    HeightGap { height: u64, stored_height: u64 },
+    #[error("{kind} of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes")]
+    TooLarge { kind: &'static str, size_bytes: usize, limit_bytes: usize },
+    #[error("cannot {operation} {path}: {source}")]
+    Io { operation: &'static str, path: PathBuf, source: io::Error },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReadError {
+    #[error("the requested data is not in the log, which ends at height {final_height}")]
+    NotFinal { final_height: u64 },
+    #[error("the requested data is pruned; the log starts at height {first_height} and index {first_index}")]
+    Pruned { first_height: u64, first_index: u64 },
+    #[error("the block at height {height} is damaged and awaits repair from a peer")]
+    Damaged { height: u64 },
+}
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, StorageError>;
+}
+
+impl<T, E: Into<io::Error>> IoContext<T> for Result<T, E> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, StorageError> {
+        self.map_err(|source| StorageError::Io { operation, path: path.to_owned(), source: source.into() })
+    }
+}
