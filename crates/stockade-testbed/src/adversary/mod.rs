@@ -1,0 +1,3 @@
+//! Hostile members: real processes with real member keys.
+
+pub mod plan;
