@@ -6,32 +6,40 @@
 mod batch;
 mod block;
 mod certificate;
+mod complaint;
 mod crypto;
 mod epoch;
 mod epoch_chain;
+mod evidence;
 mod group_file;
 mod ids;
 mod log;
 mod membership;
 mod merkle;
 mod message;
+mod proof;
 mod receipt;
+mod record;
 pub mod testing;
 mod time;
 
 pub use batch::*;
 pub use block::*;
 pub use certificate::*;
+pub use complaint::*;
 pub use crypto::*;
 pub use epoch::*;
 pub use epoch_chain::*;
+pub use evidence::*;
 pub use group_file::*;
 pub use ids::*;
 pub use log::*;
 pub use membership::*;
 pub use merkle::*;
 pub use message::*;
+pub use proof::*;
 pub use receipt::*;
+pub use record::*;
 pub use time::*;
 
 /// Version of every hashed, signed and transmitted format.

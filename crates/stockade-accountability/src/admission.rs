@@ -1,0 +1,106 @@
+//! Decides whether a record changes the governance state.
+//!
+//! Invariant: the checks that need no signature run first, so a replayed or redundant record costs only decoding.
+
+use stockade_types::{ComplaintStatement, EpochChain, EvidenceError, Membership, Record, ReplicaId};
+
+use crate::{ChangeError, Governance, apply_changes};
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordError {
+    #[error("the log already contains this record or an equivalent one")]
+    Redundant,
+    #[error("replica {0} is convicted, so its records do not count until it is reinstated")]
+    Convicted(ReplicaId),
+    #[error("rejoin request is for epoch {epoch}, but the current epoch is {current_epoch}")]
+    OutdatedRejoin { epoch: u64, current_epoch: u64 },
+    #[error(
+        "proposal has base_epoch {base_epoch}, but operators changed the group in epoch {operator_epoch}"
+    )]
+    OutdatedProposal { base_epoch: u64, operator_epoch: u64 },
+    #[error("the approved proposal is not the open proposal of replica {0}")]
+    UnknownProposal(ReplicaId),
+    #[error(
+        "proposal has created_at_ms {created_at_ms}, but replacing the open proposal needs at least {minimum}"
+    )]
+    EarlyProposal { created_at_ms: u64, minimum: u64 },
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
+    #[error(transparent)]
+    Change(#[from] ChangeError),
+}
+
+impl Governance {
+    /// Checks that `record` is valid and not redundant. Its lifetime is checked when a block orders it.
+    pub fn check_record(&self, epochs: &EpochChain, record: &Record) -> Result<(), RecordError> {
+        self.check_relevance(epochs, record, None)?;
+        self.verify_record(epochs, record)
+    }
+
+    /// Runs every check that takes constant time, including the lifetime check if `time_ms` is given.
+    pub(crate) fn check_relevance(
+        &self,
+        epochs: &EpochChain,
+        record: &Record,
+        time_ms: Option<u64>,
+    ) -> Result<(), RecordError> {
+        let membership = epochs.require_membership(self.epoch)?;
+        match record {
+            Record::Proof(proof) => {
+                membership.check_incarnation(proof.get_culprit(), proof.get_epoch())?;
+                (!self.sanctions.has_proof(proof.get_culprit())).then_some(()).ok_or(RecordError::Redundant)
+            }
+            Record::Complaint(complaint) => self.check_complaint(membership, &complaint.statement, time_ms),
+            Record::Rejoin(rejoin) => {
+                self.check_author(membership, rejoin.statement.replica)?;
+                self.schedule.check_rejoin(membership, &rejoin.statement)
+            }
+            Record::Approval(approval) => {
+                self.check_author(membership, approval.statement.approver)?;
+                time_ms.map_or(Ok(()), |time_ms| approval.statement.proposal.check_time(time_ms))?;
+                self.schedule.check_approval(membership, &approval.statement)
+            }
+        }
+    }
+
+    pub(crate) fn check_complaint(
+        &self,
+        membership: &Membership,
+        statement: &ComplaintStatement,
+        time_ms: Option<u64>,
+    ) -> Result<(), RecordError> {
+        statement.validate(membership)?;
+        time_ms.map_or(Ok(()), |time_ms| statement.check_time(time_ms))?;
+        self.check_author(membership, statement.accuser)?;
+        (!self.sanctions.is_redundant(statement)).then_some(()).ok_or(RecordError::Redundant)
+    }
+
+    fn check_author(&self, membership: &Membership, author: ReplicaId) -> Result<(), RecordError> {
+        membership.require_member(author)?;
+        (!self.sanctions.convictions.contains_key(&author))
+            .then_some(())
+            .ok_or(RecordError::Convicted(author))
+    }
+
+    /// Runs the expensive checks: signatures, and the validity of a new proposal's result.
+    pub(crate) fn verify_record(&self, epochs: &EpochChain, record: &Record) -> Result<(), RecordError> {
+        let membership = epochs.require_membership(self.epoch)?;
+        match record {
+            Record::Proof(proof) => proof.verify(epochs)?,
+            Record::Complaint(signed) => {
+                membership.check_signature(signed.statement.accuser, &signed.statement, &signed.signature)?;
+            }
+            Record::Rejoin(signed) => {
+                membership.check_signature(signed.statement.replica, &signed.statement, &signed.signature)?;
+            }
+            Record::Approval(signed) => {
+                let (approver, proposal) = (signed.statement.approver, &signed.statement.proposal);
+                membership.check_signature(approver, &signed.statement, &signed.signature)?;
+                if approver == proposal.proposer {
+                    apply_changes(epochs, membership, &proposal.changes)?;
+                }
+            }
+        }
+        Ok(())
+    }
+}

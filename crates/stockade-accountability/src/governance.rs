@@ -1,0 +1,148 @@
+//! The replicated governance state and its transition function.
+//!
+//! Invariant: the state depends only on the final blocks; the only clock is the block timestamp.
+//! Memory: two complaints per ordered pair of members, and O(1) proposals, requests and sanctions per replica id.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stockade_types::{BlockHeader, Epoch, EpochChain, MemberSet, Membership, Record, ReplicaId};
+
+use crate::{rate_limit::RateLimit, sanctions::Sanctions, schedule::Schedule};
+
+/// Signature checks that one lane's records may cause: 10 per second of block time. The excess is ignored.
+type CheckBudget = RateLimit<100, 64>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Governance {
+    pub(crate) epoch: u64,
+    pub(crate) members: MemberSet,
+    /// Former members whose id has not been given out again.
+    pub(crate) removed: MemberSet,
+    pub(crate) sanctions: Sanctions,
+    pub(crate) schedule: Schedule,
+    /// By the owner of the lane.
+    check_budgets: BTreeMap<ReplicaId, CheckBudget>,
+    /// Before this block time, only a record or a closing block changes the state.
+    deadline_ms: u64,
+}
+
+impl Governance {
+    pub fn new(genesis: &Membership) -> Self {
+        Self {
+            epoch: genesis.epoch.number,
+            members: genesis.members,
+            removed: MemberSet::EMPTY,
+            sanctions: Sanctions::default(),
+            schedule: Schedule::new(genesis),
+            check_budgets: BTreeMap::new(),
+            deadline_ms: u64::MAX,
+        }
+    }
+
+    /// Applies the next final block. `this` keeps its allocation unless the state changes.
+    ///
+    /// # Panics
+    /// If `epochs` lacks the block's epoch, or the epoch that a closing block names.
+    pub fn apply_block(
+        this: &mut Arc<Self>,
+        epochs: &EpochChain,
+        header: &BlockHeader,
+        records: &[(ReplicaId, Bytes)],
+    ) {
+        let get_membership = |epoch| epochs.get_membership(epoch).expect("epochs holds the applied epochs");
+        let time_ms = header.timestamp_ms;
+        let mut is_evaluation_due = time_ms >= this.deadline_ms;
+        if is_evaluation_due {
+            let state = Arc::make_mut(this);
+            state.sanctions.erase_expired(time_ms);
+            state.schedule.erase_expired(time_ms);
+        }
+        for (lane_owner, encoding) in records {
+            is_evaluation_due |= Self::apply_record(this, epochs, time_ms, *lane_owner, encoding);
+        }
+        let mut leader_view = header.view;
+        if header.next_epoch.is_some() {
+            let next = get_membership(this.epoch + 1);
+            Arc::make_mut(this).enter_epoch(next, time_ms);
+            (is_evaluation_due, leader_view) = (true, 0);
+        }
+        if is_evaluation_due {
+            let state = Arc::make_mut(this);
+            let membership = get_membership(state.epoch);
+            state.sanctions.evaluate_thresholds(membership, time_ms);
+            let freeze_at_ms =
+                state.schedule.plan_epoch(epochs, membership, &state.sanctions, leader_view, time_ms);
+            state.deadline_ms = freeze_at_ms
+                .min(state.sanctions.get_next_expiry_ms())
+                .min(state.schedule.get_next_expiry_ms());
+        }
+    }
+
+    /// Returns whether the record was accepted.
+    fn apply_record(
+        this: &mut Arc<Self>,
+        epochs: &EpochChain,
+        time_ms: u64,
+        lane_owner: ReplicaId,
+        encoding: &[u8],
+    ) -> bool {
+        let mut budget = this.check_budgets.get(&lane_owner).copied().unwrap_or_default();
+        if time_ms < budget.get_available_at_ms(2) {
+            return false;
+        }
+        let Ok(record) = Record::decode(encoding) else { return false };
+        if this.check_relevance(epochs, &record, Some(time_ms)).is_err() {
+            return false;
+        }
+        let is_single_check = matches!(record, Record::Complaint(_) | Record::Rejoin(_));
+        budget.consume_tokens(time_ms, if is_single_check { 1 } else { 2 });
+        let state = Arc::make_mut(this);
+        state.check_budgets.insert(lane_owner, budget);
+        if state.verify_record(epochs, &record).is_err() {
+            return false;
+        }
+        match record {
+            Record::Proof(proof) => state.sanctions.insert_proof(proof, time_ms),
+            Record::Complaint(complaint) => state.sanctions.insert_complaint(complaint),
+            Record::Rejoin(rejoin) => state.schedule.insert_rejoin(rejoin.statement, time_ms),
+            Record::Approval(approval) => state.schedule.insert_approval(approval.statement),
+        }
+        true
+    }
+
+    /// Erases what the departed members and incarnations left, before any threshold of `next` is evaluated.
+    fn enter_epoch(&mut self, next: &Membership, time_ms: u64) {
+        let departed = self.members - next.members;
+        let new_incarnations =
+            next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number);
+        for member in new_incarnations {
+            self.sanctions.erase_complaints(member.replica);
+            // A member's own rejoin request lifts no sanction; only operators do.
+            if member.rejoin_nonce.is_none() {
+                self.sanctions.lift_sanctions(member.replica);
+            }
+        }
+        departed.iter().for_each(|replica| self.sanctions.erase_complaints(replica));
+        self.schedule.enter_epoch(next, departed, time_ms);
+        self.removed = (self.removed | departed) - next.members;
+        (self.epoch, self.members) = (next.epoch.number, next.members);
+    }
+
+    /// Returns the epoch that the next closing block must name. It does not change until that block is applied.
+    pub fn get_pending_epoch(&self) -> Option<&Epoch> {
+        self.schedule.get_pending_epoch()
+    }
+
+    /// Returns the members with which no connection is kept: at most `f`.
+    pub fn get_disconnected(&self) -> MemberSet {
+        self.sanctions.disconnected
+    }
+
+    /// Returns the members that do not lead and are the last choice as holders. Together with the disconnected
+    /// members, from which they are distinct, they are at most `f`.
+    pub fn get_demoted(&self) -> MemberSet {
+        self.sanctions.demoted
+    }
+}

@@ -1,0 +1,169 @@
+//! Read-only views of the governance state for the API and the command line.
+
+use serde::{Deserialize, Serialize};
+use stockade_types::{
+    ChangeProposal, Class, Complaint, ComplaintStatement, Digest, EpochChain, Evidence, EvidenceDocument,
+    ReplicaId, Signature, Thresholds,
+};
+
+use crate::Governance;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum MemberState {
+    Active,
+    Demoted,
+    Disconnected,
+    Removed,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MemberStatus {
+    pub replica: ReplicaId,
+    pub state: MemberState,
+}
+
+/// The reply to `GET /v1/evidence`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EvidenceReport {
+    pub epoch: u64,
+    pub complaint_threshold: usize,
+    /// Automatic removals that remain until operators approve another membership.
+    pub removal_budget: u64,
+    /// One per culprit.
+    pub proofs: Vec<ProofReport>,
+    /// The complaints that currently count toward a threshold.
+    pub complaints: Vec<ComplaintReport>,
+    /// The sanctions in force.
+    pub sanctions: Vec<SanctionReport>,
+    /// The newest demotion of each member, if it has ended.
+    pub ended_demotions: Vec<SanctionReport>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProofReport {
+    pub replica: ReplicaId,
+    pub class: Class,
+    pub reason: String,
+    pub document: EvidenceDocument,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComplaintReport {
+    #[serde(flatten)]
+    pub statement: ComplaintStatement,
+    pub signature: Signature,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SanctionReport {
+    pub replica: ReplicaId,
+    /// The member's current state. A convicted member stays `active` while `f` others are disconnected.
+    pub state: MemberState,
+    pub class: Class,
+    pub reason: String,
+    pub since_ms: u64,
+    /// Present for demotions.
+    pub expires_at_ms: Option<u64>,
+    /// The input of `stockade verify`.
+    pub document: EvidenceDocument,
+}
+
+/// The reply to `GET /v1/proposals`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProposalReport {
+    pub epoch: u64,
+    pub quorum: usize,
+    pub proposals: Vec<PendingProposal>,
+    /// Members whose rejoin request is in the log and waits for an epoch change.
+    pub rejoining: Vec<ReplicaId>,
+    pub last_adopted: Option<AdoptedProposal>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PendingProposal {
+    pub id: Digest,
+    pub proposal: ChangeProposal,
+    pub approvers: Vec<ReplicaId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AdoptedProposal {
+    pub id: Digest,
+    pub epoch: u64,
+}
+
+impl Governance {
+    pub fn get_member_state(&self, replica: ReplicaId) -> MemberState {
+        if !self.members.contains(replica) {
+            MemberState::Removed
+        } else if self.get_disconnected().contains(replica) {
+            MemberState::Disconnected
+        } else if self.get_demoted().contains(replica) {
+            MemberState::Demoted
+        } else {
+            MemberState::Active
+        }
+    }
+
+    /// Returns the states of the current and the removed members, in ascending order of id.
+    pub fn get_member_states(&self) -> Vec<MemberStatus> {
+        let replicas = (self.members | self.removed).iter();
+        replicas.map(|replica| MemberStatus { replica, state: self.get_member_state(replica) }).collect()
+    }
+
+    /// Builds the report. Each document contains the epoch proofs that it needs, taken from `epochs`.
+    pub fn build_evidence_report(&self, epochs: &EpochChain) -> EvidenceReport {
+        let describe_sanction = |evidence: &Evidence, since_ms, expires_at_ms| SanctionReport {
+            replica: evidence.get_accused(),
+            state: self.get_member_state(evidence.get_accused()),
+            class: evidence.get_class(),
+            reason: evidence.get_reason_name().into(),
+            since_ms,
+            expires_at_ms,
+            document: EvidenceDocument::new(evidence.clone(), epochs),
+        };
+        let convictions = (self.sanctions.convictions.values())
+            .map(|conviction| describe_sanction(&conviction.evidence, conviction.since_ms, None));
+        let (demotions, ended_demotions): (Vec<_>, _) = (self.sanctions.demotions.values())
+            .map(|demotion| {
+                describe_sanction(&demotion.evidence, demotion.since_ms, Some(demotion.expires_at_ms))
+            })
+            .partition(|report| report.state == MemberState::Demoted);
+        let sanctions: Vec<_> = convictions.chain(demotions).collect();
+        let proofs = (sanctions.iter().filter(|sanction| sanction.class == Class::Provable).cloned()).map(
+            |SanctionReport { replica, class, reason, document, .. }| ProofReport {
+                replica,
+                class,
+                reason,
+                document,
+            },
+        );
+        let complaints = (self.sanctions.tallies.values().flat_map(|tally| tally.values()))
+            .map(|&Complaint { statement, signature }| ComplaintReport { statement, signature });
+        EvidenceReport {
+            epoch: self.epoch,
+            complaint_threshold: Thresholds::from_member_count(self.members.len()).complaint,
+            removal_budget: self.schedule.removal_budget,
+            proofs: proofs.collect(),
+            complaints: complaints.collect(),
+            sanctions,
+            ended_demotions,
+        }
+    }
+
+    pub fn build_proposal_report(&self) -> ProposalReport {
+        let proposals = self.schedule.proposals.values().map(|open| PendingProposal {
+            id: open.proposal.compute_digest(),
+            proposal: ChangeProposal::clone(&open.proposal),
+            approvers: open.approvers.iter().collect(),
+        });
+        ProposalReport {
+            epoch: self.epoch,
+            quorum: Thresholds::from_member_count(self.members.len()).quorum,
+            proposals: proposals.collect(),
+            rejoining: self.schedule.rejoin_requests.keys().copied().collect(),
+            last_adopted: self.schedule.last_adoption.map(|(epoch, id)| AdoptedProposal { id, epoch }),
+        }
+    }
+}

@@ -1,0 +1,291 @@
+//! Decides what the next epoch contains and when it is frozen.
+//!
+//! Invariant: a frozen epoch is valid and does not change until a closing block adopts it. Automatic removals stay
+//! within the `f` of the last membership that operators approved, and leave at least [`MIN_MEMBERS`].
+//! Rationale: each epoch change pauses ordering for about three one-way delays, so changes that members can cause
+//! without a quorum are coalesced and rate-limited.
+//! Memory: one proposal, one rejoin request and one backoff per member.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{
+    ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, MIN_MEMBERS,
+    MemberSet, Membership, RejoinStatement, ReplicaId,
+};
+
+use crate::{
+    RecordError,
+    changes::{apply_changes, create_successor, remove_member},
+    rate_limit::RateLimit,
+    sanctions::Sanctions,
+};
+
+/// Time for which a rejoin request waits for others.
+const REJOIN_COALESCING_MS: u64 = 500;
+/// Time for which a removal waits for others. The member is disconnected meanwhile.
+const REMOVAL_COALESCING_MS: u64 = 2_000;
+/// Minimum time from a member's rejoin to its next one. It doubles with each repeat.
+const BASE_REJOIN_BACKOFF_MS: u64 = 5_000;
+const MAX_REJOIN_DOUBLINGS: u32 = 7;
+/// A rejoin that follows the member's last by more than this time counts as a first one.
+const REJOIN_MEMORY_MS: u64 = 3_600_000;
+/// Minimum difference in `created_at_ms` between a proposal and the one that it replaces.
+const PROPOSAL_INTERVAL_MS: u64 = 1_000;
+
+/// Epoch changes without an operator change: one per 30 s. The second token is reserved for rejoins.
+const AUTOMATIC_EPOCH_BURST: u64 = 2;
+type AutomaticEpochLimit = RateLimit<30_000, AUTOMATIC_EPOCH_BURST>;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct OpenProposal {
+    pub proposal: Arc<ChangeProposal>,
+    pub approvers: MemberSet,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RejoinRequest {
+    nonce: Digest,
+    /// The end of the member's backoff, or the block time of the request if that is later.
+    pub eligible_at_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct LastRejoin {
+    time_ms: u64,
+    repeat_count: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct PendingEpoch {
+    epoch: Arc<Epoch>,
+    /// The operator change that it contains.
+    proposal: Option<Arc<ChangeProposal>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Schedule {
+    pending: Option<PendingEpoch>,
+    /// By proposer.
+    pub proposals: BTreeMap<ReplicaId, OpenProposal>,
+    pub rejoin_requests: BTreeMap<ReplicaId, RejoinRequest>,
+    last_rejoins: BTreeMap<ReplicaId, LastRejoin>,
+    /// The newest epoch that contains an operator change, and the id of that proposal.
+    pub last_adoption: Option<(u64, Digest)>,
+    /// Automatic removals that remain until operators approve another membership.
+    pub removal_budget: u64,
+    automatic_epochs: AutomaticEpochLimit,
+}
+
+fn is_membership_change(change: &Change) -> bool {
+    matches!(
+        change,
+        Change::Add { .. } | Change::Remove { .. } | Change::Replace { .. } | Change::Reinstate { .. }
+    )
+}
+
+impl Schedule {
+    pub fn new(genesis: &Membership) -> Self {
+        Self {
+            pending: None,
+            proposals: BTreeMap::new(),
+            rejoin_requests: BTreeMap::new(),
+            last_rejoins: BTreeMap::new(),
+            last_adoption: None,
+            removal_budget: genesis.thresholds.max_faulty as u64,
+            automatic_epochs: AutomaticEpochLimit::default(),
+        }
+    }
+
+    pub fn get_pending_epoch(&self) -> Option<&Epoch> {
+        self.pending.as_ref().map(|pending| pending.epoch.as_ref())
+    }
+
+    pub fn check_rejoin(
+        &self,
+        membership: &Membership,
+        statement: &RejoinStatement,
+    ) -> Result<(), RecordError> {
+        let &RejoinStatement { epoch, replica, nonce } = statement;
+        let current_epoch = membership.epoch.number;
+        membership.check_incarnation(replica, epoch)?;
+        if epoch != current_epoch {
+            return Err(RecordError::OutdatedRejoin { epoch, current_epoch });
+        }
+        // The first request stays, so that a replayed request cannot displace a newer one again and again.
+        let is_redundant = self.rejoin_requests.contains_key(&replica)
+            || membership.require_member(replica)?.rejoin_nonce == Some(nonce);
+        (!is_redundant).then_some(()).ok_or(RecordError::Redundant)
+    }
+
+    pub fn insert_rejoin(&mut self, statement: RejoinStatement, time_ms: u64) {
+        let backoff_end_ms = self.last_rejoins.get(&statement.replica).map_or(0, |last| {
+            last.time_ms.saturating_add(BASE_REJOIN_BACKOFF_MS << last.repeat_count.min(MAX_REJOIN_DOUBLINGS))
+        });
+        let request = RejoinRequest { nonce: statement.nonce, eligible_at_ms: backoff_end_ms.max(time_ms) };
+        self.rejoin_requests.insert(statement.replica, request);
+    }
+
+    pub fn check_approval(
+        &self,
+        membership: &Membership,
+        statement: &ApprovalStatement,
+    ) -> Result<(), RecordError> {
+        let ApprovalStatement { approver, proposal } = statement;
+        let &ChangeProposal { base_epoch, proposer, created_at_ms, .. } = proposal;
+        let operator_epoch = self.last_adoption.map_or(0, |(epoch, _)| epoch);
+        if base_epoch < operator_epoch {
+            return Err(RecordError::OutdatedProposal { base_epoch, operator_epoch });
+        }
+        if base_epoch > membership.epoch.number {
+            return Err(EvidenceError::UnknownEpoch {
+                epoch: base_epoch,
+                newest_known: membership.epoch.number,
+            }
+            .into());
+        }
+        match self.proposals.get(&proposer) {
+            Some(open) if *open.proposal == *proposal => {
+                (!open.approvers.contains(*approver)).then_some(()).ok_or(RecordError::Redundant)
+            }
+            _ if *approver != proposer => Err(RecordError::UnknownProposal(proposer)),
+            Some(open) => {
+                let minimum = open.proposal.created_at_ms.saturating_add(PROPOSAL_INTERVAL_MS);
+                (created_at_ms >= minimum)
+                    .then_some(())
+                    .ok_or(RecordError::EarlyProposal { created_at_ms, minimum })
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub fn insert_approval(&mut self, ApprovalStatement { approver, proposal }: ApprovalStatement) {
+        if approver == proposal.proposer {
+            let open =
+                OpenProposal { proposal: Arc::new(proposal), approvers: MemberSet::EMPTY.with(approver) };
+            self.proposals.insert(approver, open);
+        } else if let Some(open) = self.proposals.get_mut(&proposal.proposer) {
+            open.approvers.insert(approver);
+        }
+    }
+
+    pub fn erase_expired(&mut self, time_ms: u64) {
+        self.proposals.retain(|_, open| open.proposal.get_expiry_ms() > time_ms);
+    }
+
+    pub fn get_next_expiry_ms(&self) -> u64 {
+        self.proposals.values().map(|open| open.proposal.get_expiry_ms()).min().unwrap_or(u64::MAX)
+    }
+
+    pub fn enter_epoch(&mut self, next: &Membership, departed: MemberSet, time_ms: u64) {
+        match self.pending.take().and_then(|pending| pending.proposal) {
+            Some(proposal) => {
+                self.last_adoption = Some((next.epoch.number, proposal.compute_digest()));
+                self.proposals.clear();
+                if proposal.changes.iter().any(is_membership_change) {
+                    self.removal_budget = next.thresholds.max_faulty as u64;
+                }
+            }
+            None => {
+                self.removal_budget = self.removal_budget.saturating_sub(departed.len() as u64);
+                self.automatic_epochs.consume_tokens(time_ms, 1);
+            }
+        }
+        self.rejoin_requests.retain(|&replica, _| !departed.contains(replica));
+        for member in next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number) {
+            self.rejoin_requests.remove(&member.replica);
+            let last_rejoin = self.last_rejoins.remove(&member.replica);
+            if member.rejoin_nonce.is_some() {
+                let repeat_count = last_rejoin
+                    .filter(|last| time_ms.saturating_sub(last.time_ms) <= REJOIN_MEMORY_MS)
+                    .map_or(0, |last| last.repeat_count.saturating_add(1));
+                self.last_rejoins.insert(member.replica, LastRejoin { time_ms, repeat_count });
+            }
+        }
+    }
+
+    /// Freezes the next epoch if a change is due. Otherwise returns the block time at which one will be.
+    pub fn plan_epoch(
+        &mut self,
+        epochs: &EpochChain,
+        membership: &Membership,
+        sanctions: &Sanctions,
+        view: u64,
+        time_ms: u64,
+    ) -> u64 {
+        let unconvicted = membership.members - sanctions.convictions.keys().copied().collect();
+        self.rejoin_requests.retain(|&replica, _| unconvicted.contains(replica));
+        self.proposals.values_mut().for_each(|open| open.approvers = open.approvers & unconvicted);
+        if self.pending.is_some() {
+            return u64::MAX;
+        }
+        let mut approved =
+            self.proposals.values().filter(|open| open.approvers.len() >= membership.thresholds.quorum);
+        let operator_change = approved.find_map(|open| {
+            Some((
+                apply_changes(epochs, membership, &open.proposal.changes).ok()?,
+                Some(open.proposal.clone()),
+            ))
+        });
+        let (mut epoch, proposal) = match operator_change {
+            Some(operator_change) => operator_change,
+            None => {
+                let removals = self.select_removals(membership, sanctions);
+                let due_at_ms = self.get_due_time_ms(&removals);
+                if time_ms < due_at_ms {
+                    return due_at_ms;
+                }
+                let mut epoch = create_successor(membership);
+                removals.iter().for_each(|&(_, replica)| remove_member(&mut epoch, replica));
+                (epoch, None)
+            }
+        };
+        for member in epoch.members.iter_mut().filter(|member| member.incarnation != epoch.number) {
+            let request = self.rejoin_requests.get(&member.replica);
+            if let Some(request) = request.filter(|request| request.eligible_at_ms <= time_ms) {
+                (member.incarnation, member.rejoin_nonce) = (epoch.number, Some(request.nonce));
+            }
+        }
+        let mut changes = proposal.iter().flat_map(|proposal| &proposal.changes);
+        if !changes.any(|change| matches!(change, Change::SetLeaderOrder { .. })) {
+            rotate_leader_order(&mut epoch, membership, view, unconvicted - sanctions.demoted);
+        }
+        self.pending = Some(PendingEpoch { epoch: Arc::new(epoch), proposal });
+        u64::MAX
+    }
+
+    /// Returns the disconnected members that may be removed, each with the time of its conviction, earliest first.
+    fn select_removals(&self, membership: &Membership, sanctions: &Sanctions) -> Vec<(u64, ReplicaId)> {
+        let disconnected = sanctions.disconnected.iter();
+        let mut removals: Vec<_> =
+            disconnected.map(|replica| (sanctions.convictions[&replica].since_ms, replica)).collect();
+        removals.sort_unstable();
+        removals.truncate((self.removal_budget as usize).min(membership.members.len() - MIN_MEMBERS));
+        removals
+    }
+
+    fn get_due_time_ms(&self, removals: &[(u64, ReplicaId)]) -> u64 {
+        let limit = &self.automatic_epochs;
+        let rejoin_times = (self.rejoin_requests.values()).map(|request| {
+            request.eligible_at_ms.saturating_add(REJOIN_COALESCING_MS).max(limit.get_available_at_ms(1))
+        });
+        let removal_times = removals.iter().map(|(since_ms, _)| {
+            since_ms
+                .saturating_add(REMOVAL_COALESCING_MS)
+                .max(limit.get_available_at_ms(AUTOMATIC_EPOCH_BURST))
+        });
+        rejoin_times.chain(removal_times).min().unwrap_or(u64::MAX)
+    }
+}
+
+/// Makes the leader of `view` the leader of view 0 of `next`, so that an epoch change needs no view change. A
+/// leader that leaves, starts a new incarnation or is not in `eligible` is passed over for its successor.
+fn rotate_leader_order(next: &mut Epoch, membership: &Membership, view: u64, eligible: MemberSet) {
+    let offsets = 0..membership.epoch.leader_order.len() as u64;
+    let first_index = offsets
+        .map(|offset| membership.get_leader(view.wrapping_add(offset)))
+        .filter(|&leader| eligible.contains(leader))
+        .filter(|&leader| next.get_member(leader).is_some_and(|member| member.incarnation != next.number))
+        .find_map(|leader| next.leader_order.iter().position(|&candidate| candidate == leader));
+    next.leader_order.rotate_left(first_index.unwrap_or(0));
+}

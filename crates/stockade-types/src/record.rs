@@ -1,0 +1,168 @@
+//! Governance records: what the log carries besides messages.
+//!
+//! Invariant: every record is signed by its author, so it means the same in any lane.
+//! Bound: [`MAX_RECORD_BYTES`] and at most two signatures per record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Complaint, Digest, EvidenceError, Membership, Parameters, Proof, PublicKey, ReplicaId, SecretKey,
+    Signature, Statement, complaint::check_record_time,
+};
+
+/// Upper bound on an encoded record.
+pub const MAX_RECORD_BYTES: usize = 8 << 10;
+/// Time from the creation of a change proposal to its expiry: seven days.
+pub const PROPOSAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+#[expect(clippy::large_enum_variant, reason = "records are few and short-lived")]
+pub enum Record {
+    Proof(Proof),
+    Complaint(Complaint),
+    Rejoin(Rejoin),
+    Approval(Approval),
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum RecordDecodeError {
+    #[error("record of {0} bytes exceeds the limit of {MAX_RECORD_BYTES} bytes")]
+    TooLarge(usize),
+    #[error("record is malformed: {0}")]
+    Malformed(String),
+}
+
+impl Record {
+    pub fn decode(encoding: &[u8]) -> Result<Self, RecordDecodeError> {
+        if encoding.len() > MAX_RECORD_BYTES {
+            return Err(RecordDecodeError::TooLarge(encoding.len()));
+        }
+        borsh::from_slice(encoding).map_err(|error| RecordDecodeError::Malformed(error.to_string()))
+    }
+
+    /// Creates a request that is valid only in the epoch of `membership`.
+    pub fn create_rejoin(
+        key: &SecretKey,
+        membership: &Membership,
+        replica: ReplicaId,
+        nonce: Digest,
+    ) -> Self {
+        let statement = RejoinStatement { epoch: membership.epoch.number, replica, nonce };
+        Self::Rejoin(Rejoin { signature: key.sign_statement(membership.group_id, &statement), statement })
+    }
+
+    /// Creates an approval. The proposer's own approval opens the proposal.
+    pub fn create_approval(
+        key: &SecretKey,
+        group_id: Digest,
+        approver: ReplicaId,
+        proposal: ChangeProposal,
+    ) -> Self {
+        let statement = ApprovalStatement { approver, proposal };
+        Self::Approval(Approval { signature: key.sign_statement(group_id, &statement), statement })
+    }
+}
+
+/// Asks for a new incarnation, because the member's signing state is lost or stale.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RejoinStatement {
+    pub epoch: u64,
+    pub replica: ReplicaId,
+    pub nonce: Digest,
+}
+
+impl Statement for RejoinStatement {
+    const DOMAIN: &'static str = "stockade/rejoin";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Rejoin {
+    pub statement: RejoinStatement,
+    pub signature: Signature,
+}
+
+/// One step of an operator change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(tag = "kind", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    Add {
+        replica: ReplicaId,
+        public_key: PublicKey,
+        peer_address: String,
+        api_address: String,
+    },
+    Remove {
+        replica: ReplicaId,
+    },
+    /// Gives the id of a member to a new host with a new key.
+    Replace {
+        replica: ReplicaId,
+        public_key: PublicKey,
+        peer_address: String,
+        api_address: String,
+    },
+    /// Lifts the sanctions of a member, or adds a removed member again with its last key and addresses.
+    Reinstate {
+        replica: ReplicaId,
+    },
+    Rekey {
+        replica: ReplicaId,
+        public_key: PublicKey,
+    },
+    SetAddresses {
+        replica: ReplicaId,
+        peer_address: String,
+        api_address: String,
+    },
+    SetParameters {
+        parameters: Parameters,
+    },
+    SetLeaderOrder {
+        leader_order: Vec<ReplicaId>,
+    },
+}
+
+/// Changes that take effect together once a quorum has approved them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ChangeProposal {
+    /// The epoch that the proposer saw. An operator change in any later epoch cancels the proposal.
+    pub base_epoch: u64,
+    pub proposer: ReplicaId,
+    /// A member's newer proposal replaces its older one.
+    pub created_at_ms: u64,
+    pub changes: Vec<Change>,
+}
+
+impl ChangeProposal {
+    /// Returns the id by which operators refer to the proposal.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::of_value("stockade/proposal", self)
+    }
+
+    pub fn get_expiry_ms(&self) -> u64 {
+        self.created_at_ms.saturating_add(PROPOSAL_LIFETIME_MS)
+    }
+
+    /// Checks that the proposal can be approved at block time `time_ms`.
+    pub fn check_time(&self, time_ms: u64) -> Result<(), EvidenceError> {
+        check_record_time(self.created_at_ms, self.get_expiry_ms(), time_ms)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ApprovalStatement {
+    pub approver: ReplicaId,
+    pub proposal: ChangeProposal,
+}
+
+impl Statement for ApprovalStatement {
+    const DOMAIN: &'static str = "stockade/approval";
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Approval {
+    pub statement: ApprovalStatement,
+    pub signature: Signature,
+}
