@@ -11,8 +11,9 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
-use stockade_types::{Digest, Parameters, ReplicaId};
+use stockade_types::{Digest, Parameters, PublicKey, ReplicaId};
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = 512 << 20;
@@ -167,6 +168,11 @@ impl NodeConfig {
             return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
         }
         Ok(self.to_transport_limits(&Parameters::default()).validate()?)
+    }
+
+    pub fn to_storage_config(&self, public_key: PublicKey) -> StorageConfig {
+        let default = StorageConfig::new(&self.data_directory, self.group_id, public_key);
+        StorageConfig { max_disk_bytes: self.max_disk_bytes.unwrap_or(default.max_disk_bytes), ..default }
     }
 
     pub fn to_transport_limits(&self, parameters: &Parameters) -> Limits {

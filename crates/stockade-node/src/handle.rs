@@ -12,6 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use stockade_accountability::Governance;
 use stockade_replica::{Admission, RecordRejection, ReplicaStatus};
 use stockade_transport::{PeerStats, Waker};
 use stockade_types::{DeliveredBlock, Digest, EpochChain, Message, ReplicaId};
@@ -33,6 +34,8 @@ pub struct NodeSnapshot {
     pub status: ReplicaStatus,
     /// The epochs of the delivered log. Replaced before the delivery of each closing block.
     pub epochs: EpochChain,
+    /// Sanctions and tallies at the delivered height.
+    pub governance: Arc<Governance>,
     /// Transport counters of each peer.
     pub links: Vec<(ReplicaId, PeerStats)>,
     pub is_space_low: bool,

@@ -10,6 +10,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use stockade_storage::StorageError;
 use stockade_types::{
     Digest, Epoch, EpochChain, EpochError, FORMAT_VERSION, GroupFile, Member, Parameters, PublicKey,
     ReplicaId, ReplicaIdError, SecretKey,
@@ -37,6 +38,8 @@ pub enum SetupError {
     Config(#[from] ConfigError),
     #[error(transparent)]
     Identity(#[from] IdentityError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
 }
 
 /// The public description of a new group. A member's replica id is its index in `members`.
@@ -143,9 +146,8 @@ pub fn initialize_replica(config_path: &Path, config: &NodeConfig) -> Result<(),
         return Err(SetupError::Exists(config_path.into()));
     }
     let resolved = config.clone().resolve_paths(config_path);
-    load_identity(&resolved)?;
-    fs::create_dir_all(&resolved.data_directory)
-        .map_err(|cause| SetupError::Create { path: resolved.data_directory.clone(), cause })?;
+    let (key, _) = load_identity(&resolved)?;
+    stockade_storage::initialize(&resolved.to_storage_config(key.get_public_key()))?;
     create_file(config_path, 0o644, &config.to_toml()?)
 }
 
