@@ -52,7 +52,8 @@ pub struct GroupSpec {
     pub members: Vec<MemberSpec>,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, serde::Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct MemberSpec {
     pub public_key: PublicKey,
     pub peer_address: String,

@@ -1,1 +1,61 @@
-fn main() {}
+//! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
+
+mod options;
+mod output;
+mod setup;
+mod verify;
+
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+
+/// A messaging layer for Byzantine replica groups.
+#[derive(Parser)]
+#[command(version, after_help = "Example:\n  stockade dev --replicas 13 --rate 4000")]
+struct CommandLine {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Init(setup::InitArguments),
+    Keygen(setup::KeygenArguments),
+    /// Create or update a group file
+    #[command(subcommand, after_help = "Example:\n  stockade group update --group group.toml")]
+    Group(GroupCommand),
+    /// Set up a replica on its own host
+    #[command(subcommand, after_help = setup::REPLICA_INIT_EXAMPLE)]
+    Replica(ReplicaCommand),
+    Verify(verify::VerifyArguments),
+}
+
+#[derive(Subcommand)]
+enum GroupCommand {
+    Create(setup::GroupCreateArguments),
+}
+
+#[derive(Subcommand)]
+enum ReplicaCommand {
+    Init(setup::ReplicaInitArguments),
+}
+
+fn run_command(command: Command) -> anyhow::Result<()> {
+    match command {
+        Command::Init(arguments) => setup::run_init(arguments),
+        Command::Keygen(arguments) => setup::run_keygen(arguments),
+        Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),
+        Command::Replica(ReplicaCommand::Init(arguments)) => setup::run_replica_init(arguments),
+        Command::Verify(arguments) => verify::run_verify(arguments),
+    }
+}
+
+fn main() -> ExitCode {
+    match run_command(CommandLine::parse().command) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            output::print_progress(format_args!("error: {error:#}"));
+            ExitCode::FAILURE
+        }
+    }
+}

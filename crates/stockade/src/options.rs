@@ -1,0 +1,107 @@
+//! Options that several commands share.
+
+use std::{
+    io::Read,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use serde::{Serialize, de::DeserializeOwned};
+use stockade_node::NodeConfig;
+use stockade_types::{EpochChain, GroupFile, MAX_MEMBERS, MIN_MEMBERS, Parameters, ReplicaId};
+
+#[derive(clap::Args)]
+pub struct GroupOption {
+    /// The group file
+    #[arg(long, value_name = "FILE")]
+    pub group: PathBuf,
+}
+
+impl GroupOption {
+    pub fn read_epochs(&self) -> anyhow::Result<EpochChain> {
+        Ok(GroupFile::read_from(&self.group)?.epochs)
+    }
+}
+
+/// What all members of a new group agree on, besides each other's keys and addresses.
+#[derive(clap::Args)]
+pub struct GroupSettings {
+    /// Name of the group, shown by `status`
+    #[arg(long, default_value = "stockade")]
+    pub name: String,
+    /// A group parameter, such as block_interval_ms=10; repeatable
+    #[arg(long = "parameter", value_name = "KEY=VALUE")]
+    parameters: Vec<String>,
+    /// Replicas in the order in which they lead [default: ascending ids]
+    #[arg(long, value_name = "ID,ID,...", value_delimiter = ',', value_parser = parse_replica_id)]
+    pub leader_order: Vec<ReplicaId>,
+}
+
+impl GroupSettings {
+    pub fn override_parameters(&self, parameters: Parameters) -> anyhow::Result<Parameters> {
+        apply_assignments(parameters, "--parameter", &self.parameters)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct ConfigSettings {
+    /// A key of config.toml, such as max_disk_bytes=10_000_000_000 or transport.tick_us=1000; repeatable
+    #[arg(long = "set", value_name = "KEY=VALUE")]
+    assignments: Vec<String>,
+}
+
+impl ConfigSettings {
+    pub fn override_config(&self, config: NodeConfig) -> anyhow::Result<NodeConfig> {
+        apply_assignments(config, "--set", &self.assignments)
+    }
+}
+
+/// Applies each assignment, a line of TOML, to the serialized form of `value`.
+fn apply_assignments<T: Serialize + DeserializeOwned>(
+    value: T,
+    option: &str,
+    assignments: &[String],
+) -> anyhow::Result<T> {
+    assignments.iter().try_fold(value, |value, assignment| {
+        let mut table = toml::Table::try_from(value)?;
+        let update =
+            assignment.parse().with_context(|| format!("{option} {assignment} is not a TOML assignment"))?;
+        merge_tables(&mut table, update);
+        table.try_into().with_context(|| format!("{option} {assignment}"))
+    })
+}
+
+fn merge_tables(table: &mut toml::Table, update: toml::Table) {
+    for (key, value) in update {
+        match (table.get_mut(&key), value) {
+            (Some(toml::Value::Table(inner)), toml::Value::Table(update)) => merge_tables(inner, update),
+            (_, value) => drop(table.insert(key, value)),
+        }
+    }
+}
+
+pub fn parse_replica_id(text: &str) -> anyhow::Result<ReplicaId> {
+    Ok(text.trim().parse::<u64>()?.try_into()?)
+}
+
+pub fn parse_replica_count(text: &str) -> anyhow::Result<usize> {
+    let replica_count = text.parse()?;
+    ensure!(
+        (MIN_MEMBERS..=MAX_MEMBERS).contains(&replica_count),
+        "a group has {MIN_MEMBERS} to {MAX_MEMBERS} replicas"
+    );
+    Ok(replica_count)
+}
+
+/// Reads the file at `path`, or standard input if `path` is `-`.
+pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
+    let read_bytes = || {
+        let source: Box<dyn Read> =
+            if path == "-" { Box::new(std::io::stdin()) } else { Box::new(std::fs::File::open(path)?) };
+        let mut bytes = Vec::new();
+        source.take(max_bytes as u64 + 1).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let bytes = read_bytes().with_context(|| format!("cannot read {}", path.display()))?;
+    ensure!(bytes.len() <= max_bytes, "{} exceeds the limit of {max_bytes} bytes", path.display());
+    Ok(bytes)
+}

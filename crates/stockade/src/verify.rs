@@ -1,0 +1,188 @@
+//! `verify`: checks a receipt, a proof or a complaint certificate against a group file, without the network.
+//!
+//! Invariant: every value that is printed comes from the verified proof, and a document field that contradicts
+//! the proof fails the verification.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use anyhow::{Context, bail, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde::Deserialize;
+use serde_json::{Value, json};
+use stockade_types::{
+    Digest, EpochChain, EpochProof, EvidenceDocument, MAX_PAYLOAD_BYTES, Message, Receipt, ReceiptError,
+    Verdict,
+};
+
+use crate::{
+    options::{GroupOption, read_input},
+    output::OutputFormat,
+};
+
+const MAX_DOCUMENT_BYTES: usize = 64 << 20;
+
+/// Verify a receipt, a proof or a complaint certificate offline
+#[derive(clap::Args)]
+#[command(after_help = r#"Example:
+  curl -s http://127.0.0.1:7000/v1/messages -d '{"payload": "aGVsbG8="}' > receipt.json
+  stockade verify --group group.toml --payload hello receipt.json"#)]
+pub struct VerifyArguments {
+    #[command(flatten)]
+    group: GroupOption,
+    /// JSON: the reply to a submission or a lookup, or a document from /v1/evidence; - for standard input
+    document: PathBuf,
+    /// The reply to GET /v1/epochs, for a document of an epoch that the group file does not have yet
+    #[arg(long, value_name = "FILE")]
+    epochs: Option<PathBuf>,
+    /// Also check that the receipt is for a message with this text as its payload
+    #[arg(long, value_name = "TEXT")]
+    payload: Option<String>,
+    /// Like --payload, with the content of a file
+    #[arg(long, value_name = "FILE", conflicts_with = "payload")]
+    payload_file: Option<PathBuf>,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+/// The fields of a reply that the receipt proves.
+#[derive(Deserialize)]
+struct ReceiptDocument {
+    receipt: String,
+    message_id: Option<Digest>,
+    index: Option<u64>,
+    height: Option<u64>,
+    nonce: Option<String>,
+    expires_at_ms: Option<u64>,
+    payload: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct EpochsDocument {
+    proofs: Vec<EpochProof>,
+}
+
+fn read_json(path: &Path) -> anyhow::Result<Value> {
+    let bytes = read_input(path, MAX_DOCUMENT_BYTES)?;
+    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
+    serde_json::from_slice(text).with_context(|| format!("{} is not UTF-8 JSON", path.display()))
+}
+
+fn decode_field(name: &str, text: &str) -> anyhow::Result<Vec<u8>> {
+    BASE64_STANDARD.decode(text).with_context(|| format!("{name} is not base64"))
+}
+
+fn append_epochs(epochs: &mut EpochChain, document: Value) -> anyhow::Result<()> {
+    let proofs = EpochsDocument::deserialize(document)?.proofs;
+    Ok(proofs.into_iter().try_for_each(|proof| epochs.append_proof(Arc::new(proof)))?)
+}
+
+pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
+    let mut epochs = arguments.group.read_epochs()?;
+    if let Some(path) = &arguments.epochs {
+        append_epochs(&mut epochs, read_json(path)?)
+            .with_context(|| format!("--epochs {}", path.display()))?;
+    }
+    let payload = match &arguments.payload_file {
+        Some(path) => Some(read_input(path, MAX_PAYLOAD_BYTES)?),
+        None => arguments.payload.map(String::into_bytes),
+    };
+    let (result, text) =
+        verify_document(&read_json(&arguments.document)?, &epochs, payload).with_context(|| {
+            format!(
+                "{} does not verify with group file {}",
+                arguments.document.display(),
+                arguments.group.group.display()
+            )
+        })?;
+    arguments.format.print_result(&result, text)
+}
+
+fn verify_document(
+    document: &Value,
+    epochs: &EpochChain,
+    payload: Option<Vec<u8>>,
+) -> anyhow::Result<(Value, String)> {
+    if document.get("receipt").is_some() {
+        return verify_receipt(ReceiptDocument::deserialize(document)?, epochs, payload);
+    }
+    let evidence = document.get("document").unwrap_or(document);
+    ensure!(
+        evidence.get("evidence").is_some(),
+        r#"the document has neither a "receipt" nor an "evidence" field"#
+    );
+    ensure!(payload.is_none(), "--payload and --payload-file apply only to a receipt");
+    let verdict = EvidenceDocument::deserialize(evidence)?.verify(epochs)?;
+    let Verdict { replica, public_key, epoch, class, reason, .. } = &verdict;
+    let text = format!(
+        "Valid evidence against replica {replica} (public key {public_key}) in epoch {epoch}: {reason} ({class:?})"
+    );
+    let mut result = serde_json::to_value(&verdict)?;
+    for (name, proven) in result.as_object().into_iter().flatten() {
+        if let Some(stated) = document.get(name).filter(|&stated| stated != proven) {
+            bail!("{name} is {stated}, but the evidence proves {proven}");
+        }
+    }
+    (result["valid"], result["kind"]) = (true.into(), "evidence".into());
+    Ok((result, text))
+}
+
+fn check_field<T: PartialEq + std::fmt::Display>(
+    name: &str,
+    stated: Option<T>,
+    proven: T,
+) -> anyhow::Result<()> {
+    match stated {
+        Some(stated) if stated != proven => bail!("{name} is {stated}, but the receipt proves {proven}"),
+        _ => Ok(()),
+    }
+}
+
+fn verify_receipt(
+    document: ReceiptDocument,
+    epochs: &EpochChain,
+    expected_payload: Option<Vec<u8>>,
+) -> anyhow::Result<(Value, String)> {
+    let receipt: Receipt =
+        borsh::from_slice(&decode_field("receipt", &document.receipt)?).context("receipt is malformed")?;
+    let summary = match receipt.verify(epochs) {
+        Err(error @ ReceiptError::UnknownEpoch { .. }) => {
+            bail!("{error}; run `stockade group update` or pass --epochs")
+        }
+        result => result?,
+    };
+    let (message_id, index, height) = (receipt.inclusion.message_id, receipt.inclusion.index, summary.height);
+    check_field("message_id", document.message_id, message_id)?;
+    check_field("index", document.index, index)?;
+    check_field("height", document.height, height)?;
+
+    let stated_payload = document.payload.map(|text| decode_field("payload", &text)).transpose()?;
+    let payloads: Vec<_> = expected_payload.into_iter().chain(stated_payload).collect();
+    for payload in &payloads {
+        let (Some(nonce), Some(expires_at_ms)) = (&document.nonce, document.expires_at_ms) else {
+            bail!("checking the payload needs the fields nonce and expires_at_ms");
+        };
+        let message =
+            Message::new(epochs.get_group_id(), &decode_field("nonce", nonce)?, expires_at_ms, payload)?;
+        check_field("the id of nonce, expires_at_ms and payload", Some(message.get_id()), message_id)?;
+    }
+
+    let (epoch, signature_count) =
+        (receipt.proof.certificate.block.epoch, receipt.proof.certificate.signatures.len());
+    let payload_note = match payloads.is_empty() {
+        true => "Payload, nonce and expiry were not checked; pass --payload or --payload-file.",
+        false => "Payload, nonce and expiry match the message id.",
+    };
+    let text = format!(
+        "Valid receipt: message {message_id} has index {index} at height {height}, \
+         signed by {signature_count} members of epoch {epoch}.\n{payload_note}"
+    );
+    let result = json!({
+        "valid": true, "kind": "receipt", "message_id": message_id, "index": index, "height": height, "epoch": epoch,
+        "timestamp_ms": summary.timestamp_ms, "signature_count": signature_count,
+        "is_payload_checked": !payloads.is_empty(),
+    });
+    Ok((result, text))
+}
