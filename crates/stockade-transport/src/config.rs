@@ -1,4 +1,4 @@
-//! Transport parameters, their validation, and the memory bound that follows from them.
+//! Transport parameters and their validation.
 
 use std::{fmt, io, net::SocketAddr, time::Duration};
 
@@ -56,7 +56,7 @@ pub struct Limits {
     pub peer_packets_per_s: u64,
     /// [`Channel::Datagram`] frames from one member. The excess is dropped.
     pub peer_datagrams_per_s: u64,
-    /// Handshakes accepted from one member, and separately from all unadvertised addresses together.
+    /// Handshakes accepted from one member. All unadvertised addresses together get five times as many.
     pub peer_handshakes_per_s: u64,
     /// Replaces `peer_bytes_per_s` for reads from a throttled member.
     pub throttled_bytes_per_s: u64,
@@ -155,7 +155,7 @@ impl Limits {
     }
 }
 
-/// The transport could not start, or could not apply a membership.
+/// The transport could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum TransportError {
     #[error("transport limit {parameter} is {value}, outside the range {minimum} to {maximum}")]

@@ -1,57 +1,346 @@
-//! Interface of the transport. It has no links yet: every frame is refused.
+//! The public interface: membership, the read pass and the flush.
+//!
+//! Invariant: a packet is charged to the socket from which it was read before it is parsed. A socket whose quota
+//! is exhausted is not read, so a flood overflows only its own kernel queue and costs the event loop nothing.
 
-use std::{net::SocketAddr, time::Instant};
+use std::{
+    collections::VecDeque,
+    io,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
-use stockade_types::{Channel, ReplicaId};
+use stockade_types::{Channel, MAX_MEMBERS, ReplicaId};
 
-use crate::{Event, PeerConfig, PeerStats, TransportConfig, TransportError};
+use crate::{
+    Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
+    context::Context,
+    datagram::DatagramEncoder,
+    link::LinkError,
+    peer::Peer,
+    poller::Poller,
+    quic::parse_sender,
+    quota::{ReadQuota, create_handshake_quota},
+    scheduler::{Scheduler, create_budget},
+    socket::Socket,
+    tls::Identity,
+};
 
-/// Interrupts [`Transport::wait`] from another thread.
-#[derive(Clone, Debug)]
-pub struct Waker(());
+/// The poller's token for the listen socket. A member's socket has its id as token.
+const LISTEN_TOKEN: usize = MAX_MEMBERS;
+const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A read pass ends after this much input, so that the application runs and replies.
+const MAX_PASS_BYTES: usize = 1 << 20;
+/// Counted for each read, so that small packets also end a pass.
+const READ_COST_BYTES: usize = 1024;
+/// After a pass of this size the next wake-up is amortized already, so it does not wait for the tick.
+const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
+/// Reads per socket double in each turn of a pass, up to this count.
+const MAX_READS_PER_TURN: usize = 32;
+const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
-impl Waker {
-    /// Makes the current or next `wait` return at once.
-    pub fn wake(&self) {}
-    /// Makes the current or next `wait` return within one tick. Under load it costs no system call.
-    pub fn wake_within_tick(&self) {}
+/// The links of one replica to all other members.
+pub struct Transport {
+    context: Context,
+    identity: Identity,
+    local_address: SocketAddr,
+    peers: Vec<Peer>,
+    /// Index into `peers` by replica id.
+    peer_indexes: [Option<u8>; MAX_MEMBERS],
+    poller: Poller,
+    scheduler: Scheduler,
+    encoder: DatagramEncoder,
+    listen_quota: ReadQuota,
+    resume_listening_at: Option<Instant>,
+    next_link_check_at: Instant,
+    next_flush_at: Instant,
+    last_pass_bytes: usize,
+    ready_tokens: Vec<usize>,
+    receive_buffer: Box<[u8]>,
 }
 
-/// The links of one replica.
-pub struct Transport(TransportConfig);
-
 impl Transport {
+    /// Opens the listen port. Links start after [`set_peers`](Self::set_peers).
     pub fn bind(config: TransportConfig) -> Result<Self, TransportError> {
         config.limits.validate()?;
-        Ok(Self(config))
+        let address = config.listen_address;
+        Self::open_sockets(config).map_err(|source| match source.kind() {
+            io::ErrorKind::AddrInUse => TransportError::AddressInUse { address },
+            _ => TransportError::Listen { address, source },
+        })
     }
+
+    fn open_sockets(config: TransportConfig) -> io::Result<Self> {
+        let now = Instant::now();
+        let identity = Identity::new(&config);
+        let limits = config.limits;
+        let listen_socket = Socket::listen(config.listen_address, limits.socket_buffer_bytes)?;
+        let poller = Poller::new(limits.tick, now)?;
+        poller.register_socket(&listen_socket, LISTEN_TOKEN)?;
+        let handshakes_per_s = limits.peer_handshakes_per_s.saturating_mul(UNADVERTISED_HANDSHAKE_FACTOR);
+        Ok(Self {
+            identity,
+            local_address: listen_socket.get_local_address()?,
+            peers: Vec::new(),
+            peer_indexes: [None; MAX_MEMBERS],
+            poller,
+            scheduler: Scheduler::new(&limits, now),
+            encoder: DatagramEncoder::default(),
+            listen_quota: ReadQuota::new(&limits, true, now),
+            resume_listening_at: None,
+            next_link_check_at: now,
+            next_flush_at: now,
+            last_pass_bytes: 0,
+            ready_tokens: Vec::new(),
+            receive_buffer: vec![0; 1 << 16].into(),
+            context: Context {
+                local_id: config.local_id,
+                listen_socket,
+                events: VecDeque::new(),
+                packet_buffer: Vec::new(),
+                uplink: create_budget(limits.uplink_bytes_per_s, now),
+                unadvertised_handshakes: create_handshake_quota(handshakes_per_s, now),
+                limits,
+            },
+        })
+    }
+
     pub fn get_local_address(&self) -> SocketAddr {
-        self.0.listen_address
+        self.local_address
     }
+
     pub fn create_waker(&self) -> Waker {
-        Waker(())
+        self.poller.create_waker()
     }
-    /// Replaces the membership. An entry for the local replica is ignored; unchanged members keep their links.
-    pub fn set_peers(&mut self, _peers: &[PeerConfig]) {}
-    pub fn set_throttled(&mut self, _peer: ReplicaId, _is_throttled: bool) {}
-    /// Queues a frame until the next `flush`. Returns false if it was dropped.
-    pub fn send_frame(&mut self, _peer: ReplicaId, _channel: Channel, _frame: Bytes) -> bool {
-        false
+
+    /// Replaces the membership. An entry for the local replica, or a second entry for one id, is ignored.
+    ///
+    /// A member whose key is unchanged keeps its link, quotas and counters; a new address applies to its next dial.
+    pub fn set_peers(&mut self, configs: &[PeerConfig]) {
+        let now = Instant::now();
+        let mut previous_peers = std::mem::take(&mut self.peers);
+        self.peer_indexes = [None; MAX_MEMBERS];
+        for config in configs {
+            let peer_index = &mut self.peer_indexes[config.id.to_index()];
+            if config.id == self.context.local_id || peer_index.is_some() {
+                continue;
+            }
+            *peer_index = Some(self.peers.len() as u8);
+            self.peers.push(match previous_peers.iter_mut().position(|peer| peer.update_config(config)) {
+                Some(index) => previous_peers.swap_remove(index),
+                None => Peer::new(config, &self.identity, &self.context, now),
+            });
+        }
+        for mut peer in previous_peers {
+            peer.close_connections(&LinkError::Removed, &mut self.context, now);
+            if let Some(socket) = &peer.account.socket {
+                self.poller.deregister_socket(socket);
+            }
+        }
+        self.start_dials(now);
+        self.next_flush_at = now;
     }
-    pub fn get_queued_bytes(&self, _peer: ReplicaId, _channel: Channel) -> usize {
-        0
+
+    /// Lowers or restores the read quota of `peer`, without ending its link.
+    pub fn set_throttled(&mut self, peer: ReplicaId, is_throttled: bool) {
+        if let Some(index) = self.get_peer_index(peer) {
+            self.peers[index].account.read_quota.set_throttled(&self.context.limits, is_throttled);
+        }
     }
-    pub fn get_peer_stats(&self, _peer: ReplicaId) -> Option<PeerStats> {
-        None
+
+    /// Queues a frame until the next [`flush`](Self::flush). Never blocks.
+    ///
+    /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
+    pub fn send_frame(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) -> bool {
+        let Some(index) = self.get_peer_index(peer) else { return false };
+        let Peer { link, account, .. } = &mut self.peers[index];
+        let limits = &self.context.limits;
+        let is_queued = link.as_mut().is_some_and(|link| {
+            frame.len() <= limits.get_max_frame_bytes(channel)
+                && link.get_queued_bytes(channel) < limits.queue_bytes
+                && link.queue_frame(channel, frame, &mut self.encoder, account)
+        });
+        account.stats.queue_drops += u64::from(!is_queued);
+        is_queued
     }
-    /// Runs timers and sends what is due. Call it before every `wait`.
-    pub fn flush(&mut self, _now: Instant) {}
-    /// Blocks until there is input, a wake-up or `deadline`, then reads the sockets. May return early.
-    pub fn wait(&mut self, deadline: Instant) {
-        std::thread::sleep(deadline.saturating_duration_since(Instant::now()));
+
+    /// Returns the bytes that wait in one queue. It accepts frames while this is below `queue_bytes`.
+    pub fn get_queued_bytes(&self, peer: ReplicaId, channel: Channel) -> usize {
+        let link = self.get_peer_index(peer).and_then(|index| self.peers[index].link.as_ref());
+        link.map_or(0, |link| link.get_queued_bytes(channel))
     }
+
+    pub fn get_peer_stats(&self, peer: ReplicaId) -> Option<PeerStats> {
+        Some(self.peers[self.get_peer_index(peer)?].account.stats)
+    }
+
+    /// Returns the next event. Drain the events before sending, or a frame may leave on a newer link than intended.
     pub fn poll_event(&mut self) -> Option<Event> {
-        None
+        self.context.events.pop_front()
+    }
+
+    /// Runs timers and sends what is due. Call it before every [`wait`](Self::wait), with a fresh `now`.
+    pub fn flush(&mut self, now: Instant) {
+        if now >= self.next_link_check_at {
+            self.next_link_check_at = now + LINK_CHECK_INTERVAL;
+            self.peers.iter_mut().for_each(|peer| peer.check_link(&mut self.context, now));
+        }
+        self.start_dials(now);
+        let spare_bytes = self.context.uplink.get_tokens(now) as usize / self.peers.len().max(1);
+        let has_queued_streams = self.scheduler.write_streams(&mut self.peers, &mut self.context, now);
+        let mut timeout = if has_queued_streams { now } else { self.next_link_check_at };
+        for peer in &mut self.peers {
+            timeout = timeout.min(peer.transmit(spare_bytes, &mut self.context, now).unwrap_or(timeout));
+        }
+        timeout = timeout.min(self.resume_listening_at.unwrap_or(timeout));
+        self.next_flush_at = timeout.max(now + self.context.limits.tick);
+    }
+
+    /// Blocks until there is input, a wake-up, a due flush or `deadline`, then reads the sockets.
+    ///
+    /// Under load, input waits up to one tick. Returns at once, without reading, while events are pending.
+    pub fn wait(&mut self, deadline: Instant) {
+        if !self.context.events.is_empty() {
+            return;
+        }
+        let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
+        let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
+        self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
+        let mut now = Instant::now();
+        self.resume_reading(now);
+        self.last_pass_bytes = 0;
+        // Most sockets hold one packet. Polling again is cheaper than a failing read on each of them.
+        let mut read_count = 1;
+        while !ready_tokens.is_empty() {
+            for token in &ready_tokens {
+                for _ in 0..read_count {
+                    let Some(size_bytes) = self.read_socket(*token, now) else { break };
+                    self.last_pass_bytes += size_bytes + READ_COST_BYTES;
+                }
+            }
+            if self.last_pass_bytes >= MAX_PASS_BYTES || read_count == MAX_READS_PER_TURN {
+                self.last_pass_bytes = self.last_pass_bytes.max(AMORTIZED_PASS_BYTES);
+                break;
+            }
+            read_count *= 2;
+            self.poller.poll_ready(&mut ready_tokens);
+            now = Instant::now();
+        }
+        self.ready_tokens = ready_tokens;
+    }
+
+    fn get_peer_index(&self, peer: ReplicaId) -> Option<usize> {
+        self.peer_indexes[peer.to_index()].map(usize::from)
+    }
+
+    /// Reads once from a socket and returns the size. Pauses the socket if its quota is exhausted.
+    fn read_socket(&mut self, token: usize, now: Instant) -> Option<usize> {
+        let mut listen_stats = PeerStats::default();
+        let (socket, quota, stats, resume_at) = if token == LISTEN_TOKEN {
+            (
+                &mut self.context.listen_socket,
+                &mut self.listen_quota,
+                &mut listen_stats,
+                &mut self.resume_listening_at,
+            )
+        } else {
+            let Peer { account, resume_reading_at, .. } =
+                &mut self.peers[usize::from(self.peer_indexes[token]?)];
+            (account.socket.as_mut()?, &mut account.read_quota, &mut account.stats, resume_reading_at)
+        };
+        if !quota.is_available(now) {
+            self.poller.deregister_socket(socket);
+            *resume_at = Some(quota.get_resume_time(now));
+            stats.read_pauses += 1;
+            return None;
+        }
+        let received = socket.receive(&mut self.receive_buffer)?;
+        let packet_count = received.size_bytes.div_ceil(received.segment_bytes).max(1);
+        quota.charge_packets(packet_count, received.size_bytes);
+        stats.received_bytes += received.size_bytes as u64;
+        stats.received_packets += packet_count as u64;
+        stats.quota_drops += u64::from(received.new_overflow_count);
+
+        // Coalesced packets have one source, and therefore one sender.
+        let packets = &self.receive_buffer[..received.size_bytes];
+        if let Some(index) = parse_sender(packets).and_then(|sender| self.get_peer_index(sender)) {
+            let peer = &mut self.peers[index];
+            for packet in packets.chunks(received.segment_bytes) {
+                peer.handle_packet(received.source, packet, &mut self.context, now);
+            }
+            peer.read_frames(&mut self.context, now);
+            if let Some(address) = peer.authenticated_address.take() {
+                self.connect_socket(index, address, true, now);
+            }
+        }
+        Some(received.size_bytes)
+    }
+
+    /// Continues with the sockets and streams that a read quota stopped.
+    fn resume_reading(&mut self, now: Instant) {
+        let poller = &self.poller;
+        let resume_socket = |resume_at: &mut Option<Instant>, socket: Option<&Socket>, token| {
+            if resume_at.is_some_and(|time| time <= now)
+                && socket.is_none_or(|socket| poller.register_socket(socket, token).is_ok())
+            {
+                *resume_at = None;
+            }
+        };
+        resume_socket(&mut self.resume_listening_at, Some(&self.context.listen_socket), LISTEN_TOKEN);
+        for peer in &mut self.peers {
+            resume_socket(
+                &mut peer.resume_reading_at,
+                peer.account.socket.as_ref(),
+                peer.account.id.to_index(),
+            );
+            if peer.link.as_ref().is_some_and(|link| link.has_unread_streams()) {
+                peer.read_frames(&mut self.context, now);
+            }
+        }
+    }
+
+    fn start_dials(&mut self, now: Instant) {
+        for index in 0..self.peers.len() {
+            if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
+                self.connect_socket(index, address, false, now);
+                self.peers[index].dial(address, &mut self.context, now);
+            }
+        }
+    }
+
+    /// Connects a member's socket to `address`. One address has one socket: a member that authenticated from it
+    /// takes it from a member that only advertises it.
+    fn connect_socket(&mut self, index: usize, address: SocketAddr, is_authenticated: bool, now: Instant) {
+        match self.peers.iter().position(|peer| peer.account.get_socket_to(address).is_some()) {
+            Some(owner_index) if owner_index == index || !is_authenticated => return,
+            Some(owner_index) => self.close_socket(owner_index),
+            None => {}
+        }
+        self.close_socket(index);
+        let peer = &mut self.peers[index];
+        let result = Socket::connect(self.local_address, address, self.context.limits.socket_buffer_bytes)
+            .and_then(|socket| {
+                self.poller.register_socket(&socket, peer.account.id.to_index()).map(|()| socket)
+            });
+        match result {
+            Ok(socket) => peer.account.socket = Some(socket),
+            Err(error) => peer.log_failure("cannot open a UDP socket", &error, now),
+        }
+    }
+
+    fn close_socket(&mut self, index: usize) {
+        let peer = &mut self.peers[index];
+        peer.resume_reading_at = None;
+        if let Some(socket) = peer.account.socket.take() {
+            self.poller.deregister_socket(&socket);
+        }
+    }
+}
+
+impl Drop for Transport {
+    /// Tells the peers, so that they need not wait for their timeout.
+    fn drop(&mut self) {
+        self.set_peers(&[]);
     }
 }

@@ -1,0 +1,62 @@
+//! State that all members' links share.
+
+use std::{collections::VecDeque, net::SocketAddr};
+
+use stockade_types::ReplicaId;
+
+use crate::{
+    Event, Limits, PeerStats,
+    quota::{ReadQuota, SendQuota},
+    socket::Socket,
+    token_bucket::TokenBucket,
+};
+
+pub(crate) struct Context {
+    pub local_id: ReplicaId,
+    pub limits: Limits,
+    /// Receives from, and sends to, addresses that have no connected socket.
+    pub listen_socket: Socket,
+    /// Bounded because sockets are read only while it is empty, and a read pass is bounded.
+    pub events: VecDeque<Event>,
+    pub packet_buffer: Vec<u8>,
+    pub uplink: TokenBucket,
+    pub unadvertised_handshakes: TokenBucket,
+}
+
+/// The resources of one member that outlive its links.
+pub(crate) struct Account {
+    pub id: ReplicaId,
+    pub socket: Option<Socket>,
+    pub read_quota: ReadQuota,
+    pub send_quota: SendQuota,
+    pub stats: PeerStats,
+}
+
+impl Account {
+    pub fn get_socket_to(&self, address: SocketAddr) -> Option<&Socket> {
+        self.socket.as_ref().filter(|socket| socket.is_connected_to(address))
+    }
+
+    /// Sends `context.packet_buffer` and charges it to the member and the uplink.
+    pub fn send_packets(
+        &mut self,
+        destination: SocketAddr,
+        segment_bytes: Option<usize>,
+        context: &mut Context,
+    ) {
+        let packets = &context.packet_buffer;
+        if packets.is_empty() {
+            return;
+        }
+        self.get_socket_to(destination).unwrap_or(&context.listen_socket).send(
+            destination,
+            packets,
+            segment_bytes,
+        );
+        self.stats.sent_bytes += packets.len() as u64;
+        self.stats.sent_packets +=
+            segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes)) as u64;
+        self.send_quota.charge_send(packets.len());
+        context.uplink.charge(packets.len() as f64);
+    }
+}

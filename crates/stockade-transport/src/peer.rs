@@ -1,0 +1,327 @@
+//! Handshakes with one member, and the choice of its single link.
+//!
+//! Both sides dial while they have no link, so either may restart or sit behind a NAT. The side with the lower id
+//! decides: it adopts each connection whose handshake completes, and grants stream credit on it. The other side
+//! adopts the connection on which that credit arrives. Adoption closes every other connection.
+//!
+//! Invariant: only a completed handshake replaces a link. Memory: one link and one handshake per [`Origin`].
+
+use std::{
+    fmt,
+    net::SocketAddr,
+    time::{Duration, Instant},
+};
+
+use quinn_proto::{DatagramEvent, Incoming, StreamEvent};
+
+use crate::{
+    Event, PeerConfig, PeerStats,
+    context::{Account, Context},
+    link::{Link, LinkError},
+    quic::{PeerEndpoint, Session},
+    quota::{ReadQuota, SendQuota, create_handshake_quota},
+    resolver::Resolver,
+    socket::Socket,
+    tls::Identity,
+    token_bucket::TokenBucket,
+};
+
+const MIN_DIAL_INTERVAL: Duration = Duration::from_millis(500);
+const LOOKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// An unanswered dial restarts, which resets QUIC's exponential backoff: packets leave at 0, 0.3 and 0.9 s.
+const DIAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(1200);
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
+const LINK_KEY_LABEL: &[u8] = b"EXPORTER-stockade-link-key";
+
+/// Each origin has its own slot, so an unauthenticated stranger cannot displace the member's handshake.
+#[derive(Clone, Copy)]
+enum Origin {
+    Dialed,
+    Advertised,
+    Unadvertised,
+}
+
+pub(crate) const HANDSHAKE_SLOT_COUNT: usize = 3;
+
+struct Handshake {
+    session: Session,
+    started_at: Instant,
+}
+
+impl Handshake {
+    fn get_expiry(&self) -> Instant {
+        let connection = &self.session.connection;
+        let is_unanswered = connection.side().is_client() && connection.stats().udp_rx.datagrams == 0;
+        self.started_at + if is_unanswered { DIAL_RESPONSE_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+    }
+}
+
+pub(crate) struct Peer {
+    pub account: Account,
+    pub link: Option<Link>,
+    /// Set while the socket is not polled because the read quota is exhausted.
+    pub resume_reading_at: Option<Instant>,
+    /// The source address of a new link, to which the socket must be connected.
+    pub authenticated_address: Option<SocketAddr>,
+    public_key: [u8; 32],
+    endpoint: PeerEndpoint,
+    resolver: Resolver,
+    handshakes: [Option<Box<Handshake>>; HANDSHAKE_SLOT_COUNT],
+    handshake_quota: TokenBucket,
+    next_dial_at: Instant,
+    next_log_at: Instant,
+}
+
+impl Peer {
+    pub fn new(config: &PeerConfig, identity: &Identity, context: &Context, now: Instant) -> Self {
+        Self {
+            account: Account {
+                id: config.id,
+                socket: None,
+                read_quota: ReadQuota::new(&context.limits, false, now),
+                send_quota: SendQuota::new(&context.limits, now),
+                stats: PeerStats::default(),
+            },
+            link: None,
+            resume_reading_at: None,
+            authenticated_address: None,
+            public_key: config.public_key,
+            endpoint: PeerEndpoint::new(identity, context.local_id, config),
+            resolver: Resolver::new(config.address.clone()),
+            handshakes: Default::default(),
+            handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
+            next_dial_at: now,
+            next_log_at: now,
+        }
+    }
+
+    /// Returns whether `config` describes this member, and if so takes its address for the next dial.
+    pub fn update_config(&mut self, config: &PeerConfig) -> bool {
+        let is_same_member = (config.id, config.public_key) == (self.account.id, self.public_key);
+        if is_same_member && config.address != self.resolver.get_address() {
+            self.resolver = Resolver::new(config.address.clone());
+        }
+        is_same_member
+    }
+
+    fn needs_dial(&self) -> bool {
+        self.link.is_none() && self.handshakes[Origin::Dialed as usize].is_none()
+    }
+
+    /// Returns the address to dial, if a dial is due.
+    pub fn poll_dial_address(&mut self, local_address: SocketAddr, now: Instant) -> Option<SocketAddr> {
+        if !self.needs_dial() || now < self.next_dial_at {
+            return None;
+        }
+        let selection = self.resolver.select_address(local_address);
+        self.next_dial_at =
+            now + if matches!(selection, Ok(None)) { LOOKUP_POLL_INTERVAL } else { MIN_DIAL_INTERVAL };
+        selection.inspect_err(|error| self.log_failure("cannot resolve the address", error, now)).ok()?
+    }
+
+    pub fn dial(&mut self, address: SocketAddr, context: &mut Context, now: Instant) {
+        let route_payload_bytes =
+            self.account.get_socket_to(address).and_then(Socket::get_route_payload_bytes);
+        match self.endpoint.dial(address, &context.limits, route_payload_bytes, now) {
+            Ok(session) => self.start_handshake(Origin::Dialed, session, context, now),
+            Err(error) => self.log_failure("cannot dial", &error, now),
+        }
+    }
+
+    fn accept(&mut self, incoming: Incoming, context: &mut Context, now: Instant) {
+        let source = incoming.remote_address();
+        let socket = self.account.get_socket_to(source);
+        let (origin, quota) = match socket {
+            Some(_) => (Origin::Advertised, &mut self.handshake_quota),
+            None => (Origin::Unadvertised, &mut context.unadvertised_handshakes),
+        };
+        if !quota.try_charge_one(now) {
+            self.account.stats.quota_drops += u64::from(socket.is_some());
+            return self.endpoint.ignore(incoming);
+        }
+        let route_payload_bytes = socket.and_then(Socket::get_route_payload_bytes);
+        match self.endpoint.accept(
+            incoming,
+            &context.limits,
+            route_payload_bytes,
+            now,
+            &mut context.packet_buffer,
+        ) {
+            Ok(session) => self.start_handshake(origin, session, context, now),
+            // Without a response, the packet was only a late one of a closed connection.
+            Err(_) if context.packet_buffer.is_empty() => {}
+            Err(error) => {
+                self.account.send_packets(source, None, context);
+                self.log_failure(HANDSHAKE_FAILURE, &error, now);
+            }
+        }
+    }
+
+    fn start_handshake(&mut self, origin: Origin, session: Session, context: &mut Context, now: Instant) {
+        self.close_handshake(origin as usize, context, now);
+        self.handshakes[origin as usize] = Some(Box::new(Handshake { session, started_at: now }));
+    }
+
+    pub fn handle_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
+        let is_ack_due = self.link.as_mut().is_some_and(|link| link.count_input(packet.len()));
+        match self.endpoint.route_packet(source, packet, is_ack_due, now, &mut context.packet_buffer) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
+                    return link.handle_packet(event, now);
+                }
+                for slot in 0..HANDSHAKE_SLOT_COUNT {
+                    if let Some(handshake) =
+                        self.handshakes[slot].as_mut().filter(|other| other.session.handle == handle)
+                    {
+                        handshake.session.connection.handle_event(event);
+                        return self.advance_handshake(slot, context, now);
+                    }
+                }
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.accept(incoming, context, now),
+            // Stateless resets are unnecessary: a side without a link dials.
+            Some(DatagramEvent::Response(_)) | None => {}
+        }
+    }
+
+    fn advance_handshake(&mut self, slot: usize, context: &mut Context, now: Instant) {
+        let Some(handshake) = &mut self.handshakes[slot] else { return };
+        let is_decider = context.local_id < self.account.id;
+        self.endpoint.exchange_events(&mut handshake.session);
+        let mut is_adopted = false;
+        while let Some(event) = handshake.session.connection.poll() {
+            match event {
+                quinn_proto::Event::Connected => is_adopted |= is_decider,
+                quinn_proto::Event::Stream(StreamEvent::Available { .. }) => is_adopted |= !is_decider,
+                quinn_proto::Event::ConnectionLost { reason } => {
+                    if is_tls_failure(&reason) {
+                        self.log_failure(HANDSHAKE_FAILURE, &reason, now);
+                    }
+                    return self.close_handshake(slot, context, now);
+                }
+                _ => {}
+            }
+        }
+        let connection = &handshake.session.connection;
+        let mut link_key = [0; 16];
+        if is_adopted
+            && !connection.is_handshaking()
+            && connection.crypto_session().export_keying_material(&mut link_key, LINK_KEY_LABEL, &[]).is_ok()
+            && let Some(handshake) = self.handshakes[slot].take()
+        {
+            self.close_connections(&LinkError::Replaced, context, now);
+            self.authenticated_address = Some(handshake.session.connection.remote_address());
+            self.link = Some(Link::new(handshake.session, &context.limits, now));
+            self.account.stats.is_connected = true;
+            self.account.stats.link_count += 1;
+            context.events.push_back(Event::Connected { peer: self.account.id, link_key });
+            self.check_link(context, now);
+        }
+    }
+
+    pub fn read_frames(&mut self, context: &mut Context, now: Instant) {
+        let Some(link) = &mut self.link else { return };
+        self.endpoint.exchange_events(&mut link.session);
+        if let Err(error) = link.read_frames(&mut self.account, context, now) {
+            self.close_link(&error, context, now);
+        }
+    }
+
+    /// Reports the round trip, or ends a link that timed out.
+    pub fn check_link(&mut self, context: &mut Context, now: Instant) {
+        let Some(link) = &mut self.link else { return };
+        match link.check_progress(&mut self.account.stats, &context.limits, now) {
+            Ok(()) => context
+                .events
+                .push_back(Event::RoundTrip { peer: self.account.id, rtt: self.account.stats.rtt }),
+            Err(error) => self.close_link(&error, context, now),
+        }
+    }
+
+    /// Sends what is due, and returns when this member next needs a flush.
+    pub fn transmit(&mut self, spare_bytes: usize, context: &mut Context, now: Instant) -> Option<Instant> {
+        let mut timeout = self.resume_reading_at;
+        let mut add_timeout = |other: Option<Instant>| timeout = timeout.into_iter().chain(other).min();
+        for slot in 0..HANDSHAKE_SLOT_COUNT {
+            if self.handshakes[slot].is_some() {
+                add_timeout(self.transmit_handshake(slot, context, now));
+            }
+        }
+        if let Some(link) = &mut self.link {
+            link.transmit(spare_bytes, &mut self.account, context, now);
+            add_timeout(link.get_timeout(now));
+        }
+        add_timeout(self.needs_dial().then_some(self.next_dial_at));
+        timeout
+    }
+
+    fn transmit_handshake(&mut self, slot: usize, context: &mut Context, now: Instant) -> Option<Instant> {
+        let handshake = self.handshakes[slot].as_mut()?;
+        let expiry = handshake.get_expiry();
+        if now >= expiry {
+            self.close_handshake(slot, context, now);
+            return None;
+        }
+        let connection = &mut handshake.session.connection;
+        connection.handle_timeout(now);
+        while self.account.send_quota.is_available(now) {
+            context.packet_buffer.clear();
+            let Some(transmit) = connection.poll_transmit(now, 1, &mut context.packet_buffer) else {
+                return Some(connection.poll_timeout().map_or(expiry, |timeout| timeout.min(expiry)));
+            };
+            self.account.send_packets(transmit.destination, None, context);
+        }
+        Some(now)
+    }
+
+    pub fn close_connections(&mut self, cause: &LinkError, context: &mut Context, now: Instant) {
+        self.close_link(cause, context, now);
+        for slot in 0..HANDSHAKE_SLOT_COUNT {
+            self.close_handshake(slot, context, now);
+        }
+    }
+
+    fn close_link(&mut self, cause: &LinkError, context: &mut Context, now: Instant) {
+        let Some(link) = self.link.take() else { return };
+        self.close_session(link.session, context, now);
+        self.account.stats.is_connected = false;
+        context.events.push_back(Event::Disconnected { peer: self.account.id });
+        if !matches!(cause, LinkError::Removed) {
+            self.log_failure("link ended", cause, now);
+        }
+    }
+
+    fn close_handshake(&mut self, slot: usize, context: &mut Context, now: Instant) {
+        if let Some(handshake) = self.handshakes[slot].take() {
+            self.close_session(handshake.session, context, now);
+        }
+    }
+
+    fn close_session(&mut self, session: Session, context: &mut Context, now: Instant) {
+        let destination = session.connection.remote_address();
+        self.endpoint.close_session(session, now, &mut context.packet_buffer);
+        self.account.send_packets(destination, None, context);
+    }
+
+    /// Logs at most one line per member and [`MIN_LOG_INTERVAL`]. The cause may hold a peer's text, so it is escaped.
+    pub fn log_failure(&mut self, summary: &str, cause: &dyn fmt::Display, now: Instant) {
+        if now >= self.next_log_at {
+            self.next_log_at = now + MIN_LOG_INTERVAL;
+            let cause: String = cause.to_string().chars().take(200).collect();
+            tracing::warn!(peer = %self.account.id, address = ?self.resolver.get_address(), ?cause, "{summary}");
+        }
+    }
+}
+
+const HANDSHAKE_FAILURE: &str = "handshake failed; check the member key, group id and protocol version";
+
+/// Distinguishes a rejected identity from a duplicate connection that the peer closed.
+fn is_tls_failure(error: &quinn_proto::ConnectionError) -> bool {
+    let code = match error {
+        quinn_proto::ConnectionError::TransportError(error) => error.code,
+        quinn_proto::ConnectionError::ConnectionClosed(close) => close.error_code,
+        _ => return false,
+    };
+    (0x100..0x200).contains(&u64::from(code))
+}

@@ -1,0 +1,136 @@
+//! Waits for readable sockets, and limits how often packets wake the thread.
+//!
+//! Invariant: packets cause at most one wake-up per tick on average, and a readable socket waits at most one
+//! tick. Rationale: a wake-up costs several times as much CPU as a packet. An idle thread has saved up
+//! wake-ups, so it reacts at once.
+
+use std::{
+    io,
+    os::fd::{AsFd, BorrowedFd},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    time::{Duration, Instant},
+};
+
+use nix::{
+    poll::{PollFd, PollFlags, ppoll},
+    sys::{
+        epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout},
+        eventfd::{EfdFlags, EventFd},
+    },
+};
+use stockade_types::MAX_MEMBERS;
+
+use crate::{socket::Socket, token_bucket::TokenBucket};
+
+const WAKER_TOKEN: u64 = u64::MAX;
+const MAX_SAVED_WAKEUPS: u32 = 16;
+
+#[derive(Debug)]
+struct WakerState {
+    event: EventFd,
+    /// The thread is in a wait that is not bounded by the tick.
+    is_blocked: AtomicBool,
+    is_wake_requested: AtomicBool,
+}
+
+/// Interrupts [`Transport::wait`](crate::Transport::wait) from another thread.
+#[derive(Clone, Debug)]
+pub struct Waker(Arc<WakerState>);
+
+impl Waker {
+    /// Makes the current or next `wait` return at once.
+    pub fn wake(&self) {
+        // The write fails only if the counter is saturated, and then the descriptor is readable already.
+        let _ = self.0.event.write(1);
+    }
+
+    /// Makes the current or next `wait` return within one tick. Under load it costs no system call.
+    pub fn wake_within_tick(&self) {
+        self.0.is_wake_requested.store(true, SeqCst);
+        if self.0.is_blocked.swap(false, SeqCst) {
+            self.wake();
+        }
+    }
+}
+
+pub(crate) struct Poller {
+    epoll: Epoll,
+    waker: Waker,
+    wakeups: TokenBucket,
+    events: Vec<EpollEvent>,
+}
+
+impl Poller {
+    pub fn new(tick: Duration, now: Instant) -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let event = EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?;
+        epoll.add(&event, EpollEvent::new(EpollFlags::EPOLLIN, WAKER_TOKEN))?;
+        let state = WakerState { event, is_blocked: false.into(), is_wake_requested: false.into() };
+        Ok(Self {
+            epoll,
+            waker: Waker(Arc::new(state)),
+            wakeups: TokenBucket::new(1.0 / tick.as_secs_f64(), tick * MAX_SAVED_WAKEUPS, 1.0, now),
+            events: vec![EpollEvent::empty(); MAX_MEMBERS + 2],
+        })
+    }
+
+    pub fn create_waker(&self) -> Waker {
+        self.waker.clone()
+    }
+
+    pub fn register_socket(&self, socket: &Socket, token: usize) -> io::Result<()> {
+        Ok(self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, token as u64))?)
+    }
+
+    /// Has no effect on a socket that is not registered.
+    pub fn deregister_socket(&self, socket: &Socket) {
+        let _ = self.epoll.delete(socket);
+    }
+
+    /// Waits for a readable socket, a wake-up or `deadline`. With `is_immediate`, it does not wait for the tick.
+    pub fn wait(&mut self, deadline: Instant, is_immediate: bool, ready_tokens: &mut Vec<usize>) {
+        let now = Instant::now();
+        let tick_delay = self.wakeups.get_refill_delay(1.0, now).min(deadline.saturating_duration_since(now));
+        if !is_immediate && !tick_delay.is_zero() {
+            wait_until_readable(self.waker.0.event.as_fd(), tick_delay);
+        }
+        let is_woken = self.poll_ready(ready_tokens);
+        if !is_woken && ready_tokens.is_empty() {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            self.waker.0.is_blocked.store(true, SeqCst);
+            let has_input = !timeout.is_zero()
+                && !self.waker.0.is_wake_requested.load(SeqCst)
+                && wait_until_readable(self.epoll.0.as_fd(), timeout);
+            self.waker.0.is_blocked.store(false, SeqCst);
+            if has_input {
+                self.poll_ready(ready_tokens);
+            }
+        }
+        self.waker.0.is_wake_requested.swap(false, SeqCst);
+        let wakeup_tokens = self.wakeups.get_tokens(Instant::now());
+        self.wakeups.charge(wakeup_tokens.min(1.0));
+    }
+
+    /// Replaces `ready_tokens` by the readable sockets, without blocking. Returns whether a waker fired.
+    pub fn poll_ready(&mut self, ready_tokens: &mut Vec<usize>) -> bool {
+        ready_tokens.clear();
+        // The only possible error is an interruption by a signal.
+        let event_count = self.epoll.wait(&mut self.events, EpollTimeout::ZERO).unwrap_or(0);
+        let mut is_woken = false;
+        for event in &self.events[..event_count] {
+            match event.data() {
+                WAKER_TOKEN => is_woken = self.waker.0.event.read().is_ok(),
+                token => ready_tokens.push(token as usize),
+            }
+        }
+        is_woken
+    }
+}
+
+/// Unlike `epoll_wait`, `ppoll` takes a timeout finer than a millisecond.
+fn wait_until_readable(descriptor: BorrowedFd<'_>, timeout: Duration) -> bool {
+    ppoll(&mut [PollFd::new(descriptor, PollFlags::POLLIN)], Some(timeout.into()), None) == Ok(1)
+}

@@ -1,0 +1,250 @@
+//! One QUIC endpoint per member, with every window set explicitly.
+//!
+//! Invariant: the first byte of a packet's destination connection id is the id of its sender. It selects the
+//! endpoint, and with it the only key that the handshake accepts. QUIC's congestion window never blocks, because
+//! datagrams share it; [`crate::pacing`] limits stream writes instead.
+
+use std::{
+    any::Any,
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use bytes::{Bytes, BytesMut};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, ConnectError, Connection, ConnectionHandle, ConnectionId,
+    ConnectionIdGenerator, DatagramEvent, EcnCodepoint, Endpoint, EndpointConfig, EndpointEvent, Incoming,
+    MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, RttEstimator, ServerConfig,
+    TransportConfig, VarInt,
+    congestion::{Controller, ControllerFactory},
+    crypto::rustls::{QuicClientConfig, QuicServerConfig},
+};
+use stockade_types::ReplicaId;
+
+use crate::{
+    Limits, PeerConfig,
+    config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
+    tls::Identity,
+};
+
+/// Datagram frames that wait inside a connection, in each direction.
+pub(crate) const DATAGRAM_BUFFER_BYTES: usize = 192 * 1024;
+pub(crate) const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
+const CONNECTION_ID_BYTES: usize = 5;
+const INITIAL_CONNECTION_ID_BYTES: usize = 16;
+/// A gap is acknowledged at once, so this delays only the recovery of the last packet before a silence.
+const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
+
+/// Returns the member that `packet` claims to come from.
+pub(crate) fn parse_sender(packet: &[u8]) -> Option<ReplicaId> {
+    let has_long_header = packet.first()? & 0x80 != 0;
+    let id_byte = packet.get(if has_long_header { 6 } else { 1 })?;
+    ReplicaId::try_from(u64::from(*id_byte)).ok()
+}
+
+/// Returns the window of one stream, which leaves a quarter of the link's window to the other streams.
+pub(crate) fn get_stream_window_bytes(limits: &Limits) -> u64 {
+    limits.window_bytes as u64 / 4 * 3
+}
+
+/// A connection in any state.
+pub(crate) struct Session {
+    pub handle: ConnectionHandle,
+    pub connection: Connection,
+    /// Size of all packets that the peer acknowledged.
+    pub acknowledged_bytes: Arc<AtomicU64>,
+}
+
+pub(crate) struct PeerEndpoint {
+    endpoint: Endpoint,
+    local_id: ReplicaId,
+    client_tls: Arc<QuicClientConfig>,
+    server_tls: Arc<QuicServerConfig>,
+}
+
+impl PeerEndpoint {
+    pub fn new(identity: &Identity, local_id: ReplicaId, peer: &PeerConfig) -> Self {
+        let (client_tls, server_tls) = identity.create_tls_configs(&peer.public_key);
+        let sender = peer.id;
+        let mut config = EndpointConfig::default();
+        config.cid_generator(move || Box::new(SenderIdGenerator(sender)));
+        config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("the size is a valid UDP payload");
+        let server_config = Arc::new(ServerConfig::with_crypto(server_tls.clone()));
+        let endpoint = Endpoint::new(Arc::new(config), Some(server_config), true, None);
+        Self { endpoint, local_id, client_tls, server_tls }
+    }
+
+    pub fn dial(
+        &mut self,
+        address: SocketAddr,
+        limits: &Limits,
+        route_payload_bytes: Option<u16>,
+        now: Instant,
+    ) -> Result<Session, ConnectError> {
+        let (transport, acknowledged_bytes) = create_transport_config(limits, route_payload_bytes);
+        let local_id = self.local_id;
+        let mut config = ClientConfig::new(self.client_tls.clone());
+        config.transport_config(transport).token_store(Arc::new(NoneTokenStore)).initial_dst_cid_provider(
+            Arc::new(move || generate_connection_id(local_id, INITIAL_CONNECTION_ID_BYTES)),
+        );
+        let (handle, connection) = self.endpoint.connect(now, config, address, "stockade")?;
+        Ok(Session { handle, connection, acknowledged_bytes })
+    }
+
+    /// On failure, `response` may hold a packet that tells the dialer the cause.
+    pub fn accept(
+        &mut self,
+        incoming: Incoming,
+        limits: &Limits,
+        route_payload_bytes: Option<u16>,
+        now: Instant,
+        response: &mut Vec<u8>,
+    ) -> Result<Session, quinn_proto::ConnectionError> {
+        let (transport, acknowledged_bytes) = create_transport_config(limits, route_payload_bytes);
+        let mut config = ServerConfig::with_crypto(self.server_tls.clone());
+        config.transport_config(transport).migration(false);
+        response.clear();
+        let accepted = self.endpoint.accept(incoming, now, response, Some(Arc::new(config)));
+        let (handle, connection) = accepted.map_err(|error| error.cause)?;
+        Ok(Session { handle, connection, acknowledged_bytes })
+    }
+
+    pub fn ignore(&mut self, incoming: Incoming) {
+        self.endpoint.ignore(incoming);
+    }
+
+    /// Routes one packet. With `is_ack_due`, its connection acknowledges it at the next flush.
+    pub fn route_packet(
+        &mut self,
+        source: SocketAddr,
+        packet: &[u8],
+        is_ack_due: bool,
+        now: Instant,
+        scratch: &mut Vec<u8>,
+    ) -> Option<DatagramEvent> {
+        // A congestion mark is the only public way to request an immediate ACK. Links do not use ECN otherwise.
+        let mark = is_ack_due.then_some(EcnCodepoint::Ce);
+        scratch.clear();
+        // An exact copy keeps quinn's accounting of reassembly memory true.
+        self.endpoint.handle(now, source, None, mark, BytesMut::from(packet), scratch)
+    }
+
+    pub fn exchange_events(&mut self, session: &mut Session) {
+        while let Some(event) = session.connection.poll_endpoint_events() {
+            if !event.is_drained()
+                && let Some(reply) = self.endpoint.handle_event(session.handle, event)
+            {
+                session.connection.handle_event(reply);
+            }
+        }
+    }
+
+    /// Frees `session` at once, and leaves its closing packet, if any, in `packet`.
+    pub fn close_session(&mut self, mut session: Session, now: Instant, packet: &mut Vec<u8>) {
+        packet.clear();
+        session.connection.close(now, VarInt::from_u32(0), Bytes::new());
+        let _ = session.connection.poll_transmit(now, 1, packet);
+        self.endpoint.handle_event(session.handle, EndpointEvent::drained());
+    }
+}
+
+fn create_transport_config(
+    limits: &Limits,
+    route_payload_bytes: Option<u16>,
+) -> (Arc<TransportConfig>, Arc<AtomicU64>) {
+    let max_payload_bytes =
+        route_payload_bytes.unwrap_or(1452).min(limits.max_udp_payload_bytes).max(MIN_UDP_PAYLOAD_BYTES);
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery
+        .upper_bound(max_payload_bytes)
+        .minimum_change(if max_payload_bytes > 9000 { 128 } else { 20 })
+        .black_hole_cooldown(Duration::from_secs(10));
+    let mut ack_frequency = AckFrequencyConfig::default();
+    ack_frequency
+        .ack_eliciting_threshold(VarInt::from_u32(32))
+        .max_ack_delay(Some(MAX_ACK_DELAY))
+        .reordering_threshold(VarInt::from_u32(1));
+    let acknowledged_bytes = Arc::new(AtomicU64::new(0));
+    let mut config = TransportConfig::default();
+    config
+        // A connection receives stream credit only when it becomes the link.
+        .max_concurrent_uni_streams(VarInt::from_u32(0))
+        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .receive_window(VarInt::from_u32(limits.window_bytes as u32))
+        .stream_receive_window(VarInt::from_u32(get_stream_window_bytes(limits) as u32))
+        .send_window(limits.window_bytes as u64)
+        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
+        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+        .crypto_buffer_size(CRYPTO_BUFFER_BYTES)
+        // The link has its own timeout, which a peer cannot defer by sending without acknowledging.
+        .max_idle_timeout(None)
+        .initial_rtt(Duration::from_millis(100))
+        .time_threshold(1.0625)
+        .allow_spin(false)
+        .mtu_discovery_config(Some(mtu_discovery))
+        .ack_frequency_config(Some(ack_frequency))
+        .congestion_controller_factory(Arc::new(AckCounter(acknowledged_bytes.clone())));
+    (Arc::new(config), acknowledged_bytes)
+}
+
+fn generate_connection_id(sender: ReplicaId, size_bytes: usize) -> ConnectionId {
+    let mut id = RandomConnectionIdGenerator::new(size_bytes).generate_cid();
+    id[0] = sender.to_index() as u8;
+    id
+}
+
+struct SenderIdGenerator(ReplicaId);
+
+impl ConnectionIdGenerator for SenderIdGenerator {
+    fn generate_cid(&mut self) -> ConnectionId {
+        generate_connection_id(self.0, CONNECTION_ID_BYTES)
+    }
+
+    fn cid_len(&self) -> usize {
+        CONNECTION_ID_BYTES
+    }
+
+    fn cid_lifetime(&self) -> Option<Duration> {
+        None
+    }
+}
+
+/// A congestion controller that only counts. A window above `u32::MAX` also disables quinn's pacer.
+#[derive(Clone)]
+struct AckCounter(Arc<AtomicU64>);
+
+impl Controller for AckCounter {
+    fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _is_idle: bool, _rtt: &RttEstimator) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+
+    fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _bytes: u64) {}
+
+    fn on_mtu_update(&mut self, _mtu: u16) {}
+
+    fn window(&self) -> u64 {
+        1 << 33
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(self.clone())
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+impl ControllerFactory for AckCounter {
+    fn build(self: Arc<Self>, _now: Instant, _mtu: u16) -> Box<dyn Controller> {
+        self.clone_box()
+    }
+}

@@ -1,0 +1,134 @@
+//! Read and send quotas of one member. They belong to the member, so a reconnect does not reset them.
+//!
+//! Invariant: a sender within its [`SendQuota`] stays within the [`ReadQuota`] of a receiver that has the same
+//! limits: it uses lower rates and shorter bursts. A read burst also covers the backlog of a paused receiver.
+//!
+//! Packets cost CPU regardless of size, so each is charged [`PACKET_COST`] units of work, and each byte that
+//! reaches the application in a stream or protected frame refunds one. Useful traffic is then limited by bytes,
+//! while padding, duplicates, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
+
+use std::time::{Duration, Instant};
+
+use crate::{Limits, config::MIN_UDP_PAYLOAD_BYTES, token_bucket::TokenBucket};
+
+const PACKET_COST: f64 = 512.0;
+const FRAME_COST: f64 = 64.0;
+/// The debt that one read of coalesced packets can cause.
+const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
+const READ_BURST: Duration = Duration::from_secs(2);
+const READ_BYTES_BURST: Duration = Duration::from_millis(200);
+const SEND_BURST: Duration = Duration::from_millis(50);
+const MIN_BURST_BYTES: f64 = 128.0 * 1024.0;
+const FULL_PACKET_BYTES: f64 = MIN_UDP_PAYLOAD_BYTES as f64;
+
+#[derive(Debug)]
+pub(crate) struct ReadQuota {
+    bytes: TokenBucket,
+    work: TokenBucket,
+    datagrams: TokenBucket,
+}
+
+impl ReadQuota {
+    pub fn new(limits: &Limits, is_throttled: bool, now: Instant) -> Self {
+        let create_full_bucket = || TokenBucket::new(1.0, Duration::ZERO, f64::MAX, now);
+        let mut quota =
+            Self { bytes: create_full_bucket(), work: create_full_bucket(), datagrams: create_full_bucket() };
+        quota.set_throttled(limits, is_throttled);
+        quota
+    }
+
+    pub fn set_throttled(&mut self, limits: &Limits, is_throttled: bool) {
+        let (bytes_per_s, packets_per_s, datagrams_per_s) = if is_throttled {
+            (limits.throttled_bytes_per_s, limits.throttled_packets_per_s, limits.throttled_packets_per_s)
+        } else {
+            (limits.peer_bytes_per_s, limits.peer_packets_per_s, limits.peer_datagrams_per_s)
+        };
+        // Behind a lost packet, a whole window is charged before its refund.
+        let window_cost = limits.window_bytes as f64 / FULL_PACKET_BYTES * PACKET_COST;
+        let min_work_burst = if is_throttled { 0.0 } else { 2.0 * window_cost };
+        self.bytes.set_rate(bytes_per_s as f64, READ_BYTES_BURST, MIN_BURST_BYTES);
+        self.work.set_rate(packets_per_s as f64 * PACKET_COST, READ_BURST, min_work_burst);
+        self.datagrams.set_rate(datagrams_per_s as f64, READ_BURST, 1.0);
+    }
+
+    pub fn is_available(&mut self, now: Instant) -> bool {
+        self.bytes.get_tokens(now) > 0.0 && self.work.get_tokens(now) > 0.0
+    }
+
+    /// Returns whether stream data that has arrived may be split into frames. Only tiny frames make it false.
+    pub fn admits_frames(&mut self, now: Instant) -> bool {
+        self.work.get_tokens(now) > -MAX_READ_COST
+    }
+
+    /// Returns when an exhausted quota admits several packets again.
+    pub fn get_resume_time(&mut self, now: Instant) -> Instant {
+        let bytes_delay = self.bytes.get_refill_delay(FULL_PACKET_BYTES, now);
+        now + bytes_delay.max(self.work.get_refill_delay(4.0 * PACKET_COST, now))
+    }
+
+    pub fn charge_packets(&mut self, packet_count: usize, size_bytes: usize) {
+        self.bytes.charge(size_bytes as f64);
+        self.work.charge(packet_count as f64 * PACKET_COST);
+    }
+
+    pub fn charge_frame(&mut self) {
+        self.work.charge(FRAME_COST);
+    }
+
+    pub fn try_charge_datagram(&mut self, now: Instant) -> bool {
+        self.datagrams.try_charge_one(now)
+    }
+
+    pub fn refund_payload(&mut self, size_bytes: usize) {
+        self.work.refund(size_bytes as f64);
+    }
+
+    /// Pays for the acknowledgements that `sent_bytes` elicit.
+    pub fn refund_acknowledgements(&mut self, sent_bytes: usize) {
+        self.work.refund(sent_bytes as f64 / 8.0);
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct SendQuota {
+    bytes: TokenBucket,
+    /// One token per system call. When they run out, frames wait and share packets.
+    sends: TokenBucket,
+}
+
+impl SendQuota {
+    pub fn new(limits: &Limits, now: Instant) -> Self {
+        Self {
+            bytes: TokenBucket::new(0.95 * limits.peer_bytes_per_s as f64, SEND_BURST, MIN_BURST_BYTES, now),
+            sends: TokenBucket::new(0.75 * limits.peer_packets_per_s as f64, READ_BURST / 4, 1.0, now),
+        }
+    }
+
+    pub fn is_available(&mut self, now: Instant) -> bool {
+        self.bytes.get_tokens(now) > 0.0 && self.sends.get_tokens(now) > 0.0
+    }
+
+    /// Returns the bytes available to streams, after a reserve for the channels of higher priority.
+    pub fn get_stream_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
+        self.bytes.get_tokens(now) - self.bytes.get_burst() * if is_urgent { 0.25 } else { 0.5 }
+    }
+
+    pub fn charge_send(&mut self, size_bytes: usize) {
+        self.bytes.charge(size_bytes as f64);
+        self.sends.charge(1.0);
+    }
+
+    /// Mirrors [`ReadQuota::refund_payload`] at the receiver.
+    pub fn refund_payload(&mut self, size_bytes: usize) {
+        self.sends.refund(size_bytes as f64 / FULL_PACKET_BYTES);
+    }
+
+    /// Mirrors [`ReadQuota::refund_acknowledgements`] at the receiver.
+    pub fn refund_acknowledgements(&mut self, received_bytes: usize) {
+        self.sends.refund(received_bytes as f64 / 16.0 / PACKET_COST);
+    }
+}
+
+pub(crate) fn create_handshake_quota(handshakes_per_s: u64, now: Instant) -> TokenBucket {
+    TokenBucket::new(handshakes_per_s as f64, READ_BURST, 1.0, now)
+}

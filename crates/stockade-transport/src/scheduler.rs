@@ -1,0 +1,159 @@
+//! Divides the uplink among the queued streams of all members.
+//!
+//! Invariant: channels are served in priority order, and within a channel members get equal byte quanta in
+//! round-robin order. Streams split at any byte, so this equals deficit round robin with no deficit left over.
+//!
+//! Queueing in the local uplink delays every link, so the median delay over the links drives one more [`Pacer`].
+//! A hostile minority cannot move a median.
+
+use std::time::{Duration, Instant};
+
+use stockade_types::Channel;
+
+use crate::{
+    Limits,
+    context::Context,
+    pacing::{MIN_ROUND, Pacer, Round},
+    peer::Peer,
+    stream::{self, STREAM_CHANNELS, STREAM_COUNT},
+    token_bucket::TokenBucket,
+};
+
+const QUANTUM_BYTES: usize = 32 * 1024;
+/// Smaller grants would produce partly filled packets.
+const MIN_GRANT_BYTES: f64 = 2048.0;
+const BUDGET_BURST: Duration = Duration::from_millis(20);
+const MIN_BURST_BYTES: f64 = 64.0 * 1024.0;
+const MIN_UPLINK_BYTES_PER_S: f64 = 2_000_000.0;
+/// With fewer links, their own pacers suffice and a median is not robust.
+const MIN_LINKS_FOR_MEDIAN: usize = 3;
+
+pub(crate) fn create_budget(bytes_per_s: u64, now: Instant) -> TokenBucket {
+    TokenBucket::new(bytes_per_s as f64, BUDGET_BURST, MIN_BURST_BYTES, now)
+}
+
+pub(crate) struct Scheduler {
+    pacer: Pacer,
+    round_start: Instant,
+    sync_budget: TokenBucket,
+    /// For each stream, the peer index that is served first.
+    cursors: [usize; STREAM_COUNT],
+    backlogged_indexes: Vec<usize>,
+    round_robin_indexes: Vec<usize>,
+}
+
+impl Scheduler {
+    pub fn new(limits: &Limits, now: Instant) -> Self {
+        Self {
+            pacer: Pacer::new(MIN_UPLINK_BYTES_PER_S, limits.uplink_bytes_per_s, limits, now),
+            round_start: now,
+            sync_budget: create_budget(limits.sync_bytes_per_s, now),
+            cursors: [0; STREAM_COUNT],
+            backlogged_indexes: Vec::new(),
+            round_robin_indexes: Vec::new(),
+        }
+    }
+
+    /// Grants stream bytes to the links. Returns whether any frame stays queued.
+    pub fn write_streams(&mut self, peers: &mut [Peer], context: &mut Context, now: Instant) -> bool {
+        if now >= self.round_start + MIN_ROUND {
+            self.finish_round(peers, now);
+        }
+        let has_queued_streams =
+            |peer: &Peer| peer.link.as_ref().is_some_and(|link| link.has_queued_streams());
+        self.backlogged_indexes.clear();
+        self.backlogged_indexes.extend((0..peers.len()).filter(|index| has_queued_streams(&peers[*index])));
+        if self.backlogged_indexes.is_empty() {
+            return false;
+        }
+        let mut uplink_bytes = context.uplink.get_tokens(now);
+        for (stream_index, channel) in STREAM_CHANNELS.into_iter().enumerate() {
+            let is_urgent = stream::is_urgent(stream_index);
+            let reserved_bytes = if is_urgent { 0.0 } else { context.uplink.get_burst() / 2.0 };
+            let mut budget_bytes =
+                self.pacer.get_available_bytes(is_urgent, now).min(uplink_bytes - reserved_bytes);
+            let uses_sync_budget = matches!(channel, Channel::Repair | Channel::Sync);
+            if uses_sync_budget {
+                budget_bytes = budget_bytes.min(self.sync_budget.get_tokens(now));
+            }
+            // Members can request repairs without end, so repair leaves a quarter to the channels below it.
+            let has_lower_priority_data = |index: &usize| {
+                get_queued_bytes(&peers[*index], Channel::Bulk)
+                    + get_queued_bytes(&peers[*index], Channel::Sync)
+                    > 0
+            };
+            if channel == Channel::Repair && self.backlogged_indexes.iter().any(has_lower_priority_data) {
+                budget_bytes *= 0.75;
+            }
+            if budget_bytes < MIN_GRANT_BYTES {
+                continue;
+            }
+            let size_bytes =
+                self.write_channel(stream_index, budget_bytes as usize, peers, &context.limits, now);
+            uplink_bytes -= size_bytes as f64;
+            self.pacer.charge_bytes(size_bytes, is_urgent, now);
+            if uses_sync_budget {
+                self.sync_budget.charge(size_bytes as f64);
+            }
+        }
+        self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
+    }
+
+    fn write_channel(
+        &mut self,
+        stream_index: usize,
+        budget_bytes: usize,
+        peers: &mut [Peer],
+        limits: &Limits,
+        now: Instant,
+    ) -> usize {
+        let channel = STREAM_CHANNELS[stream_index];
+        let cursor = &mut self.cursors[stream_index];
+        let indexes = &mut self.round_robin_indexes;
+        indexes.clear();
+        indexes.extend(
+            self.backlogged_indexes.iter().filter(|index| get_queued_bytes(&peers[**index], channel) > 0),
+        );
+        let first_position = indexes.partition_point(|index| index < cursor);
+        indexes.rotate_left(first_position);
+        let mut total_bytes = 0;
+        while !indexes.is_empty() {
+            indexes.retain(|index| {
+                let Peer { link: Some(link), account, .. } = &mut peers[*index] else { return false };
+                let quantum_bytes = QUANTUM_BYTES.min(budget_bytes.saturating_sub(total_bytes));
+                if quantum_bytes == 0 {
+                    return false;
+                }
+                let size_bytes = link.write_stream(stream_index, quantum_bytes, account, limits, now);
+                total_bytes += size_bytes;
+                if size_bytes > 0 {
+                    *cursor = index + 1;
+                }
+                size_bytes >= quantum_bytes
+            });
+        }
+        total_bytes
+    }
+
+    fn finish_round(&mut self, peers: &[Peer], now: Instant) {
+        let duration = now - std::mem::replace(&mut self.round_start, now);
+        let mut rounds: Vec<&Round> =
+            peers.iter().filter_map(|peer| peer.link.as_ref()?.monitor.get_current_round(now)).collect();
+        let mut uplink_round = Round { duration, ..Round::default() };
+        // Idle links have no current round and count as free of delay.
+        let link_count = peers.iter().filter(|peer| peer.link.is_some()).count();
+        if link_count >= MIN_LINKS_FOR_MEDIAN && rounds.len() > link_count / 2 {
+            rounds.sort_unstable_by_key(|round| std::cmp::Reverse(round.queue_delay));
+            uplink_round.queue_delay = rounds[link_count / 2].queue_delay;
+            uplink_round.sent_bytes_per_s = rounds.iter().map(|round| round.sent_bytes_per_s).sum();
+            uplink_round.delivered_bytes_per_s = rounds.iter().map(|round| round.delivered_bytes_per_s).sum();
+            rounds.sort_unstable_by_key(|round| round.base_rtt);
+            uplink_round.base_rtt = rounds[rounds.len() / 2].base_rtt;
+        }
+        self.pacer.handle_round(&uplink_round, now);
+    }
+}
+
+fn get_queued_bytes(peer: &Peer, channel: Channel) -> usize {
+    peer.link.as_ref().map_or(0, |link| link.get_queued_bytes(channel))
+}

@@ -1,0 +1,186 @@
+use std::{
+    net::UdpSocket,
+    time::{Duration, Instant},
+};
+
+use stockade_transport::{Limits, Transport, TransportConfig, TransportError, Waker};
+use stockade_types::Channel;
+
+use crate::{
+    group::{Group, Replica, create_config, create_frame},
+    relay::Conditions,
+};
+
+fn create_delay(one_way_ms: u64) -> Option<Conditions> {
+    Some(Conditions { one_way_delay: Duration::from_millis(one_way_ms), ..Conditions::default() })
+}
+
+#[test]
+fn simultaneous_dials_end_in_one_link_with_a_unique_key() {
+    let mut group = Group::connect(&[&Limits::default(); 4], create_delay(20));
+    group.run_for(Duration::from_millis(700), |_| {});
+    let mut link_keys = std::collections::BTreeSet::new();
+    for (left, right) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+        group.exchange_frames(left, right);
+        assert!(link_keys.insert(group.replicas[left].link_keys[right]));
+        assert!(group.get_stats(left, right).rtt >= Duration::from_millis(40));
+    }
+}
+
+#[test]
+fn handshakes_converge_under_heavy_loss() {
+    let conditions = Conditions { loss_probability: 0.2, ..create_delay(5).unwrap() };
+    let mut group = Group::connect(&[&Limits::default(); 5], Some(conditions));
+    // A late duplicate handshake may still replace a link, and the frames queued on it.
+    group.run_until(|group| {
+        group.send_frame(0, 4, Channel::Control, create_frame(0, 10));
+        group.is_connected() && !group.replicas[4].frames.is_empty()
+    });
+}
+
+#[test]
+fn port_in_use_is_an_error_even_with_member_sockets_open() {
+    let group = Group::connect(&[&Limits::default(); 2], None);
+    let listen_address = group.replicas[0].transport.get_local_address();
+    let error =
+        Transport::bind(TransportConfig { listen_address, ..create_config(0, &Limits::default()) }).err();
+    assert!(matches!(error, Some(TransportError::AddressInUse { address }) if address == listen_address));
+}
+
+#[test]
+fn limit_out_of_range_is_named() {
+    let limits = Limits { window_bytes: 1000, ..Limits::default() };
+    let message = Transport::bind(create_config(0, &limits)).err().unwrap().to_string();
+    assert!(message.contains("window_bytes is 1000"), "{message}");
+}
+
+#[test]
+fn wrong_key_group_or_version_gets_no_link() {
+    let mut configs: Vec<_> = (0..6).map(|index| create_config(index, &Limits::default())).collect();
+    configs[0].secret_key = [99; 32];
+    configs[3].secret_key = [98; 32];
+    configs[4].group_id = [8; 32];
+    configs[5].protocol_version = 2;
+    let mut group = Group::start(configs, None);
+    group.run_until(|group| group.has_link(1, 2));
+    group.run_for(Duration::from_millis(700), |_| {});
+    for (observer, intruder) in
+        [1, 2].into_iter().flat_map(|observer| [0, 3, 4, 5].map(|other| (observer, other)))
+    {
+        let stats = group.get_stats(observer, intruder);
+        assert!(
+            stats.received_packets > 0 && stats.link_count == 0,
+            "{observer} about {intruder}: {stats:?}"
+        );
+    }
+}
+
+#[test]
+fn either_side_reconnects_after_a_crash_without_the_idle_timeout() {
+    let limits = Limits { idle_timeout: Duration::from_secs(3600), ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], create_delay(5));
+    for (crashed, survivor) in [(0, 1), (1, 0)] {
+        let previous_key = group.replicas[survivor].link_keys[crashed];
+        let restarted = Replica::bind(create_config(crashed, &limits));
+        // The relay forgets the old address first, so that its closing packet is lost.
+        group.relay.as_ref().unwrap().lock_state().replica_addresses[crashed] =
+            restarted.transport.get_local_address();
+        let mut previous = std::mem::replace(&mut group.replicas[crashed], restarted);
+        group.run_for(Duration::from_millis(50), |_| {});
+        previous.transport.set_peers(&[]);
+        assert!(group.send_frame(survivor, crashed, Channel::Bulk, create_frame(1, 2_000_000)));
+        group.replicas[crashed].transport.set_peers(&group.members);
+        group.run_until(|group| group.is_connected());
+        assert_ne!(group.replicas[survivor].link_keys[crashed], previous_key);
+
+        let expected = create_frame(2, 10);
+        assert!(group.send_frame(survivor, crashed, Channel::Bulk, expected.clone()));
+        group.run_until(|group| !group.get_frames(crashed, Channel::Bulk).is_empty());
+        assert!(group.get_frames(crashed, Channel::Bulk) == [expected], "a frame of the old link arrived");
+    }
+}
+
+#[test]
+fn link_times_out_in_a_partition_and_returns_after_it() {
+    let limits = Limits { idle_timeout: Duration::from_secs(1), ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], create_delay(5));
+    group.set_loss(1.0);
+    group.run_until(|group| {
+        group.replicas[0].link_keys[1].is_none() && group.replicas[1].link_keys[0].is_none()
+    });
+    assert!(!group.send_frame(0, 1, Channel::Control, create_frame(0, 10)));
+    group.set_loss(0.0);
+    group.run_until(|group| group.is_connected());
+    group.exchange_frames(0, 1);
+}
+
+#[test]
+fn membership_change_ends_only_the_removed_link() {
+    let mut group = Group::connect(&[&Limits::default(); 3], None);
+    let kept_key = group.replicas[0].link_keys[2];
+    group.replicas[0].transport.set_peers(&group.members[2..]);
+    group.run_until(|group| {
+        group.replicas[0].link_keys[1].is_none() && group.replicas[1].link_keys[0].is_none()
+    });
+    assert!(!group.send_frame(0, 1, Channel::Control, create_frame(0, 10)));
+    group.replicas[0].transport.set_peers(&group.members);
+    group.run_until(|group| group.is_connected());
+    assert_eq!(group.replicas[0].link_keys[2], kept_key);
+    group.exchange_frames(0, 1);
+}
+
+/// Returns two replicas without members.
+fn create_unconnected_pair() -> Group {
+    let mut group =
+        Group::start((0..2).map(|index| create_config(index, &Limits::default())).collect(), None);
+    group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&[]));
+    group.run_for(Duration::from_millis(20), |_| {});
+    group
+}
+
+#[test]
+fn member_connects_from_an_unadvertised_address_to_a_host_name() {
+    let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    for (reachable, hidden) in [(0, 1), (1, 0)] {
+        let mut group = create_unconnected_pair();
+        group.members[hidden].address = silent_socket.local_addr().unwrap().to_string();
+        group.members[reachable].address = group.members[reachable].address.replace("127.0.0.1", "localhost");
+        group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
+        group.run_until(|group| group.is_connected());
+        group.exchange_frames(0, 1);
+        assert!(group.get_stats(reachable, hidden).received_packets > 0, "the link has no socket of its own");
+    }
+}
+
+#[test]
+fn advertising_the_address_of_another_member_does_not_capture_its_socket() {
+    let mut group = create_unconnected_pair();
+    let mut impostor = group.members[1].clone();
+    impostor.id = stockade_types::ReplicaId::from_index(2);
+    impostor.public_key = group.members[0].public_key;
+    group.replicas[0].transport.set_peers(&[impostor, group.members[1].clone()]);
+    group.replicas[1].transport.set_peers(&group.members);
+    group.run_until(|group| group.is_connected());
+    group.exchange_frames(0, 1);
+    assert!(group.get_stats(0, 1).received_packets > 0);
+}
+
+#[test]
+fn waker_interrupts_wait() {
+    for wake in [Waker::wake, Waker::wake_within_tick] {
+        let mut transport = Transport::bind(create_config(0, &Limits::default())).unwrap();
+        // A flush in the future postpones the transport's own timers, so only the waker can end the wait.
+        let deadline = Instant::now() + Duration::from_secs(60);
+        transport.flush(deadline);
+        let waker = transport.create_waker();
+        wake(&waker);
+        transport.wait(deadline);
+        let thread = std::thread::spawn(move || {
+            std::thread::sleep(Duration::from_millis(30));
+            wake(&waker);
+        });
+        transport.wait(deadline);
+        thread.join().unwrap();
+        assert!(Instant::now() < deadline);
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the transport over loopback sockets.
+
+mod connection;
+mod delivery;
+mod group;
+mod quota;
+mod relay;

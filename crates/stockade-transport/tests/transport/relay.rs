@@ -1,0 +1,107 @@
+//! A loopback link emulator. Each replica advertises one of its sockets, and its packets arrive from there.
+
+use std::{
+    cmp::Reverse,
+    collections::BinaryHeap,
+    net::{SocketAddr, UdpSocket},
+    sync::{Arc, Mutex, MutexGuard},
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+#[derive(Clone, Default)]
+pub struct Conditions {
+    pub one_way_delay: Duration,
+    pub loss_probability: f64,
+    /// Larger packets are dropped.
+    pub max_payload_bytes: Option<usize>,
+    /// Rate of each replica's uplink, which has a queue of 300 ms.
+    pub uplink_bytes_per_s: Option<f64>,
+}
+
+pub struct RelayState {
+    pub conditions: Conditions,
+    pub replica_addresses: Vec<SocketAddr>,
+    is_stopped: bool,
+}
+
+pub struct Relay {
+    pub advertised_addresses: Vec<SocketAddr>,
+    state: Arc<Mutex<RelayState>>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Relay {
+    pub fn start(replica_addresses: Vec<SocketAddr>, conditions: Conditions) -> Self {
+        let sockets: Vec<UdpSocket> =
+            replica_addresses.iter().map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+        for socket in &sockets {
+            socket.set_nonblocking(true).unwrap();
+            nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::RcvBuf, &(4 << 20)).unwrap();
+        }
+        let advertised_addresses = sockets.iter().map(|socket| socket.local_addr().unwrap()).collect();
+        let state = Arc::new(Mutex::new(RelayState { conditions, replica_addresses, is_stopped: false }));
+        let thread_state = state.clone();
+        Self {
+            advertised_addresses,
+            state,
+            thread: Some(thread::spawn(move || forward_packets(&sockets, &thread_state))),
+        }
+    }
+
+    pub fn lock_state(&self) -> MutexGuard<'_, RelayState> {
+        self.state.lock().unwrap()
+    }
+}
+
+impl Drop for Relay {
+    fn drop(&mut self) {
+        self.lock_state().is_stopped = true;
+        self.thread.take().unwrap().join().unwrap();
+    }
+}
+
+fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
+    let mut delayed_packets = BinaryHeap::new();
+    let mut uplink_idle_at = vec![Instant::now(); sockets.len()];
+    let mut buffer = vec![0; 1 << 16];
+    let mut random_state = 0x9e37_79b9_7f4a_7c15_u64;
+    let mut packet_count = 0u64;
+    loop {
+        let (conditions, addresses) = match &*state.lock().unwrap() {
+            RelayState { is_stopped: true, .. } => return,
+            state => (state.conditions.clone(), state.replica_addresses.clone()),
+        };
+        for (destination_index, socket) in sockets.iter().enumerate() {
+            for _ in 0..64 {
+                let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) else { break };
+                let Some(source_index) = addresses.iter().position(|address| *address == source) else {
+                    continue;
+                };
+                random_state =
+                    random_state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+                let now = Instant::now();
+                let idle_at = &mut uplink_idle_at[source_index];
+                if ((random_state >> 32) as f64) < conditions.loss_probability * 2f64.powi(32)
+                    || conditions.max_payload_bytes.is_some_and(|limit_bytes| size_bytes > limit_bytes)
+                    || *idle_at > now + Duration::from_millis(300)
+                {
+                    continue;
+                }
+                let transmission_s =
+                    conditions.uplink_bytes_per_s.map_or(0.0, |rate| size_bytes as f64 / rate);
+                *idle_at = now.max(*idle_at) + Duration::from_secs_f64(transmission_s);
+                packet_count += 1;
+                let route = (source_index, addresses[destination_index]);
+                let due_at = *idle_at + conditions.one_way_delay;
+                delayed_packets.push(Reverse((due_at, packet_count, route, buffer[..size_bytes].to_vec())));
+            }
+        }
+        let now = Instant::now();
+        while delayed_packets.peek().is_some_and(|Reverse((due_at, ..))| *due_at <= now) {
+            let Reverse((_, _, (source_index, destination), packet)) = delayed_packets.pop().unwrap();
+            let _ = sockets[source_index].send_to(&packet, destination);
+        }
+        thread::sleep(Duration::from_micros(100));
+    }
+}
