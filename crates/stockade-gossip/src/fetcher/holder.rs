@@ -21,6 +21,8 @@ const LEVEL_DECAY_PERIOD: Duration = Duration::from_secs(60);
 const FAILURE_MEMORY: Duration = Duration::from_secs(27);
 /// An older response time is measured again, and is then replaced instead of averaged.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(20);
+/// Bounds what a holder costs that answers every probe without delivering or failing.
+const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to each response time, so that differences of a few milliseconds do not concentrate the load.
 const COST_OFFSET: Duration = Duration::from_millis(20);
 /// Timed-out requests whose ids are remembered. A response to an older one is always `Late`.
@@ -74,12 +76,13 @@ pub(super) struct Holder<K> {
     request_rate: TokenBucket,
     /// Smoothed response times, indexed by `is_bulk`.
     response_times: [Duration; 2],
-    /// When the last outcome was recorded.
+    /// When the last delivery was recorded.
     measured_at: Instant,
     is_proven: bool,
     failure_level: usize,
     failed_at: Instant,
     backoff_until: Instant,
+    next_probe_at: Instant,
 }
 
 impl<K: Clone> Holder<K> {
@@ -97,6 +100,7 @@ impl<K: Clone> Holder<K> {
             failure_level: 0,
             failed_at: Instant::default(),
             backoff_until: Instant::default(),
+            next_probe_at: Instant::default(),
         }
     }
 
@@ -130,8 +134,12 @@ impl<K: Clone> Holder<K> {
 
     pub fn is_probe_due(&self, now: Instant) -> bool {
         self.requests.is_empty()
-            && now >= self.backoff_until
+            && now >= self.backoff_until.max(self.next_probe_at)
             && (!self.is_proven || now - self.measured_at > MEASUREMENT_LIFETIME)
+    }
+
+    pub fn record_probe(&mut self, now: Instant) {
+        self.next_probe_at = now + MIN_PROBE_INTERVAL;
     }
 
     pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {

@@ -117,6 +117,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             && (need.spec.urgency == Urgency::Background || self.has_budget(&need.spec, *active_bytes))
             && let Some(peer) = self.select_probe(now, need)
         {
+            self.holders[peer.to_index()].record_probe(now);
             self.send_request(now, peer, key, need, active_bytes);
         }
         None

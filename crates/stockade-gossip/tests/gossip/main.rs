@@ -1,0 +1,6 @@
+//! Tests of the gossip layer on a virtual clock.
+
+mod fetcher;
+mod fetcher_model;
+mod token_bucket;
+mod withholding;

@@ -1,0 +1,160 @@
+//! The verified headers above the delivered height.
+//!
+//! Invariant: each stored header lies on a hash chain that ends in a certified header of the same epoch. Ranges
+//! are proven independently, so they are fetched in parallel and may arrive in any order.
+//! Memory: the window of [`get_window_length`] headers, plus one response that starts inside it.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use stockade_gossip::{FetchSpec, Outcome, Urgency};
+use stockade_types::{BlockHeader, Certificate, HistoryRequest, LaneTip, ReceiptError};
+
+use super::{
+    HistoryPosition,
+    claims::HeightClaims,
+    encoding::{HEADERS_PER_RANGE, MAX_HEADERS_PER_RESPONSE},
+};
+
+const WINDOW_BYTES: usize = 4 << 20;
+const MAX_WINDOW_LENGTH: usize = 2048;
+/// Blocks by which a correct peer's newest certificate commonly trails the vouched height.
+const HEAD_TOLERANCE_BLOCKS: u64 = 8;
+/// A missing range becomes blocking when this many later headers have overtaken it.
+const BLOCKING_HEADER_COUNT: usize = 8 * HEADERS_PER_RANGE as usize;
+
+type CertifiedHeader = (BlockHeader, Option<Arc<Certificate>>);
+
+#[derive(Debug, Default)]
+pub(super) struct HeaderWindow {
+    blocks: BTreeMap<u64, CertifiedHeader>,
+    pub certified_height: u64,
+}
+
+/// Returns the size of a header in which one lane of each member advances.
+fn estimate_header_bytes(position: &HistoryPosition) -> usize {
+    size_of::<BlockHeader>() + position.epochs.get_newest().members.len() * size_of::<LaneTip>()
+}
+
+/// Returns how far above the delivered height headers are requested. Each member has two lanes.
+fn get_window_length(position: &HistoryPosition) -> u64 {
+    (WINDOW_BYTES / (2 * estimate_header_bytes(position))).min(MAX_WINDOW_LENGTH) as u64
+}
+
+/// Returns the height that a useful response to a request for `first_height` reaches.
+fn get_expected_last_height(first_height: u64, claims: &HeightClaims) -> u64 {
+    let settled_height = claims.vouched_height.saturating_sub(HEAD_TOLERANCE_BLOCKS);
+    settled_height.clamp(first_height, first_height.saturating_add(HEADERS_PER_RANGE - 1))
+}
+
+impl HeaderWindow {
+    pub fn get_block(&self, height: u64) -> Option<&CertifiedHeader> {
+        self.blocks.get(&height)
+    }
+
+    pub fn get_header(&self, height: u64) -> Option<&BlockHeader> {
+        self.get_block(height).map(|(header, _)| header)
+    }
+
+    pub fn discard_through(&mut self, height: u64) {
+        while let Some(block) = self.blocks.first_entry().filter(|block| *block.key() <= height) {
+            block.remove();
+        }
+    }
+
+    /// Requests the lowest missing height of each aligned range, so that keys are stable as the window moves.
+    pub fn get_needs(
+        &self,
+        position: &HistoryPosition,
+        claims: &HeightClaims,
+    ) -> Vec<(HistoryRequest, FetchSpec)> {
+        let newest_epoch = position.epochs.get_newest().epoch.number;
+        let target_height = claims.vouched_height.max(self.certified_height);
+        let mut needs = Vec::new();
+        let mut later_blocks = self.blocks.iter().peekable();
+        let mut height = position.height + 1;
+        while height <= position.height + get_window_length(position) {
+            if let Some((&stored_height, (header, _))) =
+                later_blocks.next_if(|(stored, _)| **stored <= height)
+            {
+                if header.next_epoch.is_some() && header.epoch >= newest_epoch {
+                    // Later certificates cannot be verified before this block is delivered.
+                    break;
+                }
+                height = height.max(stored_height + 1);
+                continue;
+            }
+            // Claims that `f` peers can make on their own cause only the request for the next block.
+            let is_next_block = height == position.height + 1;
+            if height > target_height && !is_next_block {
+                break;
+            }
+            let is_blocking =
+                is_next_block || (needs.is_empty() && later_blocks.len() >= BLOCKING_HEADER_COUNT);
+            let header_count = (target_height.saturating_sub(height) + 1).min(HEADERS_PER_RANGE);
+            let spec = claims.create_spec(
+                get_expected_last_height(height, claims),
+                if is_blocking { Urgency::Blocking } else { Urgency::Background },
+                header_count * estimate_header_bytes(position) as u64,
+            );
+            needs.push((HistoryRequest::Headers { first_height: height }, spec));
+            height = if height + HEADERS_PER_RANGE > target_height {
+                height + HEADERS_PER_RANGE
+            } else {
+                height.next_multiple_of(HEADERS_PER_RANGE) + 1
+            };
+        }
+        needs
+    }
+
+    pub fn handle_response(
+        &mut self,
+        position: &HistoryPosition,
+        claims: &HeightClaims,
+        first_height: u64,
+        body: &[u8],
+    ) -> Outcome {
+        let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body) else {
+            return Outcome::Invalid;
+        };
+        if !is_chain_to_certificate(first_height, &headers, &certificate) {
+            return Outcome::Invalid;
+        }
+        match position.epochs.verify_certificate(&certificate) {
+            Ok(()) => {}
+            Err(ReceiptError::UnknownEpoch { .. }) => return Outcome::Missing,
+            Err(_) => return Outcome::Invalid,
+        }
+        let last_height = certificate.block.height;
+        let is_complete = last_height >= get_expected_last_height(first_height, claims)
+            || headers.last().is_some_and(|header| header.next_epoch.is_some());
+        self.certified_height = self.certified_height.max(last_height);
+        if first_height <= position.height + get_window_length(position) {
+            for header in headers.into_iter().filter(|header| header.height > position.height) {
+                self.blocks.entry(header.height).or_insert((header, None));
+            }
+            // A stored header differs from the certified one only if more than `f` keys are compromised.
+            if let Some((header, stored_certificate @ None)) = self.blocks.get_mut(&last_height)
+                && header.compute_digest() == certificate.block.digest
+            {
+                *stored_certificate = Some(Arc::new(certificate));
+            }
+        }
+        if is_complete { Outcome::Delivered } else { Outcome::Missing }
+    }
+}
+
+/// Checks that `headers` start at `first_height`, close no epoch before the last one, and hash to the block that
+/// `certificate` names.
+fn is_chain_to_certificate(first_height: u64, headers: &[BlockHeader], certificate: &Certificate) -> bool {
+    let block = certificate.block;
+    headers.len() as u64 <= MAX_HEADERS_PER_RESPONSE
+        && headers.first().is_some_and(|first| first.height == first_height)
+        && headers
+            .last()
+            .is_some_and(|last| (last.height, last.compute_digest()) == (block.height, block.digest))
+        && headers.array_windows().all(|[parent, child]| {
+            parent.next_epoch.is_none()
+                && parent.height.checked_add(1) == Some(child.height)
+                && parent.compute_digest() == child.parent
+        })
+}

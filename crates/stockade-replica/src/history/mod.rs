@@ -1,0 +1,124 @@
+//! Catch-up and state sync: fetches final blocks from all holders and verifies them in chunks.
+//!
+//! Invariants:
+//! - Every stored header is proven final by a certificate, and every stored batch by the digest chain from a tip
+//!   in such a header. Peers' height claims only select whom to ask.
+//! - [`Outcome::Invalid`] is returned only for a response that no correct peer sends, whatever the position has
+//!   become since the request.
+//!
+//! Headers are fetched in parallel ranges ([`headers`]). Their cuts are divided into chunks of batches
+//! ([`chunks`]), so a short lag ends after two round trips. [`serving`] answers both kinds of request.
+//!
+//! Memory: 28 MiB of batches (more only if one block is larger), and 4 MiB of headers plus one frame.
+//! `journal/state-sync.md` has the measurements.
+
+mod chunks;
+mod claims;
+mod encoding;
+mod headers;
+mod serving;
+#[cfg(test)]
+mod tests;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stockade_gossip::{FetchSpec, Outcome};
+use stockade_types::{
+    Batch, BlockHeader, Certificate, Digest, EpochChain, HistoryRequest, LaneTip, ReplicaId,
+};
+
+pub use self::serving::build_history_response;
+use self::{chunks::ChunkWindow, claims::HeightClaims, headers::HeaderWindow};
+
+/// A verified final block with all of its data.
+#[derive(Debug)]
+pub struct SyncedBlock {
+    pub header: BlockHeader,
+    /// `None` if a later block's certificate proves this one. A closing block always has a certificate.
+    pub certificate: Option<Arc<Certificate>>,
+    /// By lane, then by sequence. Their signatures are not verified, and the digests do not cover them.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+/// What the replica has delivered. It may advance between any two calls.
+#[derive(Clone, Copy, Debug)]
+pub struct HistoryPosition<'a> {
+    pub height: u64,
+    /// Digest of the block at `height`, or the group id at height 0.
+    pub digest: Digest,
+    /// Indexed by lane id; `MAX_LANES` long.
+    pub lane_tips: &'a [LaneTip],
+    /// The newest known chain.
+    pub epochs: &'a EpochChain,
+}
+
+#[derive(Debug, Default)]
+pub struct HistorySync {
+    headers: HeaderWindow,
+    chunks: ChunkWindow,
+    claims: HeightClaims,
+}
+
+impl HistorySync {
+    /// Returns everything that should be in flight now, most urgent first within each kind.
+    pub fn get_needs(
+        &mut self,
+        position: &HistoryPosition,
+        peer_heights: &[(ReplicaId, u64)],
+    ) -> Vec<(HistoryRequest, FetchSpec)> {
+        self.discard_delivered(position);
+        self.claims = HeightClaims::new(peer_heights, position.epochs.get_newest().thresholds);
+        self.chunks.plan_entries(position, &self.headers);
+        let mut needs = self.headers.get_needs(position, &self.claims);
+        needs.extend(self.chunks.get_needs(position, &self.claims));
+        needs
+    }
+
+    /// Verifies the body of a response to `request` and keeps what is still useful.
+    ///
+    /// The outcome is `Missing` for a body that cannot be verified (its epoch is unknown, or its blocks are
+    /// already delivered) and for a valid but short prefix, so that neither improves the sender's rank.
+    pub fn handle_response(
+        &mut self,
+        position: &HistoryPosition,
+        request: HistoryRequest,
+        body: Bytes,
+    ) -> Outcome {
+        self.discard_delivered(position);
+        match request {
+            HistoryRequest::Headers { first_height } => {
+                self.headers.handle_response(position, &self.claims, first_height, &body)
+            }
+            HistoryRequest::Batches { height, first_entry, entry_count } => {
+                self.chunks.handle_response(position, (height, first_entry), entry_count, body)
+            }
+            HistoryRequest::FinalBlock { .. } => Outcome::Missing,
+        }
+    }
+
+    /// Returns the block at `position.height + 1` if it is complete. The caller must then deliver it.
+    pub fn poll_block(&mut self, position: &HistoryPosition) -> Option<SyncedBlock> {
+        self.discard_delivered(position);
+        self.chunks.plan_entries(position, &self.headers);
+        let height = position.height + 1;
+        if self.headers.get_header(height)?.parent != position.digest {
+            // Two branches are certified, which takes more than `f` compromised keys. Deliver neither.
+            (self.headers, self.chunks) = Default::default();
+            return None;
+        }
+        let batches = self.chunks.get_batches(height)?;
+        let (header, certificate) = self.headers.get_block(height)?.clone();
+        Some(SyncedBlock { header, certificate, batches })
+    }
+
+    /// Returns the greatest height that a fetched certificate has proven final, or 0.
+    pub fn get_certified_height(&self) -> u64 {
+        self.headers.certified_height
+    }
+
+    fn discard_delivered(&mut self, position: &HistoryPosition) {
+        self.headers.discard_through(position.height);
+        self.chunks.discard_through(position.height);
+    }
+}

@@ -1,0 +1,4 @@
+//! Tests of history sync against an in-memory history.
+
+mod fixture;
+mod verification;
