@@ -1,0 +1,8 @@
+//! Tests of the governance state over a simulated log, and of the outbox.
+
+mod harness;
+mod invariants;
+mod operator_changes;
+mod rejoin;
+mod reporter;
+mod sanctions;
