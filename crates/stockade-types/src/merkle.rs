@@ -8,10 +8,10 @@ use crate::Digest;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MerkleTree {
     /// The leaves first; the last level has at most one node.
-    levels: Vec<Vec<Digest>>,
+    pub(crate) levels: Vec<Vec<Digest>>,
 }
 
-fn hash_children(left: &Digest, right: &Digest) -> Digest {
+pub(crate) fn hash_children(left: &Digest, right: &Digest) -> Digest {
     Digest::of_parts("stockade/node", [&left.0[..], &right.0[..]])
 }
 

@@ -1,0 +1,159 @@
+//! The client handle: configuration, submission, and calls to single replicas.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use stockade_types::{Digest, EpochChain, Message, ReplicaId};
+use tokio::sync::{mpsc, oneshot};
+
+use crate::{
+    ClientError, ClientTlsConfig, SavedMessage, SubmitOptions, SubmitOutcome,
+    dispatcher::{Command, run_dispatcher},
+    error::Failure,
+    group::Group,
+    proto,
+    submission::Submission,
+};
+
+#[derive(Clone, Debug)]
+pub struct ClientConfig {
+    /// Time from [`Client::create_message`] to the message's expiry, at most half of the group's
+    /// `max_lifetime_ms`. Default: 30 s.
+    pub message_lifetime: Duration,
+    /// A submission without a result by then ends as [`ClientError::OutcomeUnknown`]. Default: 40 s, which
+    /// leaves time to establish that a message has expired.
+    pub submit_timeout: Duration,
+    /// Timeout of every other call to one replica. Default: 5 s.
+    pub request_timeout: Duration,
+    /// Whether a submission waits for capacity until `submit_timeout`, instead of ending as
+    /// [`ClientError::Busy`] once `f + 1` members are busy. Default: `false`.
+    pub retries_busy: bool,
+    /// Submissions beyond this many pending bytes end as [`ClientError::Busy`]. Default: 1 GiB.
+    pub max_pending_bytes: usize,
+    /// `host:port` values that replace the members' `api_address`.
+    pub api_addresses: BTreeMap<ReplicaId, String>,
+    /// `None` connects without TLS. Receipts and reads are verified either way.
+    pub tls: Option<ClientTlsConfig>,
+}
+
+impl Default for ClientConfig {
+    fn default() -> Self {
+        Self {
+            message_lifetime: Duration::from_secs(30),
+            submit_timeout: Duration::from_secs(40),
+            request_timeout: Duration::from_secs(5),
+            retries_busy: false,
+            max_pending_bytes: 1 << 30,
+            api_addresses: BTreeMap::new(),
+            tls: None,
+        }
+    }
+}
+
+/// A client of one group. Clones share connections, verified epochs and the record of each replica's behavior.
+#[derive(Clone)]
+pub struct Client {
+    pub(crate) group: Arc<Group>,
+    commands: mpsc::UnboundedSender<Command>,
+}
+
+impl Client {
+    /// Connections are opened on first use.
+    ///
+    /// # Panics
+    /// Outside a Tokio runtime.
+    pub fn new(epochs: EpochChain, config: ClientConfig) -> Self {
+        let group = Arc::new(Group::new(epochs, config));
+        let (commands, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(run_dispatcher(group.clone(), receiver));
+        Self { group, commands }
+    }
+
+    pub fn get_group_id(&self) -> Digest {
+        self.group.id
+    }
+
+    /// Returns the epochs verified so far.
+    pub fn get_epochs(&self) -> EpochChain {
+        self.group.get_epochs().as_ref().clone()
+    }
+
+    /// Starts connecting to every member, so that the first submissions do not wait for handshakes.
+    pub fn open_connections(&self) {
+        let _ = self.commands.send(Command::Connect);
+    }
+
+    /// Returns the expiry that a message created now gets.
+    pub fn choose_expiry_ms(&self) -> u64 {
+        let max_lifetime =
+            Duration::from_millis(self.group.get_membership().epoch.parameters.max_lifetime_ms / 2);
+        let expiry = SystemTime::now() + self.group.config.message_lifetime.min(max_lifetime);
+        expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+    }
+
+    /// Creates a message with a random nonce. Submitting it any number of times saves it at most once.
+    pub fn create_message(&self, payload: &[u8]) -> Result<Message, ClientError> {
+        Ok(Message::new(self.group.id, &rand::random::<[u8; 16]>(), self.choose_expiry_ms(), payload)?)
+    }
+
+    /// Queues `message` at once. The returned future yields the verified result; dropping it does not withdraw
+    /// the message. Messages that are pending together may be saved in any order.
+    pub fn submit_message(
+        &self,
+        message: Message,
+        options: SubmitOptions,
+    ) -> impl Future<Output = Result<SavedMessage, ClientError>> + use<> {
+        let (sender, receiver) = oneshot::channel();
+        self.submit_with_callback(message, options, move |outcome| _ = sender.send(outcome.result));
+        async { receiver.await.unwrap_or(Err(ClientError::Closed)) }
+    }
+
+    /// Like [`Self::submit_message`]. `handle_outcome` runs on the client's task and must not block.
+    pub fn submit_with_callback(
+        &self,
+        message: Message,
+        options: SubmitOptions,
+        handle_outcome: impl FnOnce(SubmitOutcome) + Send + 'static,
+    ) {
+        self.queue_submissions(vec![Submission {
+            message,
+            options,
+            handle_outcome: Box::new(handle_outcome),
+        }]);
+    }
+
+    /// Returns whether the client's runtime is still running.
+    pub(crate) fn queue_submissions(&self, submissions: Vec<Submission>) -> bool {
+        self.commands.send(Command::Submit(submissions)).is_ok()
+    }
+
+    /// Returns the document of `GET /v1/status`, which is the replica's own unverified claim.
+    pub async fn get_status(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
+        let call =
+            |mut stub: crate::group::Stub| async move { stub.get_status(proto::StatusRequest {}).await };
+        parse_document(replica, &self.group.call_replica(replica, call).await?.json)
+    }
+
+    /// Returns the document of `GET /v1/evidence`. The client does not verify its proofs.
+    pub async fn get_evidence(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
+        let call =
+            |mut stub: crate::group::Stub| async move { stub.get_evidence(proto::EvidenceRequest {}).await };
+        parse_document(replica, &self.group.call_replica(replica, call).await?.json)
+    }
+
+    /// Asks `replica` to order an encoded governance record. Success does not mean that the record is final.
+    pub async fn submit_record(&self, replica: ReplicaId, record: Bytes) -> Result<(), ClientError> {
+        let request = proto::RecordRequest { record };
+        self.group.call_replica(replica, |mut stub| async move { stub.submit_record(request).await }).await?;
+        Ok(())
+    }
+}
+
+fn parse_document(replica: ReplicaId, json: &str) -> Result<serde_json::Value, ClientError> {
+    serde_json::from_str(json)
+        .map_err(|error| Failure::new(replica, format!("malformed JSON: {error}")).into())
+}

@@ -1,0 +1,427 @@
+//! The task that owns every pending submission: it sends, hedges, retries and completes them.
+//!
+//! Invariant: each submission completes exactly once. Every attempt carries the same message, so retries get
+//! one index. A final refusal needs `f + 1` members, except for busy, which promises nothing.
+//! Rationale: one task and coarse timers cost about a microsecond per message; a task per message would not.
+//! Memory: `max_pending_bytes` of messages, and one timer entry per attempt.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use foldhash::HashMap;
+use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
+use tokio::{sync::mpsc, time::Instant};
+
+use crate::{
+    ClientError, ErrorCode, SavedMessage, SubmitOutcome,
+    entries::{Candidates, EntrySelector, RETRY_INTERVAL},
+    error::Failure,
+    group::Group,
+    link::{Attempt, LinkEvent, start_link},
+    submission::Submission,
+};
+
+const TIMER_TICK_MS: u64 = 8;
+/// Charged per pending message in addition to its encoding.
+const PENDING_OVERHEAD_BYTES: usize = 384;
+/// Hedges per second, and their burst, while nothing shows that the group is saving messages. A view change or
+/// an overload delays every receipt, and hedging them all would double the load.
+const BLIND_HEDGES_PER_S: f64 = 200.0;
+
+struct Pending {
+    submission: Submission,
+    deadline: Instant,
+    /// Replicas that have the message and have not answered.
+    outstanding: MemberSet,
+    first_entry: Option<ReplicaId>,
+    last_attempt: Option<(ReplicaId, Instant)>,
+    attempt_count: u32,
+    refusals: Vec<(ReplicaId, ErrorCode)>,
+    /// Timer entries of other ticks are stale.
+    timer_tick: u64,
+}
+
+impl Pending {
+    fn get_refusers(&self, codes: &[ErrorCode]) -> MemberSet {
+        self.refusals.iter().filter(|(_, code)| codes.contains(code)).map(|&(replica, _)| replica).collect()
+    }
+}
+
+fn get_pending_charge(message: &Message) -> usize {
+    message.get_encoding().len() + PENDING_OVERHEAD_BYTES
+}
+
+pub(crate) enum Command {
+    Submit(Vec<Submission>),
+    /// Opens a stream to every member.
+    Connect,
+}
+
+pub(crate) struct Dispatcher {
+    group: Arc<Group>,
+    membership: Arc<Membership>,
+    selector: EntrySelector,
+    candidates: Candidates,
+    pending: HashMap<u64, Pending>,
+    pending_bytes: usize,
+    next_tag: u64,
+    timers: BTreeMap<u64, Vec<u64>>,
+    started_at: Instant,
+    now: Instant,
+    /// Indexed by replica id, like `unsent`.
+    links: Vec<Option<mpsc::UnboundedSender<Vec<Attempt>>>>,
+    unsent: Vec<Vec<Attempt>>,
+    events: mpsc::UnboundedSender<LinkEvent>,
+    /// The newest failure of each replica.
+    failures: BTreeMap<ReplicaId, Failure>,
+    has_reached_group: bool,
+    /// When the most recently submitted message that has a receipt was sent.
+    newest_saved_sent_at: Instant,
+    /// The budget for blind hedges is empty at this time and refills from it.
+    blind_hedges_empty_at: Instant,
+}
+
+/// Runs until every sender of `commands` is dropped and nothing is pending.
+pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::UnboundedReceiver<Command>) {
+    let (event_sender, mut events) = mpsc::unbounded_channel();
+    let mut dispatcher = Dispatcher::new(group, event_sender);
+    let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
+    let (mut is_open, mut ready_commands, mut ready_events) = (true, Vec::new(), Vec::new());
+    while is_open || !dispatcher.pending.is_empty() {
+        let deadline = dispatcher.get_deadline();
+        if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
+            timer.as_mut().reset(deadline);
+        }
+        tokio::select! {
+            biased;
+            _ = events.recv_many(&mut ready_events, 1024) => {}
+            count = commands.recv_many(&mut ready_commands, 1024), if is_open => is_open = count > 0,
+            () = &mut timer, if deadline.is_some() => {}
+        }
+        ready_commands.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(1024));
+        dispatcher.begin_step();
+        ready_events.drain(..).for_each(|event| dispatcher.handle_event(event));
+        ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
+        dispatcher.handle_due_timers();
+        dispatcher.flush_attempts();
+    }
+}
+
+impl Dispatcher {
+    fn new(group: Arc<Group>, events: mpsc::UnboundedSender<LinkEvent>) -> Self {
+        let (now, membership) = (Instant::now(), group.get_membership());
+        let selector = EntrySelector::new(now, membership.members);
+        Self {
+            candidates: selector.get_candidates(now),
+            group,
+            membership,
+            selector,
+            pending: HashMap::default(),
+            pending_bytes: 0,
+            next_tag: 0,
+            timers: BTreeMap::new(),
+            started_at: now,
+            now,
+            links: vec![None; MAX_MEMBERS],
+            unsent: std::iter::repeat_with(Vec::new).take(MAX_MEMBERS).collect(),
+            events,
+            failures: BTreeMap::new(),
+            has_reached_group: false,
+            newest_saved_sent_at: now,
+            blind_hedges_empty_at: now,
+        }
+    }
+
+    fn get_deadline(&self) -> Option<Instant> {
+        self.timers
+            .first_key_value()
+            .map(|(tick, _)| self.started_at + Duration::from_millis(tick * TIMER_TICK_MS))
+    }
+
+    fn begin_step(&mut self) {
+        self.now = Instant::now();
+        let newest = self.group.get_membership();
+        if newest.epoch.number != self.membership.epoch.number {
+            for member in &self.membership.epoch.members {
+                if newest
+                    .epoch
+                    .get_member(member.replica)
+                    .is_none_or(|new| new.api_address != member.api_address)
+                {
+                    // The link ends and reports its attempts as failed.
+                    self.links[member.replica.to_index()] = None;
+                }
+            }
+            self.selector.set_members(newest.members);
+            self.membership = newest;
+        }
+        self.update_candidates();
+    }
+
+    fn update_candidates(&mut self) {
+        self.candidates = self.selector.get_candidates(self.now);
+    }
+
+    fn handle_command(&mut self, command: Command) {
+        match command {
+            Command::Submit(submissions) => {
+                submissions.into_iter().for_each(|new| self.admit_submission(new))
+            }
+            Command::Connect => self.membership.members.iter().for_each(|member| _ = self.open_link(member)),
+        }
+    }
+
+    fn admit_submission(&mut self, submission: Submission) {
+        self.pending_bytes += get_pending_charge(&submission.message);
+        let (tag, options) = (self.next_tag, submission.options);
+        self.next_tag += 1;
+        let mut pending = Pending {
+            submission,
+            deadline: self.now + self.group.config.submit_timeout,
+            outstanding: MemberSet::EMPTY,
+            first_entry: None,
+            last_attempt: None,
+            attempt_count: 0,
+            refusals: Vec::new(),
+            timer_tick: 0,
+        };
+        if self.pending_bytes > self.group.config.max_pending_bytes {
+            return self.complete_submission(pending, Err(ClientError::Busy { retry_after: RETRY_INTERVAL }));
+        }
+        for _ in 0..options.duplicate_count {
+            self.send_attempt(tag, &mut pending);
+        }
+        self.send_or_wait(tag, pending);
+    }
+
+    fn complete_submission(&mut self, pending: Pending, result: Result<SavedMessage, ClientError>) {
+        let Pending { submission, first_entry, attempt_count, refusals, .. } = pending;
+        let Submission { message, handle_outcome, .. } = submission;
+        self.pending_bytes -= get_pending_charge(&message);
+        handle_outcome(SubmitOutcome { message, result, first_entry, attempt_count, refusals });
+    }
+
+    /// Queues the message for one more replica, and returns how long to wait for its receipt.
+    fn send_attempt(&mut self, tag: u64, pending: &mut Pending) -> Option<Duration> {
+        let Submission { message, options, .. } = &pending.submission;
+        let final_refusers =
+            pending.get_refusers(&[ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge]);
+        let all_refusers = pending.refusals.iter().map(|&(replica, _)| replica).collect();
+        let replica = [all_refusers, final_refusers].into_iter().find_map(|excluded| {
+            self.candidates.choose_entry(options.entry, pending.outstanding | excluded)
+        })?;
+        let is_first = pending.outstanding.is_empty();
+        self.unsent[replica.to_index()].push(Attempt { tag, message: message.clone(), is_first });
+        pending.outstanding.insert(replica);
+        pending.first_entry.get_or_insert(replica);
+        pending.last_attempt = Some((replica, self.now));
+        pending.attempt_count += 1;
+        // Disseminating a large message takes up to about a microsecond per byte.
+        let large_bytes = Some(message.get_encoding().len()).filter(|&size| size > MAX_INLINE_MESSAGE_BYTES);
+        let delay =
+            self.selector.get_hedge_delay(replica) + Duration::from_micros(large_bytes.unwrap_or(0) as u64);
+        // Each unanswered hedge makes it likelier that the whole group is stalled.
+        let excess_count = pending.outstanding.len().saturating_sub(2).min(4);
+        Some(delay * (1 << excess_count))
+    }
+
+    fn send_or_wait(&mut self, tag: u64, mut pending: Pending) {
+        if let Some(delay) = self.send_attempt(tag, &mut pending) {
+            return self.wait_for_timer(tag, pending, delay);
+        }
+        let is_busy = self.candidates.busy.len() >= self.membership.thresholds.one_honest;
+        let retry_after = self.candidates.retry_after;
+        if is_busy && pending.outstanding.is_empty() && !self.group.config.retries_busy {
+            return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));
+        }
+        // The jitter spreads waiting messages, so that they do not all return at once.
+        let delay = retry_after + rand::random_range(Duration::ZERO..2 * RETRY_INTERVAL);
+        self.wait_for_timer(tag, pending, delay);
+    }
+
+    fn wait_for_timer(&mut self, tag: u64, mut pending: Pending, delay: Duration) {
+        let due_ms = ((self.now + delay).min(pending.deadline) - self.started_at).as_millis() as u64;
+        pending.timer_tick = due_ms / TIMER_TICK_MS + 1;
+        self.timers.entry(pending.timer_tick).or_default().push(tag);
+        self.pending.insert(tag, pending);
+    }
+
+    fn handle_due_timers(&mut self) {
+        while self.get_deadline().is_some_and(|deadline| deadline <= self.now)
+            && let Some((tick, tags)) = self.timers.pop_first()
+        {
+            for tag in tags {
+                if self.pending.get(&tag).is_some_and(|pending| pending.timer_tick == tick)
+                    && let Some(pending) = self.pending.remove(&tag)
+                {
+                    self.handle_timeout(tag, pending);
+                }
+            }
+        }
+    }
+
+    fn handle_timeout(&mut self, tag: u64, pending: Pending) {
+        if self.now >= pending.deadline {
+            let error = self.describe_timeout(&pending);
+            return self.complete_submission(pending, Err(error));
+        }
+        if let Some((replica, sent_at)) =
+            pending.last_attempt.filter(|&(last, _)| pending.outstanding.contains(last))
+        {
+            let hedge_delay = self.selector.get_hedge_delay(replica);
+            if self.newest_saved_sent_at > sent_at {
+                if pending.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES {
+                    self.record_stall(replica);
+                }
+            } else if !self.consume_blind_hedge() {
+                return self.wait_for_timer(tag, pending, hedge_delay / 2);
+            }
+        }
+        self.send_or_wait(tag, pending);
+    }
+
+    fn record_stall(&mut self, replica: ReplicaId) {
+        if self.selector.record_stall(self.now, replica) {
+            tracing::debug!(%replica, "entry replica stalled");
+            self.update_candidates();
+        }
+    }
+
+    fn consume_blind_hedge(&mut self) -> bool {
+        let full_since = self.now.checked_sub(Duration::from_secs(1)).unwrap_or(self.started_at);
+        let empty_at =
+            self.blind_hedges_empty_at.max(full_since) + Duration::from_secs_f64(1.0 / BLIND_HEDGES_PER_S);
+        let is_available = empty_at <= self.now;
+        if is_available {
+            self.blind_hedges_empty_at = empty_at;
+        }
+        is_available
+    }
+
+    fn describe_timeout(&self, pending: &Pending) -> ClientError {
+        let is_refused_as_busy = pending.refusals.iter().all(|&(_, code)| code == ErrorCode::Busy);
+        if pending.outstanding.is_empty() && is_refused_as_busy && !self.candidates.busy.is_empty() {
+            return ClientError::Busy { retry_after: self.candidates.retry_after };
+        }
+        let detail = match pending.refusals.last().and_then(|(replica, _)| self.failures.get(replica)) {
+            Some(failure) => failure.to_string(),
+            None => format!("replicas {:?} have not answered", pending.outstanding),
+        };
+        let (message_id, timeout) = (pending.submission.message.get_id(), self.group.config.submit_timeout);
+        ClientError::OutcomeUnknown { message_id, timeout, detail }
+    }
+
+    fn handle_event(&mut self, event: LinkEvent) {
+        match event {
+            LinkEvent::Opened => self.has_reached_group = true,
+            LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
+                if let Some(latency) = latency {
+                    self.selector.record_latency(self.now, replica, latency);
+                }
+                self.newest_saved_sent_at =
+                    self.newest_saved_sent_at.max(newest_sent_at.unwrap_or(self.started_at));
+                messages.into_iter().for_each(|(tag, saved)| self.handle_receipt(tag, saved));
+            }
+            LinkEvent::Refused { tags, failure, retry_after } => {
+                match failure.code {
+                    ErrorCode::Busy => self.selector.record_busy(self.now, failure.replica, retry_after),
+                    // These may be the message's fault. They count once another replica saves it.
+                    ErrorCode::Expired | ErrorCode::Invalid | ErrorCode::TooLarge => {}
+                    _ => self.selector.record_failure(self.now, failure.replica),
+                }
+                self.handle_refusals(&tags, failure.code, failure);
+            }
+            LinkEvent::Failed { tags, failure } => {
+                tracing::debug!(%failure, "submission stream ended");
+                self.selector.record_failure(self.now, failure.replica);
+                self.handle_refusals(&tags, ErrorCode::Unspecified, failure);
+            }
+        }
+    }
+
+    fn handle_receipt(&mut self, tag: u64, saved: SavedMessage) {
+        let Some(pending) = self.pending.remove(&tag) else { return };
+        // An expiry claim that a receipt contradicts is a lie.
+        let mut offenders = pending.get_refusers(&[ErrorCode::Expired, ErrorCode::TooLarge]);
+        let is_hedge = pending.submission.options.duplicate_count == 0 && pending.attempt_count > 1;
+        if is_hedge && pending.last_attempt.is_some_and(|(_, sent_at)| self.newest_saved_sent_at < sent_at) {
+            offenders = offenders | self.find_overtaken_entry(&pending, saved.replica);
+        }
+        offenders.iter().for_each(|replica| self.record_stall(replica));
+        self.complete_submission(pending, Ok(saved));
+    }
+
+    /// Returns the first entry replica if a hedge overtook it. A client with few messages has no other evidence
+    /// of a stall; under load, the same event is more likely a race at the end of a view change.
+    fn find_overtaken_entry(&self, pending: &Pending, winner: ReplicaId) -> MemberSet {
+        let is_overtaken = |&first: &ReplicaId| first != winner && pending.outstanding.contains(first);
+        pending
+            .first_entry
+            .filter(|first| self.pending.len() < 8 && is_overtaken(first))
+            .into_iter()
+            .collect()
+    }
+
+    fn handle_refusals(&mut self, tags: &[u64], code: ErrorCode, failure: Failure) {
+        self.update_candidates();
+        self.failures.insert(failure.replica, failure.clone());
+        for &tag in tags {
+            let Some(mut pending) = self.pending.remove(&tag) else { continue };
+            pending.outstanding.remove(failure.replica);
+            if !pending.refusals.contains(&(failure.replica, code)) {
+                pending.refusals.push((failure.replica, code));
+            }
+            let was_last_attempt = pending.last_attempt.is_some_and(|(last, _)| last == failure.replica);
+            if let Some(error) = self.find_final_error(&pending, code, &failure) {
+                self.complete_submission(pending, Err(error));
+            } else if was_last_attempt || pending.outstanding.is_empty() {
+                self.send_or_wait(tag, pending);
+            } else {
+                self.pending.insert(tag, pending);
+            }
+        }
+    }
+
+    fn find_final_error(&self, pending: &Pending, code: ErrorCode, failure: &Failure) -> Option<ClientError> {
+        let members = self.membership.members;
+        if !self.has_reached_group && members.iter().all(|member| self.failures.contains_key(&member)) {
+            let is_any_attempt_open = !pending.outstanding.is_empty();
+            let failures: Vec<_> = self.failures.values().cloned().collect();
+            return (!is_any_attempt_open).then(|| Failure::summarize(&failures));
+        }
+        if (pending.get_refusers(&[code]) & members).len() < self.membership.thresholds.one_honest {
+            return None;
+        }
+        let message = &pending.submission.message;
+        match code {
+            ErrorCode::Expired => Some(ClientError::Expired {
+                message_id: message.get_id(),
+                expires_at_ms: message.get_expiry_ms(),
+            }),
+            ErrorCode::Invalid => Some(ClientError::Invalid(failure.to_string())),
+            ErrorCode::TooLarge => Some(ClientError::TooLarge(failure.to_string())),
+            ErrorCode::Busy if pending.outstanding.is_empty() && !self.group.config.retries_busy => {
+                Some(ClientError::Busy { retry_after: self.candidates.retry_after })
+            }
+            _ => None,
+        }
+    }
+
+    fn open_link(&mut self, replica: ReplicaId) -> &mpsc::UnboundedSender<Vec<Attempt>> {
+        let link = &mut self.links[replica.to_index()];
+        link.take_if(|link| link.is_closed());
+        link.get_or_insert_with(|| start_link(self.group.clone(), replica, self.events.clone()))
+    }
+
+    fn flush_attempts(&mut self) {
+        for replica in self.membership.members.iter() {
+            let attempts = std::mem::take(&mut self.unsent[replica.to_index()]);
+            if !attempts.is_empty()
+                && let Err(unsent) = self.open_link(replica).send(attempts)
+            {
+                let tags = unsent.0.iter().map(|attempt| attempt.tag).collect();
+                let failure = Failure::new(replica, "the stream has ended");
+                let _ = self.events.send(LinkEvent::Failed { tags, failure });
+            }
+        }
+    }
+}

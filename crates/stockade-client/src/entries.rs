@@ -1,0 +1,235 @@
+//! Chooses entry replicas and hedge delays from measured latency. No I/O.
+//!
+//! Invariant: group-wide estimates are medians over members, so `f` hostile members can neither attract more
+//! than their share of the messages nor postpone hedging beyond a fixed multiple of an honest latency.
+//! Memory: O(`MAX_MEMBERS`).
+
+use std::time::Duration;
+
+use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
+use tokio::time::Instant;
+
+const INITIAL_HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Added to every hedge delay; about one block interval.
+const HEDGE_MARGIN: Duration = Duration::from_millis(30);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// A replica without a newer sample counts as adequate again, so that it gets measured again.
+const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
+const RANKING_INTERVAL: Duration = Duration::from_millis(100);
+/// The backoff doubles with each offence, and halves for each `MAX_BACKOFF` without one.
+const MIN_BACKOFF: Duration = Duration::from_secs(1);
+const MAX_BACKOFF: Duration = Duration::from_secs(128);
+/// The backoff after a refusal or a failed connection, which costs a message only one round trip.
+const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(4);
+/// How long a replica that failed is not tried even as a last resort.
+pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy)]
+struct Estimate {
+    mean: Duration,
+    deviation: Duration,
+    sampled_at: Instant,
+}
+
+impl Estimate {
+    fn get_upper_bound(&self) -> Duration {
+        self.mean + (4 * self.deviation).max(self.mean / 4)
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Entry {
+    estimate: Option<Estimate>,
+    stall_backoff: Duration,
+    refusal_backoff: Duration,
+    stalled_until: Instant,
+    refusing_until: Instant,
+    /// Not used at all before this time.
+    blocked_until: Instant,
+    busy_until: Instant,
+}
+
+pub(crate) struct EntrySelector {
+    members: MemberSet,
+    entries: Vec<Entry>,
+    ranked_at: Option<Instant>,
+    /// Median of the members' upper latency bounds.
+    typical_bound: Option<Duration>,
+    /// Members that are clearly slower than the median.
+    slow: MemberSet,
+}
+
+fn find_median(values: impl Iterator<Item = Duration>) -> Option<Duration> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_unstable();
+    values.get(values.len().saturating_sub(1) / 2).copied()
+}
+
+impl EntrySelector {
+    pub fn new(now: Instant, members: MemberSet) -> Self {
+        let entry = Entry {
+            estimate: None,
+            stall_backoff: Duration::ZERO,
+            refusal_backoff: Duration::ZERO,
+            stalled_until: now,
+            refusing_until: now,
+            blocked_until: now,
+            busy_until: now,
+        };
+        Self {
+            members,
+            entries: vec![entry; MAX_MEMBERS],
+            ranked_at: None,
+            typical_bound: None,
+            slow: MemberSet::EMPTY,
+        }
+    }
+
+    pub fn set_members(&mut self, members: MemberSet) {
+        self.members = members;
+    }
+
+    pub fn record_latency(&mut self, now: Instant, replica: ReplicaId, latency: Duration) {
+        let entry = &mut self.entries[replica.to_index()];
+        entry.refusal_backoff = Duration::ZERO;
+        entry.estimate = Some(match entry.estimate.filter(|old| now - old.sampled_at < SAMPLE_LIFETIME) {
+            Some(old) => Estimate {
+                mean: (7 * old.mean + latency) / 8,
+                deviation: (7 * old.deviation + old.mean.abs_diff(latency)) / 8,
+                sampled_at: now,
+            },
+            None => Estimate { mean: latency, deviation: latency / 4, sampled_at: now },
+        });
+        if self.typical_bound.is_none()
+            || self.ranked_at.is_none_or(|ranked_at| now - ranked_at >= RANKING_INTERVAL)
+        {
+            self.rank_members(now);
+        }
+    }
+
+    fn rank_members(&mut self, now: Instant) {
+        let estimates: Vec<_> = (self.members.iter())
+            .filter_map(|member| Some((member, self.entries[member.to_index()].estimate?)))
+            .filter(|(_, estimate)| now - estimate.sampled_at < SAMPLE_LIFETIME)
+            .collect();
+        self.typical_bound = find_median(estimates.iter().map(|(_, estimate)| estimate.get_upper_bound()));
+        let median = find_median(estimates.iter().map(|(_, estimate)| estimate.mean)).unwrap_or_default();
+        let slow =
+            estimates.iter().filter(|(_, estimate)| estimate.mean > median + median / 8 + HEDGE_MARGIN / 2);
+        self.slow = slow.map(|&(member, _)| member).collect();
+        self.ranked_at = Some(now);
+    }
+
+    /// Records that `replica` held a message while the group saved later ones. Further messages that it holds
+    /// during the backoff belong to the same offence. Returns whether a new backoff starts.
+    pub fn record_stall(&mut self, now: Instant, replica: ReplicaId) -> bool {
+        let entry = &mut self.entries[replica.to_index()];
+        let is_new_offence = now >= entry.stalled_until;
+        if is_new_offence {
+            let halving_count = ((now - entry.stalled_until).as_secs() / MAX_BACKOFF.as_secs()).min(16);
+            entry.stall_backoff =
+                (2 * entry.stall_backoff / (1 << halving_count)).clamp(MIN_BACKOFF, MAX_BACKOFF);
+            entry.stalled_until = now + entry.stall_backoff;
+        }
+        is_new_offence
+    }
+
+    /// Records a refusal other than busy, an invalid proof or a failed connection.
+    pub fn record_failure(&mut self, now: Instant, replica: ReplicaId) {
+        let entry = &mut self.entries[replica.to_index()];
+        entry.blocked_until = now + RETRY_INTERVAL;
+        if now >= entry.refusing_until {
+            entry.refusal_backoff =
+                (2 * entry.refusal_backoff).clamp(2 * RETRY_INTERVAL, MAX_REFUSAL_BACKOFF);
+            entry.refusing_until = now + entry.refusal_backoff;
+        }
+    }
+
+    pub fn record_busy(&mut self, now: Instant, replica: ReplicaId, retry_after: Duration) {
+        let pause = retry_after.clamp(Duration::from_millis(5), Duration::from_secs(1));
+        self.entries[replica.to_index()].busy_until = now + pause;
+    }
+
+    /// Returns which members are usable at `now`. The result serves a whole batch of messages.
+    pub fn get_candidates(&self, now: Instant) -> Candidates {
+        let select = |predicate: &dyn Fn(&Entry) -> bool| -> MemberSet {
+            self.members.iter().filter(|member| predicate(&self.entries[member.to_index()])).collect()
+        };
+        let busy = select(&|entry| now < entry.busy_until);
+        let usable = select(&|entry| now >= entry.blocked_until) - busy;
+        let trusted = usable & select(&|entry| now >= entry.stalled_until.max(entry.refusing_until));
+        let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
+        let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
+        Candidates { adequate: trusted - self.slow, trusted, usable, busy, retry_after }
+    }
+
+    /// Returns how long a small message waits for the receipt of `replica` before another replica gets it too.
+    pub fn get_hedge_delay(&self, replica: ReplicaId) -> Duration {
+        let Some(typical) = self.typical_bound else { return INITIAL_HEDGE_DELAY };
+        let own =
+            self.entries[replica.to_index()].estimate.map_or(Duration::MAX, |own| own.get_upper_bound());
+        (own.clamp(typical, 2 * typical) + HEDGE_MARGIN).min(MAX_HEDGE_DELAY)
+    }
+}
+
+/// Each of `adequate`, `trusted` and `usable` is a subset of the next.
+#[derive(Clone, Copy)]
+pub(crate) struct Candidates {
+    adequate: MemberSet,
+    trusted: MemberSet,
+    pub usable: MemberSet,
+    pub busy: MemberSet,
+    /// Time until the first busy member may be tried again.
+    pub retry_after: Duration,
+}
+
+impl Candidates {
+    pub fn choose_entry(&self, preferred: Option<ReplicaId>, excluded: MemberSet) -> Option<ReplicaId> {
+        preferred.filter(|&replica| (self.trusted - excluded).contains(replica)).or_else(|| {
+            let tiers = [self.adequate, self.trusted, self.usable].map(|tier| tier - excluded);
+            let best_tier = tiers.into_iter().find(|tier| !tier.is_empty())?;
+            best_tier.iter().nth(rand::random_range(0..best_tier.len()))
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_selector(now: Instant) -> (EntrySelector, [ReplicaId; 4]) {
+        let replicas = [0, 1, 2, 3].map(ReplicaId::from_index);
+        (EntrySelector::new(now, replicas.into_iter().collect()), replicas)
+    }
+
+    #[test]
+    fn backoff_doubles_for_a_replica_that_serves_between_stalls() {
+        let mut now = Instant::now();
+        let (mut selector, [hostile, ..]) = create_selector(now);
+        for expected_backoff_s in [1, 2, 4, 8] {
+            selector.record_latency(now, hostile, Duration::from_millis(10));
+            selector.record_stall(now, hostile);
+            selector.record_stall(now, hostile);
+            now += Duration::from_secs(expected_backoff_s);
+            let choose_at =
+                |time| selector.get_candidates(time).choose_entry(Some(hostile), MemberSet::EMPTY);
+            assert_ne!(choose_at(now - Duration::from_millis(1)), Some(hostile));
+            assert_eq!(choose_at(now), Some(hostile));
+        }
+    }
+
+    #[test]
+    fn slow_replica_is_avoided_and_cannot_postpone_hedging() {
+        let mut now = Instant::now();
+        let (mut selector, replicas) = create_selector(now);
+        for _ in 0..50 {
+            now += RANKING_INTERVAL;
+            for (replica, latency_ms) in replicas.into_iter().zip([200, 200, 200, 2000]) {
+                selector.record_latency(now, replica, Duration::from_millis(latency_ms));
+            }
+        }
+        assert_eq!(selector.get_hedge_delay(replicas[0]), Duration::from_millis(280));
+        assert_eq!(selector.get_hedge_delay(replicas[3]), Duration::from_millis(530));
+        assert_eq!(selector.get_candidates(now).adequate, replicas[..3].iter().copied().collect());
+    }
+}

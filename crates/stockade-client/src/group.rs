@@ -1,0 +1,198 @@
+//! What the client knows about the group: verified epochs, verified blocks, and a channel to each member.
+//!
+//! Invariant: every cached proof is valid. Replicas hold different certificates for one block, so the cache is
+//! keyed by height and the signatures of a block are checked once, whichever replicas cite it.
+//! Memory: `MAX_CACHED_PROOFS` proofs, the epoch chain and one channel per member.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
+    time::Duration,
+};
+
+use stockade_types::{BlockProof, Digest, EpochChain, EpochProof, Membership, ReceiptError, ReplicaId};
+use tonic::{
+    Request, Response, Status,
+    metadata::AsciiMetadataValue,
+    service::{Interceptor, interceptor::InterceptedService},
+    transport::{Channel, Endpoint},
+};
+
+use crate::{
+    ClientConfig,
+    error::Failure,
+    proto::{self, stockade_client::StockadeClient},
+};
+
+const MAX_CACHED_PROOFS: usize = 1024;
+/// Longer summary chains, which only pages have, are not cached.
+const MAX_CACHED_SUMMARIES: usize = 32;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
+
+pub(crate) type Stub = StockadeClient<InterceptedService<Channel, GroupHeader>>;
+
+#[derive(Clone)]
+pub(crate) struct GroupHeader(AsciiMetadataValue);
+
+impl Interceptor for GroupHeader {
+    fn call(&mut self, mut request: Request<()>) -> Result<Request<()>, Status> {
+        request.metadata_mut().insert(proto::GROUP_ID_HEADER, self.0.clone());
+        Ok(request)
+    }
+}
+
+pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+pub(crate) struct Group {
+    pub config: ClientConfig,
+    pub id: Digest,
+    epochs: Mutex<Arc<EpochChain>>,
+    /// By the height of the first summary.
+    proofs: Mutex<BTreeMap<u64, Arc<BlockProof>>>,
+    /// Each with the address that it connects to.
+    stubs: Mutex<BTreeMap<ReplicaId, (String, Stub)>>,
+}
+
+impl Group {
+    pub fn new(epochs: EpochChain, config: ClientConfig) -> Self {
+        let id = epochs.get_group_id();
+        Self {
+            config,
+            id,
+            epochs: Mutex::new(epochs.into()),
+            proofs: Mutex::default(),
+            stubs: Mutex::default(),
+        }
+    }
+
+    pub fn get_epochs(&self) -> Arc<EpochChain> {
+        lock(&self.epochs).clone()
+    }
+
+    pub fn get_membership(&self) -> Arc<Membership> {
+        lock(&self.epochs).get_newest().clone()
+    }
+
+    /// Returns a stub that connects on first use and reconnects after a failure.
+    pub fn get_stub(&self, replica: ReplicaId) -> Result<Stub, Failure> {
+        let membership = self.get_membership();
+        let member_address = membership.epoch.get_member(replica).map(|member| &member.api_address);
+        let address = (self.config.api_addresses.get(&replica).or(member_address)).ok_or_else(|| {
+            Failure::new(replica, format!("not a member of epoch {}", membership.epoch.number))
+        })?;
+        let mut stubs = lock(&self.stubs);
+        if let Some((_, stub)) = stubs.get(&replica).filter(|(known_address, _)| known_address == address) {
+            return Ok(stub.clone());
+        }
+        let endpoint = (self.create_endpoint(address)).map_err(|error| {
+            Failure::new(replica, format!("api_address {address:?} is not usable: {error:?}"))
+        })?;
+        let header = GroupHeader(self.id.to_string().parse().expect("hex is a valid header value"));
+        let stub = StockadeClient::with_interceptor(endpoint.connect_lazy(), header)
+            .max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
+        stubs.insert(replica, (address.clone(), stub.clone()));
+        Ok(stub)
+    }
+
+    fn create_endpoint(&self, address: &str) -> Result<Endpoint, tonic::transport::Error> {
+        let endpoint = match &self.config.tls {
+            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
+            None => Endpoint::from_shared(format!("http://{address}"))?,
+        };
+        Ok(endpoint
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
+            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
+            .initial_stream_window_size(4 << 20)
+            .initial_connection_window_size(64 << 20)
+            .max_frame_size(256 << 10))
+    }
+
+    /// Makes one call to `replica`, within `request_timeout`.
+    pub async fn call_replica<T, Call: Future<Output = Result<Response<T>, Status>>>(
+        &self,
+        replica: ReplicaId,
+        start_call: impl FnOnce(Stub) -> Call,
+    ) -> Result<T, Failure> {
+        let timeout = self.config.request_timeout;
+        match tokio::time::timeout(timeout, start_call(self.get_stub(replica)?)).await {
+            Ok(result) => {
+                result.map(Response::into_inner).map_err(|error| Failure::from_status(replica, &error))
+            }
+            Err(_) => Err(Failure::new(replica, format!("no answer within request_timeout {timeout:?}"))),
+        }
+    }
+
+    /// Appends the epochs that `replica` can prove.
+    pub async fn fetch_epochs(&self, replica: ReplicaId) -> Result<(), Failure> {
+        loop {
+            let from_epoch = self.get_membership().epoch.number + 1;
+            let request = proto::EpochsRequest { from_epoch };
+            let response =
+                self.call_replica(replica, |mut stub| async move { stub.get_epochs(request).await }).await?;
+            let mut epochs = lock(&self.epochs);
+            for encoding in &response.proofs {
+                let proof: EpochProof = borsh::from_slice(encoding)
+                    .map_err(|error| Failure::new(replica, format!("epoch proof is malformed: {error}")))?;
+                Arc::make_mut(&mut epochs)
+                    .append_proof(proof.into())
+                    .map_err(|error| Failure::new(replica, error))?;
+            }
+            if !(from_epoch..response.newest_epoch).contains(&epochs.get_newest().epoch.number) {
+                return Ok(());
+            }
+        }
+    }
+
+    pub fn get_cached_proof(&self, height: u64) -> Option<Arc<BlockProof>> {
+        lock(&self.proofs).get(&height).cloned()
+    }
+
+    pub async fn verify_encoded_proof(
+        &self,
+        replica: ReplicaId,
+        encoding: &[u8],
+    ) -> Result<Arc<BlockProof>, Failure> {
+        let proof = borsh::from_slice(encoding)
+            .map_err(|error| Failure::new(replica, format!("block_proof is malformed: {error}")))?;
+        self.verify_proof(replica, proof).await
+    }
+
+    /// Returns a valid proof that starts with the summaries of `proof`, of which there is at least one.
+    pub async fn verify_proof(
+        &self,
+        replica: ReplicaId,
+        proof: BlockProof,
+    ) -> Result<Arc<BlockProof>, Failure> {
+        if proof.certificate.block.epoch > self.get_membership().epoch.number {
+            self.fetch_epochs(replica).await?;
+        }
+        self.verify_and_cache(proof).map_err(|error| Failure::new(replica, error))
+    }
+
+    /// Holds the lock during the signature check, so that tasks which receive one block together check it once.
+    fn verify_and_cache(&self, mut proof: BlockProof) -> Result<Arc<BlockProof>, ReceiptError> {
+        let last = *proof.summaries.last().ok_or(ReceiptError::BrokenSummaryChain)?;
+        let mut proofs = lock(&self.proofs);
+        if let Some(known) = proofs.get(&last.height).filter(|known| known.summaries[0] == last) {
+            proof.summaries.extend(&known.summaries[1..]);
+            proof.certificate.clone_from(&known.certificate);
+            proof.verify_summary_chain()?;
+        } else {
+            proof.verify(&self.get_epochs())?;
+            let certified = BlockProof { summaries: vec![last], certificate: proof.certificate.clone() };
+            proofs.insert(last.height, certified.into());
+        }
+        let proof = Arc::new(proof);
+        if proof.summaries.len() <= MAX_CACHED_SUMMARIES {
+            proofs.entry(proof.summaries[0].height).or_insert_with(|| proof.clone());
+        }
+        while proofs.len() > MAX_CACHED_PROOFS {
+            proofs.pop_first();
+        }
+        Ok(proof)
+    }
+}

@@ -1,0 +1,36 @@
+//! A client that trusts no single replica, the generated gRPC code, and an open-loop load generator.
+//!
+//! ```no_run
+//! # async fn save() -> Result<(), Box<dyn std::error::Error>> {
+//! use stockade_client::{Client, ClientConfig, SubmitOptions};
+//! use stockade_types::GroupFile;
+//!
+//! let group = GroupFile::read_from("group.toml".as_ref())?;
+//! let client = Client::new(group.epochs, ClientConfig::default());
+//! let message = client.create_message(b"hello")?;
+//! let saved = client.submit_message(message, SubmitOptions::default()).await?;
+//!
+//! let mut subscription = client.subscribe(saved.index);
+//! assert_eq!(subscription.receive_messages().await?[0].message.get_payload(), "hello");
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod dispatcher;
+mod entries;
+mod error;
+mod group;
+mod link;
+pub mod load;
+pub mod proto;
+mod reads;
+mod submission;
+mod subscription;
+
+pub use client::{Client, ClientConfig};
+pub use error::ClientError;
+pub use proto::ErrorCode;
+pub use reads::{LogMessage, Lookup};
+pub use submission::{SavedMessage, SubmitOptions, SubmitOutcome};
+pub use subscription::Subscription;
+pub use tonic::transport::{Certificate as TlsCertificate, ClientTlsConfig, Identity as TlsIdentity};

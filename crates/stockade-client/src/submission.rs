@@ -1,0 +1,65 @@
+//! The options and results of a submission.
+
+use std::sync::Arc;
+
+use stockade_types::{
+    BlockProof, Digest, FORMAT_VERSION, Inclusion, Message, PartialTree, Receipt, ReplicaId,
+};
+
+use crate::{ClientError, ErrorCode};
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SubmitOptions {
+    /// The entry replica to try first, unless the client is backing off from it.
+    pub entry: Option<ReplicaId>,
+    /// Further replicas that get the message at once. The group saves it only once.
+    pub duplicate_count: u8,
+}
+
+/// The verified part of one block, shared by the messages that one reply acknowledged.
+#[derive(Debug)]
+pub(crate) struct ProvenLeaves {
+    pub proof: Arc<BlockProof>,
+    pub tree: PartialTree,
+}
+
+/// A message whose index the client has verified.
+#[derive(Clone, Debug)]
+pub struct SavedMessage {
+    pub message_id: Digest,
+    pub index: u64,
+    pub height: u64,
+    /// The replica whose receipt arrived first.
+    pub replica: ReplicaId,
+    pub(crate) leaves: Arc<ProvenLeaves>,
+}
+
+impl SavedMessage {
+    /// Returns a receipt that anybody with the group file can verify offline.
+    pub fn to_receipt(&self) -> Receipt {
+        let proof = self.leaves.proof.clone();
+        let path = self.leaves.tree.get_path((self.index - proof.summaries[0].first_index) as u32);
+        let inclusion = Inclusion { message_id: self.message_id, index: self.index, path };
+        Receipt { format_version: FORMAT_VERSION, inclusion, proof }
+    }
+}
+
+/// The result of a submission with its history.
+#[derive(Clone, Debug)]
+pub struct SubmitOutcome {
+    pub message: Message,
+    pub result: Result<SavedMessage, ClientError>,
+    /// The replica that got the message first; `None` if it was never sent.
+    pub first_entry: Option<ReplicaId>,
+    /// How often the message was sent, hedges and duplicates included.
+    pub attempt_count: u32,
+    /// The distinct refusals, in order. [`ErrorCode::Unspecified`] is a failed connection or an invalid proof.
+    pub refusals: Vec<(ReplicaId, ErrorCode)>,
+}
+
+pub(crate) struct Submission {
+    pub message: Message,
+    pub options: SubmitOptions,
+    /// Runs on the dispatcher's task.
+    pub handle_outcome: Box<dyn FnOnce(SubmitOutcome) + Send>,
+}
