@@ -5,6 +5,7 @@
 
 use stockade_types::{
     Change, Epoch, EpochChain, EpochError, Member, Membership, PublicKey, ReplicaId, Thresholds,
+    is_advertisable,
 };
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -19,9 +20,11 @@ pub enum ChangeError {
     NeverMember(ReplicaId),
     #[error("public_key {public_key} is already the key of replica {replica}")]
     SameKey { replica: ReplicaId, public_key: PublicKey },
-    #[error("address {address:?} of replica {replica} is not of the form host:port")]
+    #[error(
+        "address {address:?} of replica {replica} is not host:port with a routable host and a nonzero port"
+    )]
     MalformedAddress { replica: ReplicaId, address: String },
-    #[error("peer_address {address:?} of replica {replica} is also the address of another member")]
+    #[error("address {address:?} of replica {replica} is also the address of another member")]
     DuplicateAddress { replica: ReplicaId, address: String },
     #[error("the resulting epoch is invalid: {0}")]
     Epoch(#[from] EpochError),
@@ -131,22 +134,15 @@ pub(crate) fn remove_member(epoch: &mut Epoch, replica: ReplicaId) {
 
 fn check_addresses(epoch: &Epoch, member: &Member) -> Result<(), ChangeError> {
     let replica = member.replica;
-    for address in [&member.peer_address, &member.api_address] {
-        let is_well_formed = address.rsplit_once(':').is_some_and(|(host, port)| {
-            let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
-            !host.is_empty()
-                && host.bytes().all(is_host_byte)
-                && port.parse::<u16>().is_ok_and(|port| port != 0)
-        });
-        if !is_well_formed {
-            return Err(ChangeError::MalformedAddress { replica, address: address.clone() });
-        }
+    let mut addresses = [&member.peer_address, &member.api_address].into_iter();
+    if let Some(address) = addresses.find(|address| !is_advertisable(address)) {
+        return Err(ChangeError::MalformedAddress { replica, address: address.clone() });
     }
-    let is_duplicate = |other: &Member| {
-        other.replica != replica && other.peer_address.eq_ignore_ascii_case(&member.peer_address)
-    };
-    if epoch.members.iter().any(is_duplicate) {
-        return Err(ChangeError::DuplicateAddress { replica, address: member.peer_address.clone() });
+    for other in epoch.members.iter().filter(|other| other.replica != replica) {
+        let pairs = [(&member.peer_address, &other.peer_address), (&member.api_address, &other.api_address)];
+        if let Some((address, _)) = pairs.into_iter().find(|(own, other)| own.eq_ignore_ascii_case(other)) {
+            return Err(ChangeError::DuplicateAddress { replica, address: address.clone() });
+        }
     }
     Ok(())
 }

@@ -13,7 +13,7 @@ use std::{
 use stockade_storage::StorageError;
 use stockade_types::{
     Digest, Epoch, EpochChain, EpochError, FORMAT_VERSION, GroupFile, Member, Parameters, PublicKey,
-    ReplicaId, ReplicaIdError, SecretKey,
+    ReplicaId, ReplicaIdError, SecretKey, is_advertisable,
 };
 
 use crate::{ConfigError, IdentityError, NodeConfig, generate_seed, identity::encode_key, load_identity};
@@ -58,16 +58,6 @@ pub struct MemberSpec {
     pub public_key: PublicKey,
     pub peer_address: String,
     pub api_address: String,
-}
-
-fn is_advertisable(address: &str) -> bool {
-    if let Ok(address) = address.parse::<SocketAddr>() {
-        return address.port() != 0 && !address.ip().is_unspecified();
-    }
-    address.rsplit_once(':').is_some_and(|(host, port)| {
-        let is_host_name = host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte));
-        !host.is_empty() && is_host_name && port.parse::<u16>().is_ok_and(|port| port != 0)
-    })
 }
 
 impl GroupSpec {

@@ -3,6 +3,7 @@
 //! Everything that is hashed, signed, stored or sent is encoded with [Borsh](https://borsh.io), hashed with
 //! SHA-256 and signed with Ed25519 under the ZIP-215 validity rule.
 
+mod address;
 mod batch;
 mod block;
 mod certificate;
@@ -24,6 +25,7 @@ mod record;
 pub mod testing;
 mod time;
 
+pub use address::*;
 pub use batch::*;
 pub use block::*;
 pub use certificate::*;
