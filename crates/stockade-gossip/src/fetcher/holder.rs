@@ -60,7 +60,11 @@ pub(super) struct Request<K> {
 
 impl<K> Request<K> {
     pub fn get_deadline(&self) -> Instant {
-        if self.is_overdue { self.sent_at + REQUEST_TIMEOUT } else { self.overdue_at }
+        if self.is_overdue { self.get_expiry() } else { self.overdue_at }
+    }
+
+    fn get_expiry(&self) -> Instant {
+        (self.sent_at + REQUEST_TIMEOUT).max(self.stalled_at)
     }
 }
 
@@ -142,6 +146,16 @@ impl<K: Clone> Holder<K> {
         self.next_probe_at = now + MIN_PROBE_INTERVAL;
     }
 
+    /// Postpones the timers of the bulk requests that were sent at `sent_at` or later and are not yet overdue.
+    pub fn postpone_bulk_timers(&mut self, sent_at: Instant, until: Instant) {
+        for request in &mut self.requests {
+            if request.is_bulk && !request.is_overdue && request.sent_at >= sent_at {
+                request.overdue_at = request.overdue_at.max(until);
+                request.stalled_at = request.stalled_at.max(until);
+            }
+        }
+    }
+
     pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {
         let limits = urgency.get_limits();
         let (used_slots, used_bytes) = (self.requests.iter().filter(|request| request.urgency == urgency))
@@ -187,19 +201,17 @@ impl<K: Clone> Holder<K> {
         }
     }
 
-    /// Frees the slot of the oldest request if it has timed out, and returns its key.
+    /// Frees the slot of one request that has timed out, and returns its key.
     pub fn expire_request(&mut self, now: Instant) -> Option<K> {
-        if now - self.requests.first()?.sent_at < REQUEST_TIMEOUT {
-            return None;
-        }
-        let request = self.requests.remove(0);
+        let request =
+            self.requests.remove(self.requests.iter().position(|request| now >= request.get_expiry())?);
         let key = request.key.clone();
         if !request.is_answered {
             self.record_stall(now);
         }
         self.expired_requests.push_back(request);
         if self.expired_requests.len() > MAX_EXPIRED_REQUESTS {
-            self.first_tracked_id = self.expired_requests.pop_front()?.id + 1;
+            self.first_tracked_id = self.first_tracked_id.max(self.expired_requests.pop_front()?.id + 1);
         }
         Some(key)
     }
@@ -230,7 +242,7 @@ impl<K: Clone> Holder<K> {
         self.measured_at = now;
         if now <= request.stalled_at {
             self.is_proven = now >= self.backoff_until;
-        } else if sample < REQUEST_TIMEOUT {
+        } else if now < request.get_expiry() {
             self.record_stall(now);
         }
     }

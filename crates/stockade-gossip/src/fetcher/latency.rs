@@ -1,29 +1,45 @@
 //! Estimates how long a correct holder needs for a request, and sizes the window of background requests.
 //!
-//! Invariant: both estimates are quantiles, so a third of the peers cannot raise them beyond a correct peer's.
+//! Bulk responses queue behind each other on the downlink, and a hedge against that delay would lengthen it. Their
+//! timers therefore follow measured response times, and back off while nothing arrives at all.
+//! Invariant: the estimates are quantiles, so a third of the peers cannot raise them beyond a correct peer's.
 
 use std::time::Duration;
 
-use super::{REQUEST_TIMEOUT, Urgency};
+use stockade_types::Instant;
+
+use super::{FetchSpec, REQUEST_TIMEOUT, Urgency};
 
 /// Covers the ticks of both replicas.
 const PROCESSING_DELAY: Duration = Duration::from_millis(10);
 /// Assumed transfer rate of one response: 200 Mbit/s.
 const TRANSFER_BYTES_PER_US: u64 = 25;
+/// A response of at least this size queues behind other large responses.
+const MIN_BULK_BYTES: u64 = 128 << 10;
 const BULK_SAMPLE_COUNT: usize = 15;
+/// Bound on every timer of a bulk request. It exceeds [`REQUEST_TIMEOUT`] only on a congested downlink.
+const MAX_BULK_DELAY: Duration = Duration::from_secs(16);
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 4 << 20;
 /// The window shrinks while bulk responses take this much longer than a round trip.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(60);
+
+pub(super) fn is_bulk(spec: &FetchSpec) -> bool {
+    spec.urgency == Urgency::Background || spec.expected_bytes >= MIN_BULK_BYTES
+}
 
 #[derive(Debug)]
 pub(super) struct LatencyModel {
     /// The highest round trip after the slowest third of the connected peers is excluded.
     round_trip_cap: Duration,
-    /// Ring buffer of the response times of bulk requests, which queue behind each other on the downlink.
+    /// Ring buffer of the response times of bulk requests.
     bulk_samples: [Duration; BULK_SAMPLE_COUNT],
     next_sample_index: usize,
     bulk_median: Duration,
+    /// Replaces `bulk_median` if it is greater. It doubles with each round in which nothing arrives.
+    idle_backoff: Duration,
+    /// The last bulk delivery, or the last increase of `idle_backoff`.
+    idle_since: Instant,
     pub background_window_bytes: u64,
 }
 
@@ -31,9 +47,11 @@ impl LatencyModel {
     pub fn new() -> Self {
         Self {
             round_trip_cap: Duration::ZERO,
-            bulk_samples: [TARGET_QUEUE_DELAY; BULK_SAMPLE_COUNT],
+            bulk_samples: [Duration::from_millis(100); BULK_SAMPLE_COUNT],
             next_sample_index: 0,
-            bulk_median: TARGET_QUEUE_DELAY,
+            bulk_median: Duration::from_millis(100),
+            idle_backoff: Duration::ZERO,
+            idle_since: Instant::default(),
             background_window_bytes: INITIAL_WINDOW_BYTES,
         }
     }
@@ -45,35 +63,53 @@ impl LatencyModel {
         }
     }
 
-    pub fn record_bulk_delivery(&mut self, response_time: Duration, size_bytes: u64) {
-        self.bulk_samples[self.next_sample_index] = response_time;
+    /// Returns the time before which no bulk request sent at `sent_at` or later is overdue, since its response
+    /// may have been queued behind this one.
+    pub fn record_bulk_delivery(&mut self, now: Instant, sent_at: Instant, size_bytes: u64) -> Instant {
+        self.idle_backoff = self.idle_backoff.min(now - sent_at) * 7 / 8;
+        self.idle_since = now;
+        self.bulk_samples[self.next_sample_index] = (now - sent_at).min(MAX_BULK_DELAY);
         self.next_sample_index = (self.next_sample_index + 1) % BULK_SAMPLE_COUNT;
         let mut samples = self.bulk_samples;
         self.bulk_median = *samples.select_nth_unstable(BULK_SAMPLE_COUNT / 2).1;
-        let window_bytes = if self.bulk_median <= self.round_trip_cap + TARGET_QUEUE_DELAY {
-            self.background_window_bytes + size_bytes
+        if self.bulk_median.max(self.idle_backoff) <= self.round_trip_cap + TARGET_QUEUE_DELAY {
+            self.set_window(self.background_window_bytes + size_bytes);
         } else {
-            self.background_window_bytes.saturating_sub(size_bytes / 2)
-        };
-        self.background_window_bytes =
-            window_bytes.clamp(MIN_WINDOW_BYTES, Urgency::Background.get_limits().total_bytes);
+            self.set_window(self.background_window_bytes.saturating_sub(size_bytes / 2));
+        }
+        now + self.bulk_median.max(self.idle_backoff) / 2
+    }
+
+    /// Backs off if nothing has arrived since the overdue background request was sent.
+    pub fn record_background_overdue(&mut self, now: Instant, sent_at: Instant) {
+        if self.idle_since <= sent_at {
+            self.idle_since = now;
+            self.idle_backoff = (now - sent_at).min(MAX_BULK_DELAY);
+            self.set_window(self.background_window_bytes / 2);
+        }
     }
 
     /// Returns the time after which another holder is asked. An inflated `round_trip` does not extend it.
-    pub fn get_hedge_delay(&self, round_trip: Duration, size_bytes: u64, is_bulk: bool) -> Duration {
-        self.estimate_response_time(round_trip.min(self.round_trip_cap), size_bytes, is_bulk)
+    pub fn get_hedge_delay(&self, round_trip: Duration, spec: &FetchSpec) -> Duration {
+        self.estimate_response_time(round_trip.min(self.round_trip_cap), spec)
     }
 
     /// Returns the time after which a response counts as a stall. It allows for one retransmission.
-    pub fn get_stall_delay(&self, round_trip: Duration, size_bytes: u64, is_bulk: bool) -> Duration {
-        let response_time = self.estimate_response_time(round_trip, size_bytes, is_bulk);
-        (response_time * 2 + PROCESSING_DELAY * 5).min(REQUEST_TIMEOUT)
+    pub fn get_stall_delay(&self, round_trip: Duration, spec: &FetchSpec) -> Duration {
+        let stall_delay = self.estimate_response_time(round_trip, spec) * 2 + PROCESSING_DELAY * 5;
+        stall_delay.min(self.get_hedge_delay(round_trip, spec).max(REQUEST_TIMEOUT))
     }
 
-    fn estimate_response_time(&self, round_trip: Duration, size_bytes: u64, is_bulk: bool) -> Duration {
-        let transfer_time = Duration::from_micros(size_bytes / TRANSFER_BYTES_PER_US);
+    fn estimate_response_time(&self, round_trip: Duration, spec: &FetchSpec) -> Duration {
+        let transfer_time = Duration::from_micros(spec.expected_bytes / TRANSFER_BYTES_PER_US);
         let unloaded_time = round_trip + round_trip / 8 + PROCESSING_DELAY + transfer_time;
-        let loaded_time = if is_bulk { self.bulk_median * 2 } else { Duration::ZERO };
-        unloaded_time.max(loaded_time).min(REQUEST_TIMEOUT)
+        let loaded_time =
+            if is_bulk(spec) { self.bulk_median.max(self.idle_backoff) * 2 } else { Duration::ZERO };
+        unloaded_time.min(REQUEST_TIMEOUT).max(loaded_time.min(MAX_BULK_DELAY))
+    }
+
+    fn set_window(&mut self, window_bytes: u64) {
+        self.background_window_bytes =
+            window_bytes.clamp(MIN_WINDOW_BYTES, Urgency::Background.get_limits().total_bytes);
     }
 }

@@ -30,7 +30,7 @@ use self::{
     need::Need,
 };
 
-/// An unanswered request frees its holder's slot after this time.
+/// An unanswered request frees its holder's slot after this time, or later if it is large and the downlink is congested.
 pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// [`Fetcher::set_needs`] ignores the needs of one urgency beyond this count.
 pub const MAX_NEEDS_PER_URGENCY: usize = 512;
@@ -193,7 +193,11 @@ impl<K: Ord + Clone> Fetcher<K> {
             Outcome::Delivered => {
                 holder.record_delivery(now, &request);
                 if request.is_bulk {
-                    self.latency.record_bulk_delivery(now - request.sent_at, request.expected_bytes);
+                    let until =
+                        self.latency.record_bulk_delivery(now, request.sent_at, request.expected_bytes);
+                    for peer in self.connected.iter() {
+                        self.holders[peer.to_index()].postpone_bulk_timers(request.sent_at, until);
+                    }
                 }
                 self.needs.remove(&request.key);
             }

@@ -11,17 +11,12 @@ use stockade_types::{Instant, MemberSet, ReplicaId};
 use super::{
     FetchSpec, Fetcher, MAX_REQUESTS_PER_S, Urgency,
     holder::{Request, Tier},
+    latency::is_bulk,
     need::Need,
 };
 
-/// A response of at least this size queues behind other large responses.
-const MIN_BULK_BYTES: u64 = 128 << 10;
 /// A need without an available holder is examined again after this time, in which a request token accrues.
 const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
-
-fn is_bulk(spec: &FetchSpec) -> bool {
-    spec.urgency == Urgency::Background || spec.expected_bytes >= MIN_BULK_BYTES
-}
 
 impl<K: Ord + Clone> Fetcher<K> {
     pub(super) fn schedule_requests(&mut self, now: Instant) {
@@ -59,7 +54,12 @@ impl<K: Ord + Clone> Fetcher<K> {
                 request.is_overdue = now >= request.overdue_at;
                 if !request.is_overdue {
                     active_bytes[request.urgency as usize] += request.expected_bytes;
-                } else if let Some(need) = self.needs.get_mut(&request.key) {
+                    continue;
+                }
+                if request.urgency == Urgency::Background {
+                    self.latency.record_background_overdue(now, request.sent_at);
+                }
+                if let Some(need) = self.needs.get_mut(&request.key) {
                     holder.counters.hedged_request_count += u64::from(need.awaited.contains(peer));
                     need.record_overdue(peer);
                 }
@@ -179,7 +179,6 @@ impl<K: Ord + Clone> Fetcher<K> {
         active_bytes: &mut u64,
     ) {
         let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
-        let is_bulk = is_bulk(&need.spec);
         let holder = &mut self.holders[peer.to_index()];
         let id = holder.allocate_request_id(now);
         holder.requests.push(Request {
@@ -187,11 +186,11 @@ impl<K: Ord + Clone> Fetcher<K> {
             key: key.clone(),
             urgency,
             expected_bytes,
-            is_bulk,
+            is_bulk: is_bulk(&need.spec),
             was_advertised: holders.contains(peer),
             sent_at: now,
-            overdue_at: now + self.latency.get_hedge_delay(holder.round_trip, expected_bytes, is_bulk),
-            stalled_at: now + self.latency.get_stall_delay(holder.round_trip, expected_bytes, is_bulk),
+            overdue_at: now + self.latency.get_hedge_delay(holder.round_trip, &need.spec),
+            stalled_at: now + self.latency.get_stall_delay(holder.round_trip, &need.spec),
             is_overdue: false,
             is_answered: false,
         });

@@ -1,4 +1,5 @@
 //! Tests of history sync against an in-memory history.
 
 mod fixture;
+mod network;
 mod verification;
