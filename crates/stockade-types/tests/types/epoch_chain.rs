@@ -1,0 +1,81 @@
+//! A group of 13 removes one member at every tenth height, until the removed keys are a quorum of epoch 0.
+
+use std::sync::Arc;
+
+use stockade_types::{testing::TestGroup, *};
+
+use crate::fixture::{create_epoch_proof, sign_certificate};
+
+const REMOVED_COUNT: usize = 9;
+
+fn create_shrunk_chain(group: &TestGroup) -> EpochChain {
+    let mut epochs = group.epochs.clone();
+    for removed_count in 1..=REMOVED_COUNT {
+        let members: Vec<_> = (removed_count..13).collect();
+        let proof =
+            create_epoch_proof(group, &epochs.get_newest().epoch, &members, 10 * removed_count as u64);
+        epochs.append_proof(proof).unwrap();
+    }
+    epochs
+}
+
+#[test]
+fn branch_forged_by_removed_keys_is_rejected_by_anyone_who_knows_a_later_epoch() {
+    let group = TestGroup::new(13);
+    let mut forged_chain = group.epochs.clone();
+    for height in 1..=12 {
+        let proof = create_epoch_proof(&group, &forged_chain.get_newest().epoch, &[0, 1, 2, 3], height);
+        forged_chain.append_proof(proof).unwrap();
+    }
+    let mut epochs = group.epochs.clone();
+    for genuine_proof in create_shrunk_chain(&group).get_proofs() {
+        epochs.append_proof(genuine_proof.clone()).unwrap();
+        for forged_proof in forged_chain.get_proofs() {
+            let result = epochs.append_proof(forged_proof.clone());
+            assert!(matches!(result, Err(EpochChainError::Branch(_) | EpochChainError::NotNext { .. })));
+        }
+        assert_eq!(epochs.get_newest().epoch, genuine_proof.epoch);
+    }
+}
+
+#[test]
+fn removed_keys_certify_no_height_after_their_epoch() {
+    let group = TestGroup::new(13);
+    let epochs = create_shrunk_chain(&group);
+    for epoch in (0..=10).chain([u64::MAX]) {
+        for height in [0, 11, 20, 21, 90, 91, u64::MAX] {
+            let block = BlockRef { epoch, view: 0, height, digest: Digest::ZERO };
+            let certificate = sign_certificate(&group, 0..REMOVED_COUNT, block, Digest::ZERO);
+            assert!(epochs.verify_certificate(&certificate).is_err(), "epoch={epoch} height={height}");
+        }
+    }
+}
+
+#[test]
+fn certificates_count_only_between_the_closing_heights_of_their_epoch() {
+    let group = TestGroup::new(13);
+    let epochs = create_shrunk_chain(&group);
+    let is_accepted = |&height: &u64| {
+        let block = BlockRef { epoch: 1, view: 0, height, digest: Digest::ZERO };
+        epochs.verify_certificate(&sign_certificate(&group, 1..13, block, Digest::ZERO)).is_ok()
+    };
+    assert_eq!((0..30).filter(is_accepted).collect::<Vec<_>>(), (11..=20).collect::<Vec<_>>());
+}
+
+#[test]
+fn ignores_known_proofs_and_rejects_gaps_and_substituted_epochs() {
+    let group = TestGroup::new(13);
+    let proofs = create_shrunk_chain(&group).get_proofs().to_vec();
+    let mut epochs = group.epochs.clone();
+    assert_eq!(
+        epochs.append_proof(proofs[1].clone()),
+        Err(EpochChainError::NotNext { epoch: 2, newest_known: 0 })
+    );
+    let mut substituted_proof = proofs[0].clone();
+    Arc::make_mut(&mut substituted_proof).epoch.members.pop();
+    assert_eq!(epochs.append_proof(substituted_proof), Err(EpochChainError::NotNamed(1)));
+    for _ in 0..2 {
+        assert_eq!(epochs.append_proof(proofs[0].clone()), Ok(()));
+    }
+    assert_eq!(epochs.get_proofs(), &proofs[..1]);
+}

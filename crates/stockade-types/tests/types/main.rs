@@ -1,0 +1,8 @@
+//! Seeded property tests of the encodings, proofs and thresholds.
+
+mod decoding;
+mod epoch_chain;
+mod fixture;
+mod merkle;
+mod receipt;
+mod thresholds;
