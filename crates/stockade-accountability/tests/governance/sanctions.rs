@@ -252,3 +252,59 @@ fn reported_sanctions_verify_against_the_first_epoch_alone() {
     ];
     assert_eq!((verdicts, report.proofs.len()), (expected.into(), 1));
 }
+
+#[test]
+fn record_of_any_kind_with_an_invalid_signature_has_no_effect() {
+    let mut log = Log::new(4);
+    let addition = log.create_addition(4);
+    let mut records = log.create_approvals([0], &log.create_proposal(0, vec![addition]));
+    records.extend([log.create_vote_proof(1), log.create_batch_proof(1), log.create_rejoin(1)]);
+    records.extend(log.create_complaints(0..1, 1, Reason::WrongDigest));
+    let build_reports = |log: &Log| {
+        (log.governance.build_evidence_report(&log.epochs), log.governance.build_proposal_report())
+    };
+    let expected_reports = build_reports(&log);
+    for record in records {
+        assert_eq!(log.check_record(&record), Ok(()));
+        // Every record ends with a signature.
+        let mut encoding = encode(&record);
+        *encoding.iter_mut().nth_back(20).unwrap() ^= 1;
+        let forged = Record::decode(&encoding).unwrap();
+        assert!(matches!(
+            log.check_record(&forged),
+            Err(RecordError::Evidence(EvidenceError::InvalidSignature(_)))
+        ));
+        log.append_records(&[forged]);
+        assert_eq!(build_reports(&log), expected_reports);
+    }
+}
+
+#[test]
+fn complaints_of_a_convicted_member_do_not_count() {
+    let mut log = Log::new(7);
+    log.append_complaints(0..2, 6, Reason::WrongDigest);
+    log.append_proof(0);
+    log.append_complaints(0..3, 6, Reason::WrongDigest);
+    assert_eq!(log.get_state(6), Active);
+}
+
+#[test]
+fn colluders_cannot_prolong_a_demotion_by_completing_the_threshold_late() {
+    let mut log = Log::new(7);
+    log.append_complaints(2..3, 6, Reason::MissingVotes);
+    log.advance_time(14_000);
+    log.append_complaints(0..2, 6, Reason::MissingVotes);
+    assert_eq!(log.get_state(6), Demoted);
+    log.advance_time(6_000);
+    assert_eq!(log.get_state(6), Active);
+}
+
+#[test]
+fn complaint_about_a_demoted_member_is_redundant_until_the_last_10_s() {
+    let mut log = Log::new(7);
+    log.append_complaints(0..3, 6, Reason::MissingVotes);
+    let check_complaint = |delay_ms| {
+        log.check_record(&log.create_complaint(4, 6, Reason::MissingVotes, log.time_ms + delay_ms))
+    };
+    assert_eq!([10_000, 10_001].map(check_complaint), [Err(RecordError::Redundant), Ok(())]);
+}
