@@ -17,7 +17,7 @@ pub struct StorageConfig {
     pub reserve_bytes: u64,
     /// Size of a log segment: the unit of pruning, and the amount that a start scans. Default: 64 MiB.
     pub segment_bytes: u64,
-    /// Read rate of the background checksum verification; 0 disables it. Default: 1 MiB/s.
+    /// Read rate of the background checksum verification; 0 disables it. Default: 4 MiB/s.
     pub scrub_bytes_per_s: u64,
 }
 
@@ -31,7 +31,7 @@ impl StorageConfig {
             max_disk_bytes: u64::MAX,
             reserve_bytes: 512 << 20,
             segment_bytes: 64 << 20,
-            scrub_bytes_per_s: 1 << 20,
+            scrub_bytes_per_s: 4 << 20,
         }
     }
 }

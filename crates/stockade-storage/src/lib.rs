@@ -1,162 +1,126 @@
-//! The log, signing state and indexes of a replica. Interface only: [`open`] and [`initialize`] return an error.
-#![allow(unused)]
+//! The log, signing state and indexes of a replica.
+//!
+//! [`initialize`] creates a voting disk. [`open`] recovers a directory and returns a [`Writer`], which has its own
+//! thread, and a [`Reader`], which any thread may use. `docs/storage.md` specifies the formats and recovery rules.
+//!
+//! Invariants: a read returns what was appended or an error, whatever is damaged; recovery never returns a signing
+//! state older than the last synced one.
+//! Memory: the write queue, the locations of unordered batches and a few MiB of caches. Nothing is memory-mapped.
+//!
+//! ```
+//! use stockade_storage::{StorageConfig, StorageEvent};
+//! use stockade_types::{Digest, SecretKey, SigningState};
+//!
+//! let directory = tempfile::tempdir()?;
+//! let public_key = SecretKey::from_seed([1; 32]).get_public_key();
+//! let config = StorageConfig::new(directory.path(), Digest::ZERO, public_key);
+//! stockade_storage::initialize(&config)?;
+//! let (sender, events) = std::sync::mpsc::channel();
+//! let storage = stockade_storage::open(&config, move |event| drop(sender.send(event)))?;
+//! storage.writer.sync(7, Some(SigningState { view: 1, ..SigningState::default() }));
+//! assert!(events.iter().any(|event| matches!(event, StorageEvent::Synced { token: 7 })));
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
+mod active_segment;
+mod appender;
+mod block_store;
+mod commit;
 mod config;
+mod disk;
 mod error;
+mod height_index;
+mod id_index;
+mod id_run;
+mod maintenance;
+mod manifest;
+mod reader;
+mod record;
+mod recovery;
+mod segments;
+mod space;
+#[cfg(test)]
+mod tests;
+mod writer;
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use bytes::Bytes;
 pub use config::StorageConfig;
-use error::IoContext;
 pub use error::{ReadError, StorageError};
-use stockade_types::*;
+pub use id_index::IdLookup;
+pub use reader::Reader;
+pub use recovery::Replay;
+pub use space::DiskUsage;
+use stockade_types::{RecoveredState, SigningState};
+pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
+use crate::{
+    appender::Appender, block_store::BlockStore, disk::Disk, id_index::IdIndex, manifest::Manifest,
+    space::SpaceMonitor,
+};
+
+/// Version of the layout of a data directory.
 pub const STORAGE_FORMAT_VERSION: u16 = 1;
-/// The driver stops taking in data while [`Writer::get_queued_bytes`] exceeds this value.
-pub const BACK_PRESSURE_BYTES: usize = 16 << 20;
 
-/// Passed to the callback of [`open`], on a storage thread.
+/// Passed to the callback of [`open`], on any thread. The callback must not block.
 #[derive(Debug)]
 pub enum StorageEvent {
-    Synced {
-        token: u64,
-    },
+    /// Everything up to the [`Writer::sync`] with this token is durable.
+    Synced { token: u64 },
     /// Reported on each change; the initial value is `false`.
     SpaceLow(bool),
-    /// Nothing is written or reported as synced afterwards. The process must stop.
+    /// A write or a sync failed. Nothing is written or reported as synced afterwards, so the process must stop.
     Failed(StorageError),
 }
 
 pub struct Storage {
     pub recovered: RecoveredState,
+    /// The final blocks from `recovered.checkpoint.replay_from_height`, or else from height 1.
     pub replay: Replay,
     pub writer: Writer,
     pub reader: Reader,
 }
 
-/// Creates a voting disk.
-pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
-    Err(std::io::ErrorKind::Unsupported).add_context("initialize", &config.directory)
+/// What the threads of one open directory share.
+struct Shared {
+    config: StorageConfig,
+    blocks: Arc<BlockStore>,
+    ids: IdIndex,
+    space: SpaceMonitor,
+    on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
 }
 
+impl Shared {
+    fn update_space(&self) {
+        let used_bytes = self.blocks.get_used_bytes() + self.ids.get_used_bytes();
+        self.space.update_usage(used_bytes, |is_low| (self.on_event)(StorageEvent::SpaceLow(is_low)));
+    }
+}
+
+/// Creates a voting disk, whose signing state is the default value. Fails if the directory already has a log.
+pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
+    let _lock = disk::lock_directory(&config.directory)?;
+    let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
+    if !blocks.segments.list_segments().is_empty() {
+        return Err(StorageError::AlreadyInitialized { directory: config.directory.clone() });
+    }
+    let signing_state = Some(SigningState::default());
+    Appender::start(blocks, config.segment_bytes, 0, Manifest::default(), signing_state).map(drop)
+}
+
+/// Locks and recovers a directory. A missing or empty directory is created, without a signing state.
 pub fn open(
     config: &StorageConfig,
     on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
 ) -> Result<Storage, StorageError> {
-    Err(std::io::ErrorKind::Unsupported).add_context("open", &config.directory)
-}
-
-enum Never {}
-
-pub struct Replay(Never);
-impl Iterator for Replay {
-    type Item = Arc<FinalBlock>;
-    fn next(&mut self) -> Option<Self::Item> {
-        match self.0 {}
-    }
-}
-
-/// Dropping it syncs the queued records, stops the threads and unlocks the directory.
-pub struct Writer(Never);
-impl Writer {
-    pub fn append(&self, record: LogRecord) {
-        match self.0 {}
-    }
-    pub fn sync(&self, token: u64, signing_state: Option<SigningState>) {
-        match self.0 {}
-    }
-    pub fn get_queued_bytes(&self) -> usize {
-        match self.0 {}
-    }
-    /// Replaces a damaged block with a verified copy and all of its batches.
-    pub fn repair_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        match self.0 {}
-    }
-    pub fn prune_below(&self, height: u64) {
-        match self.0 {}
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IdLookup {
-    Found {
-        height: u64,
-        index: u64,
-    },
-    /// No block in `first_height..=final_height` delivers the message.
-    Absent {
-        first_height: u64,
-        final_height: u64,
-    },
-    /// Part of the history is damaged or not yet indexed. Retry later.
-    Incomplete,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct DiskUsage {
-    pub used_bytes: u64,
-    pub free_bytes: u64,
-    pub is_space_low: bool,
-}
-
-/// Methods named `read_*`, `find_*` and `wait_*` block; those named `get_*` do not.
-#[derive(Clone)]
-pub struct Reader(Arc<Never>);
-impl Reader {
-    pub fn get_final_height(&self) -> u64 {
-        match *self.0 {}
-    }
-    pub fn get_certified_height(&self) -> u64 {
-        match *self.0 {}
-    }
-    pub fn get_message_count(&self) -> u64 {
-        match *self.0 {}
-    }
-    pub fn get_first_height(&self) -> u64 {
-        match *self.0 {}
-    }
-    pub fn get_first_index(&self) -> u64 {
-        match *self.0 {}
-    }
-    pub fn get_damaged_heights(&self) -> Vec<u64> {
-        match *self.0 {}
-    }
-    pub fn get_disk_usage(&self) -> DiskUsage {
-        match *self.0 {}
-    }
-    /// Returns whether the block at `height` became readable within `timeout`.
-    pub fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
-        match *self.0 {}
-    }
-    pub fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
-        match *self.0 {}
-    }
-    /// Returns the messages at `offsets` (clamped) in the block; stops after the one that reaches `max_bytes`.
-    pub fn read_messages(
-        &self,
-        height: u64,
-        offsets: Range<usize>,
-        max_bytes: usize,
-    ) -> Result<Vec<Message>, ReadError> {
-        match *self.0 {}
-    }
-    pub fn read_block_proof(&self, height: u64) -> Result<BlockProof, ReadError> {
-        match *self.0 {}
-    }
-    /// Returns the height of the block that delivers the message at `index`.
-    pub fn find_height(&self, index: u64) -> Result<u64, ReadError> {
-        match *self.0 {}
-    }
-    pub fn find_message(&self, message_id: Digest) -> IdLookup {
-        match *self.0 {}
-    }
-}
-impl HistoryReader for Reader {
-    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
-        match *self.0 {}
-    }
-    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
-        match *self.0 {}
-    }
+    let lock = disk::lock_directory(&config.directory)?;
+    let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
+    let space = SpaceMonitor::new(config);
+    let (recovered, replay, appender) = recovery::recover_log(&blocks, config)?;
+    let ids = IdIndex::open(blocks.clone())?;
+    let shared =
+        Arc::new(Shared { config: config.clone(), blocks, ids, space, on_event: Box::new(on_event) });
+    shared.update_space();
+    let writer = Writer::start(shared.clone(), appender, lock)?;
+    Ok(Storage { recovered, replay, writer, reader: Reader::new(shared) })
 }

@@ -1,0 +1,131 @@
+//! The segment that receives appends.
+//!
+//! Invariant: the file is created sparse at its full length, and every write is padded to a sector boundary. A
+//! sector is thus either zero or completely written, and a synced sector never changes.
+//! Rationale for not zero-filling the file: `journal/storage-sync.md`.
+
+use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+
+use stockade_types::SigningState;
+
+use crate::{
+    StorageError,
+    commit::{self, COMMIT_AREA_BYTES, COMPLETION_MARKER, Commit},
+    disk::{self, Disk, SECTOR_BYTES},
+    record::{self, Location, RECORD_HEADER_BYTES, RecordKind},
+};
+
+/// Buffered records are written once they reach this size.
+pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Room for the last write's padding and for the completion marker.
+const TRAILER_BYTES: usize = 2 * SECTOR_BYTES;
+
+pub struct ActiveSegment {
+    disk: Arc<Disk>,
+    path: PathBuf,
+    file: File,
+    base: u64,
+    capacity_bytes: u64,
+    written_length: u64,
+    /// Records that follow `written_length`.
+    buffer: Vec<u8>,
+    /// Blank sectors written since `commit`.
+    blank_sector_count: u64,
+    commit: Commit,
+    next_sequence: u32,
+}
+
+impl ActiveSegment {
+    /// Durably creates a segment of at least `segment_bytes` that starts with two copies of `manifest` and has
+    /// room for a body of `next_body_bytes`.
+    pub fn create(
+        disk: Arc<Disk>,
+        path: PathBuf,
+        base: u64,
+        manifest: &[u8],
+        signing_state: Option<SigningState>,
+        segment_bytes: u64,
+        next_body_bytes: usize,
+    ) -> Result<Self, StorageError> {
+        let mut content = vec![0; COMMIT_AREA_BYTES];
+        for _ in 0..2 {
+            let position = base + content.len() as u64;
+            record::encode_record(&disk, &mut content, position, RecordKind::Manifest, &[manifest]);
+            content.resize(content.len().next_multiple_of(disk::PAGE_BYTES), 0xFF);
+        }
+        let length = content.len() as u64;
+        let commit =
+            Commit { previous_length: length, synced_length: length, blank_sector_count: 0, signing_state };
+        content[..COMMIT_AREA_BYTES].copy_from_slice(&commit::encode_commit_area(&disk, base, &commit)?);
+        let record_bytes = segment_bytes.max((RECORD_HEADER_BYTES + next_body_bytes) as u64);
+        let capacity_bytes = length + record_bytes + TRAILER_BYTES as u64;
+        let file = disk::create_durably(&path, |file| {
+            file.set_len(capacity_bytes)?;
+            file.write_all_at(&content, 0)
+        })?;
+        Ok(Self {
+            disk,
+            path,
+            file,
+            base,
+            capacity_bytes,
+            written_length: length,
+            buffer: Vec::new(),
+            blank_sector_count: 0,
+            commit,
+            next_sequence: commit::FIRST_SEQUENCE,
+        })
+    }
+
+    pub fn get_signing_state(&self) -> Option<SigningState> {
+        self.commit.signing_state.clone()
+    }
+
+    pub fn get_written_position(&self) -> u64 {
+        self.base + self.written_length
+    }
+
+    pub fn has_room(&self, body_bytes: usize) -> bool {
+        let needed_bytes = self.buffer.len() + RECORD_HEADER_BYTES + body_bytes + TRAILER_BYTES;
+        self.written_length + needed_bytes as u64 <= self.capacity_bytes && self.next_sequence < u32::MAX / 2
+    }
+
+    /// The caller has checked [`Self::has_room`].
+    pub fn append_record(&mut self, kind: RecordKind, parts: &[&[u8]]) -> Result<Location, StorageError> {
+        let position = self.get_written_position() + self.buffer.len() as u64;
+        let location = record::encode_record(&self.disk, &mut self.buffer, position, kind, parts);
+        if self.buffer.len() >= WRITE_BUFFER_BYTES {
+            self.write_buffer()?;
+        }
+        Ok(location)
+    }
+
+    pub fn write_buffer(&mut self) -> Result<(), StorageError> {
+        self.buffer.resize(self.buffer.len().next_multiple_of(SECTOR_BYTES), 0xFF);
+        disk::write_file(&self.file, &self.path, &self.buffer, self.written_length)?;
+        self.blank_sector_count += commit::count_blank_sectors(&self.buffer);
+        self.written_length += self.buffer.len() as u64;
+        self.buffer.clear();
+        self.buffer.shrink_to(4 * WRITE_BUFFER_BYTES);
+        Ok(())
+    }
+
+    /// Makes the appended records and `signing_state` durable. `None` keeps the current signing state.
+    pub fn sync_records(&mut self, signing_state: Option<SigningState>) -> Result<(), StorageError> {
+        self.write_buffer()?;
+        if signing_state.is_none() && self.written_length == self.commit.synced_length {
+            return Ok(());
+        }
+        self.commit = Commit {
+            previous_length: self.commit.synced_length,
+            synced_length: self.written_length,
+            blank_sector_count: std::mem::take(&mut self.blank_sector_count),
+            signing_state: signing_state.or(self.commit.signing_state.take()),
+        };
+        let slot = commit::encode_slot(&self.disk, self.base, self.next_sequence, &self.commit, 1)?;
+        disk::write_file(&self.file, &self.path, &slot, commit::get_slot_offset(self.next_sequence))?;
+        self.next_sequence += 1;
+        disk::sync_file(&self.file, &self.path)?;
+        disk::write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
+    }
+}

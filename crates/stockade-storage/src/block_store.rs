@@ -1,0 +1,266 @@
+//! Reads of final blocks and their batches, and the record of which heights are readable or damaged.
+//!
+//! Invariant: every result comes from a record whose checksum was verified; a failed read of a final, unpruned
+//! height puts that height on the damage list.
+//! Memory: [`CACHE_BYTES`] of decoded blocks and [`MAX_DAMAGED_HEIGHTS`] heights.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::{ControlFlow, Range},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::{Condvar, Mutex};
+use stockade_types::FinalBlock;
+
+use crate::{
+    ReadError, StorageError,
+    disk::Disk,
+    height_index::{self, HeightEntry, HeightIndex},
+    record::{Location, RecordKind},
+    segments::Segments,
+};
+
+const CACHE_BYTES: usize = 2 << 20;
+const MAX_CACHED_BLOCKS: usize = 128;
+/// Further damage is listed when a later read or scrub finds it again.
+const MAX_DAMAGED_HEIGHTS: usize = 1024;
+/// Minimum time between two scans of one segment to rebuild index entries.
+const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
+/// A batch record's body starts with the batch's digest.
+const BATCH_DIGEST_BYTES: usize = 32;
+
+/// The body of a final record.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub struct StoredBlock {
+    pub block: Arc<FinalBlock>,
+    /// Parallel to `block.batches`.
+    pub batch_locations: Vec<Location>,
+}
+
+/// The readable part of the log.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Extent {
+    pub first_height: u64,
+    pub first_index: u64,
+    /// The height that the replica has replayed or appended.
+    pub final_height: u64,
+    pub message_count: u64,
+    pub certified_height: u64,
+    /// Exceeds `final_height` while the replica catches up after a start that damage has set back.
+    pub stored_height: u64,
+}
+
+impl Extent {
+    fn to_pruned_error(self) -> ReadError {
+        ReadError::Pruned { first_height: self.first_height, first_index: self.first_index }
+    }
+
+    fn check_height(self, height: u64) -> Result<(), ReadError> {
+        if height == 0 || height > self.stored_height {
+            Err(ReadError::NotFinal { final_height: self.final_height })
+        } else if height < self.first_height {
+            Err(self.to_pruned_error())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+pub struct BlockStore {
+    pub disk: Arc<Disk>,
+    pub segments: Segments,
+    pub heights: HeightIndex,
+    extent: Mutex<Extent>,
+    extent_changed: Condvar,
+    damaged_heights: Mutex<BTreeSet<u64>>,
+    /// Keyed by location, so that a repair needs no invalidation. In the order of insertion.
+    cache: Mutex<VecDeque<(Location, Arc<StoredBlock>)>>,
+    /// When each recently rebuilt segment was scanned, by base position. Held during a rebuild.
+    rebuild_times: Mutex<BTreeMap<u64, Instant>>,
+}
+
+impl BlockStore {
+    pub fn open(disk: Disk) -> Result<Self, StorageError> {
+        let disk = Arc::new(disk);
+        Ok(Self {
+            segments: Segments::open(disk.clone())?,
+            heights: HeightIndex::open(disk.clone())?,
+            disk,
+            extent: Mutex::default(),
+            extent_changed: Condvar::new(),
+            damaged_heights: Mutex::default(),
+            cache: Mutex::default(),
+            rebuild_times: Mutex::default(),
+        })
+    }
+
+    pub fn get_extent(&self) -> Extent {
+        *self.extent.lock()
+    }
+
+    pub fn update_extent(&self, update: impl FnOnce(&mut Extent)) {
+        update(&mut self.extent.lock());
+        self.extent_changed.notify_all();
+    }
+
+    pub fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
+        let mut extent = self.extent.lock();
+        self.extent_changed.wait_while_for(&mut extent, |extent| extent.final_height < height, timeout);
+        extent.final_height >= height
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        let Extent { first_height, stored_height, .. } = self.get_extent();
+        let entry_count = (stored_height + 1).saturating_sub(first_height);
+        self.segments.get_used_bytes() + entry_count * height_index::ENTRY_BYTES
+    }
+
+    pub fn get_damaged_heights(&self) -> Vec<u64> {
+        let first_height = self.get_extent().first_height;
+        let mut damaged_heights = self.damaged_heights.lock();
+        damaged_heights.retain(|&height| height >= first_height);
+        damaged_heights.iter().copied().collect()
+    }
+
+    pub fn clear_damage(&self, height: u64) {
+        self.damaged_heights.lock().remove(&height);
+    }
+
+    /// Returns the error for a failed read of `height`, and lists the height unless it was pruned meanwhile.
+    pub fn report_damage(&self, height: u64) -> ReadError {
+        let extent = self.get_extent();
+        if let Err(error) = extent.check_height(height) {
+            return error;
+        }
+        if height > extent.final_height {
+            return ReadError::NotFinal { final_height: extent.final_height };
+        }
+        let mut damaged_heights = self.damaged_heights.lock();
+        if damaged_heights.len() < MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
+            tracing::warn!(height, "stored block is damaged");
+        }
+        ReadError::Damaged { height }
+    }
+
+    pub fn read_entry(&self, height: u64) -> Result<HeightEntry, ReadError> {
+        self.get_extent().check_height(height)?;
+        let entry = self.heights.read_entry(height).or_else(|| {
+            self.rebuild_entries(height);
+            self.heights.read_entry(height)
+        });
+        entry.ok_or_else(|| self.report_damage(height))
+    }
+
+    /// Rewrites the invalid index entries of the segment that holds `height`.
+    fn rebuild_entries(&self, height: u64) {
+        let mut rebuild_times = self.rebuild_times.lock();
+        rebuild_times.retain(|_, time| time.elapsed() < REBUILD_INTERVAL);
+        let segment = self.segments.find_segment(height);
+        let Some(segment) = segment.filter(|segment| !rebuild_times.contains_key(&segment.base)) else {
+            return;
+        };
+        rebuild_times.insert(segment.base, Instant::now());
+        let mut write_result = Ok(());
+        let scan_result = self.segments.scan_segment(segment, |location, kind, body| {
+            if kind == RecordKind::Final
+                && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
+            {
+                // A later copy of a block is a repair of the earlier one.
+                let is_older = |stored: HeightEntry| stored.location < location;
+                let entry = HeightEntry::new(&block, location);
+                write_result = self.heights.write_entry(block.header.height, entry, is_older);
+            }
+            if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        });
+        if let Err(error) = scan_result.and(write_result) {
+            tracing::warn!(%error, height, "cannot rebuild the height index");
+        }
+    }
+
+    fn read_block_at(&self, height: u64, location: Location) -> Result<StoredBlock, ReadError> {
+        let body = self.segments.read_record(location, RecordKind::Final);
+        body.and_then(|body| borsh::from_slice::<StoredBlock>(&body).ok())
+            .filter(|stored| stored.block.header.height == height)
+            .ok_or_else(|| self.report_damage(height))
+    }
+
+    /// Reads from the disk, for sequential passes that would only displace the cache's content.
+    pub fn read_uncached_block(&self, height: u64) -> Result<StoredBlock, ReadError> {
+        self.read_block_at(height, self.read_entry(height)?.location)
+    }
+
+    pub fn read_block(&self, height: u64) -> Result<Arc<StoredBlock>, ReadError> {
+        let location = self.read_entry(height)?.location;
+        let is_match = |(cached, stored): &&(Location, Arc<StoredBlock>)| {
+            *cached == location && stored.block.header.height == height
+        };
+        if let Some((_, stored)) = self.cache.lock().iter().rfind(is_match) {
+            return Ok(stored.clone());
+        }
+        let stored = Arc::new(self.read_block_at(height, location)?);
+        let mut cache = self.cache.lock();
+        let mut cached_bytes: usize = cache.iter().map(|(location, _)| location.length as usize).sum();
+        while (cached_bytes + location.length as usize > CACHE_BYTES || cache.len() >= MAX_CACHED_BLOCKS)
+            && let Some((evicted, _)) = cache.pop_front()
+        {
+            cached_bytes -= evicted.length as usize;
+        }
+        cache.push_back((location, stored.clone()));
+        Ok(stored)
+    }
+
+    /// Returns the digest and the encoding of the batch at `location`.
+    pub fn read_batch_at(&self, location: Location) -> Option<(Bytes, Bytes)> {
+        let body = self.segments.read_record(location, RecordKind::Batch);
+        let mut encoding = body.filter(|body| body.len() >= BATCH_DIGEST_BYTES)?;
+        Some((encoding.split_to(BATCH_DIGEST_BYTES), encoding))
+    }
+
+    /// Returns the encoding of `stored.block.batches[batch_index]`.
+    pub fn read_batch(&self, stored: &StoredBlock, batch_index: usize) -> Result<Bytes, ReadError> {
+        let batch =
+            stored.batch_locations.get(batch_index).and_then(|&location| self.read_batch_at(location));
+        let expected_digest = stored.block.batches.get(batch_index).map(|tip| &tip.digest.0[..]);
+        (batch.filter(|(digest, _)| Some(&digest[..]) == expected_digest).map(|(_, encoding)| encoding))
+            .ok_or_else(|| self.report_damage(stored.block.header.height))
+    }
+
+    /// Returns the height of the block that delivers the message at `index`.
+    pub fn find_height(&self, index: u64) -> Result<u64, ReadError> {
+        let extent = self.get_extent();
+        if index >= extent.message_count {
+            return Err(ReadError::NotFinal { final_height: extent.final_height });
+        }
+        if index < extent.first_index {
+            return Err(extent.to_pruned_error());
+        }
+        let mut candidates = extent.first_height..extent.final_height + 1;
+        loop {
+            let (height, entry) = self.read_entry_near_middle(candidates.clone())?;
+            if index < entry.first_index {
+                candidates.end = height;
+            } else if index >= entry.get_end_index() {
+                candidates.start = height + 1;
+            } else {
+                return Ok(height);
+            }
+        }
+    }
+
+    /// Steps over lost entries, so that a damaged block does not hide the messages of other blocks.
+    fn read_entry_near_middle(&self, heights: Range<u64>) -> Result<(u64, HeightEntry), ReadError> {
+        let middle = heights.start.midpoint(heights.end);
+        let mut last_error = ReadError::Damaged { height: middle };
+        for height in (middle..heights.end).chain((heights.start..middle).rev()) {
+            match self.read_entry(height) {
+                Ok(entry) => return Ok((height, entry)),
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+}

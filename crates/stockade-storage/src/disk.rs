@@ -1,0 +1,192 @@
+//! The data directory: its lock, its identity file and the file operations that every module shares.
+//!
+//! Invariant: every checksum in the directory is keyed by a random salt that only the identity file holds, so
+//! neither a payload nor a file of another directory can pass as stored data.
+
+use std::{
+    fs::{self, File, TryLockError},
+    hash::{BuildHasher, RandomState},
+    io,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+};
+
+use borsh::BorshDeserialize;
+use stockade_types::{Digest, PublicKey, encode};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::{STORAGE_FORMAT_VERSION, StorageConfig, StorageError, error::IoContext};
+
+/// The unit that a disk writes atomically.
+pub const SECTOR_BYTES: usize = 512;
+pub const PAGE_BYTES: usize = 4096;
+pub const LOG_DIRECTORY: &str = "log";
+const MAGIC: [u8; 8] = *b"STOCKADE";
+const TEMPORARY_EXTENSION: &str = "tmp";
+
+pub struct Disk {
+    pub directory: PathBuf,
+    salt: u64,
+}
+
+/// Creates and locks `directory`. The lock lasts until the returned file is closed.
+pub fn lock_directory(directory: &Path) -> Result<File, StorageError> {
+    create_directory(directory)?;
+    let path = directory.join("lock");
+    let file = open_or_create(&path)?;
+    match file.try_lock() {
+        Ok(()) => Ok(file),
+        Err(TryLockError::WouldBlock) => Err(StorageError::InUse { directory: directory.to_owned() }),
+        Err(TryLockError::Error(error)) => Err(error).add_context("lock", &path),
+    }
+}
+
+impl Disk {
+    /// Checks the identity file against `config`. Creates it if the directory has no log.
+    pub fn open(config: &StorageConfig) -> Result<Self, StorageError> {
+        let directory = config.directory.clone();
+        let path = directory.join("identity");
+        let content = match fs::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            result => result.add_context("read", &path)?,
+        };
+        let salt = match content.chunks_exact(PAGE_BYTES).find_map(|page| verify_identity(page, config)) {
+            Some(result) => result?,
+            None if list_files(&directory.join(LOG_DIRECTORY))?.is_empty() => RandomState::new().hash_one(()),
+            None => return Err(StorageError::IdentityDamaged { path }),
+        };
+        let expected_content = encode_identity(STORAGE_FORMAT_VERSION, config, salt);
+        if content != expected_content {
+            create_durably(&path, |file| file.write_all_at(&expected_content, 0))?;
+        }
+        Ok(Self { directory, salt })
+    }
+
+    /// Returns the checksum of `bytes` at `address`, which identifies where they belong.
+    pub fn compute_checksum(&self, address: u64, bytes: &[u8]) -> u64 {
+        xxh3_64_with_seed(bytes, self.salt ^ address.wrapping_mul(0x9E37_79B9_7F4A_7C15))
+    }
+
+    /// Stores the checksum of `unit[8..]` in `unit[..8]`.
+    pub fn seal_unit(&self, address: u64, unit: &mut [u8]) {
+        let (checksum, content) = unit.split_at_mut(8);
+        checksum.copy_from_slice(&self.compute_checksum(address, content).to_le_bytes());
+    }
+
+    /// Returns the content of a unit that [`Self::seal_unit`] sealed, if it is intact.
+    pub fn verify_unit<'a>(&self, address: u64, unit: &'a [u8]) -> Option<&'a [u8]> {
+        let (checksum, content) = unit.split_first_chunk()?;
+        (u64::from_le_bytes(*checksum) == self.compute_checksum(address, content)).then_some(content)
+    }
+}
+
+/// Returns both copies of the identity: checksum, magic, version, group id, public key and salt.
+pub fn encode_identity(version: u16, config: &StorageConfig, salt: u64) -> Vec<u8> {
+    let mut content = encode(&(MAGIC, version, config.group_id, config.public_key, salt));
+    content.resize(PAGE_BYTES - 8, 0);
+    [&xxh3_64(&content).to_le_bytes()[..], &content].concat().repeat(2)
+}
+
+/// Returns the salt, or `None` if this copy is damaged.
+fn verify_identity(page: &[u8], config: &StorageConfig) -> Option<Result<u64, StorageError>> {
+    let (checksum, mut content) = page.split_first_chunk()?;
+    if u64::from_le_bytes(*checksum) != xxh3_64(content) {
+        return None;
+    }
+    let (_, version, group_id, public_key, salt) =
+        <([u8; 8], u16, Digest, PublicKey, u64)>::deserialize(&mut content).ok()?;
+    let directory = config.directory.clone();
+    Some(if version != STORAGE_FORMAT_VERSION {
+        Err(StorageError::UnsupportedVersion { directory, version })
+    } else if group_id != config.group_id {
+        Err(StorageError::WrongGroup { directory, actual: group_id, expected: config.group_id })
+    } else if public_key != config.public_key {
+        Err(StorageError::WrongKey { directory, actual: public_key, expected: config.public_key })
+    } else {
+        Ok(salt)
+    })
+}
+
+pub fn open_or_create(path: &Path) -> Result<File, StorageError> {
+    File::options().read(true).write(true).create(true).truncate(false).open(path).add_context("open", path)
+}
+
+pub fn sync_file(file: &File, path: &Path) -> Result<(), StorageError> {
+    #[cfg(test)]
+    crate::tests::run_fault_hook(crate::tests::Operation::Sync, path).add_context("sync", path)?;
+    file.sync_data().add_context("sync", path)
+}
+
+pub fn write_file(file: &File, path: &Path, bytes: &[u8], offset: u64) -> Result<(), StorageError> {
+    #[cfg(test)]
+    crate::tests::run_fault_hook(crate::tests::Operation::Write, path).add_context("write", path)?;
+    file.write_all_at(bytes, offset).add_context("write", path)
+}
+
+fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {
+    let absolute_path = std::path::absolute(path).add_context("resolve", path)?;
+    let parent = absolute_path.parent().unwrap_or(&absolute_path);
+    File::open(parent).and_then(|directory| directory.sync_all()).add_context("sync", parent)
+}
+
+fn create_directory(path: &Path) -> Result<(), StorageError> {
+    if path.is_dir() {
+        return Ok(());
+    }
+    fs::create_dir_all(path).add_context("create directory", path)?;
+    sync_parent_directory(path)
+}
+
+/// Returns the temporary name under which `path` is written. [`list_files`] deletes such files.
+pub fn get_temporary_path(path: &Path) -> PathBuf {
+    path.with_extension(TEMPORARY_EXTENSION)
+}
+
+/// Creates `path` atomically: after a crash it is absent, or has everything that `write_content` wrote.
+pub fn create_durably(
+    path: &Path,
+    write_content: impl FnOnce(&File) -> io::Result<()>,
+) -> Result<File, StorageError> {
+    let temporary_path = get_temporary_path(path);
+    let file = File::create(&temporary_path).add_context("create", &temporary_path)?;
+    write_content(&file).add_context("write", &temporary_path)?;
+    sync_file(&file, &temporary_path)?;
+    fs::rename(&temporary_path, path).add_context("create", path)?;
+    sync_parent_directory(path)?;
+    Ok(file)
+}
+
+/// Returns the sorted names in `directory`, after creating it if needed and deleting its temporary files.
+pub fn list_files(directory: &Path) -> Result<Vec<String>, StorageError> {
+    create_directory(directory)?;
+    let mut names = Vec::new();
+    for entry in fs::read_dir(directory).add_context("list", directory)? {
+        let entry = entry.add_context("list", directory)?;
+        let path = entry.path();
+        if path.extension().is_some_and(|extension| extension == TEMPORARY_EXTENSION) {
+            fs::remove_file(&path).add_context("delete", &path)?;
+        } else {
+            names.extend(entry.file_name().into_string());
+        }
+    }
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// Returns the numbers in a file name such as `12-34.extension`.
+pub fn parse_file_name<const COUNT: usize>(name: &str, extension: &str) -> Option<[u64; COUNT]> {
+    let fields = name.strip_suffix(extension)?.split('-');
+    fields.map(|field| field.parse().ok()).collect::<Option<Vec<u64>>>()?.try_into().ok()
+}
+
+/// Fills `buffer` from `offset`. Sectors that are unreadable or beyond the end become 0xFF bytes, which callers
+/// treat as damage, never as unwritten space.
+pub fn read_lossy(file: &File, buffer: &mut [u8], offset: u64) {
+    if file.read_exact_at(buffer, offset).is_ok() {
+        return;
+    }
+    for (sector, sector_offset) in buffer.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
+        sector.fill(0xFF);
+        let _ = file.read_at(sector, sector_offset);
+    }
+}

@@ -1,0 +1,93 @@
+//! The height index: one sparse file with a checksummed 32-byte entry at offset `32 * height`.
+//!
+//! Invariant: the index is derived data. It is synced before each new segment; recovery rewrites the entries of
+//! the newest segment, and a read rebuilds an invalid entry from the segment of its height.
+//! Memory: none.
+
+use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate};
+use stockade_types::{FinalBlock, encode};
+
+use crate::{
+    StorageError,
+    disk::{self, Disk},
+    record::Location,
+};
+
+pub const ENTRY_BYTES: u64 = 32;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HeightEntry {
+    pub location: Location,
+    pub first_index: u64,
+    pub message_count: u32,
+}
+
+impl HeightEntry {
+    pub fn new(block: &FinalBlock, location: Location) -> Self {
+        Self { location, first_index: block.summary.first_index, message_count: block.summary.message_count }
+    }
+
+    pub fn get_end_index(&self) -> u64 {
+        self.first_index + u64::from(self.message_count)
+    }
+}
+
+pub struct HeightIndex {
+    disk: Arc<Disk>,
+    path: PathBuf,
+    file: File,
+    /// Held while writing. A read that overlaps a write may see a mixed entry, and then repeats under this lock.
+    write_lock: Mutex<()>,
+}
+
+impl HeightIndex {
+    pub fn open(disk: Arc<Disk>) -> Result<Self, StorageError> {
+        let path = disk.directory.join("heights");
+        Ok(Self { file: disk::open_or_create(&path)?, disk, path, write_lock: Mutex::new(()) })
+    }
+
+    pub fn read_entry(&self, height: u64) -> Option<HeightEntry> {
+        self.read_unlocked(height).or_else(|| {
+            let _guard = self.write_lock.lock();
+            self.read_unlocked(height)
+        })
+    }
+
+    fn read_unlocked(&self, height: u64) -> Option<HeightEntry> {
+        let mut unit = [0; ENTRY_BYTES as usize];
+        self.file.read_exact_at(&mut unit, height.checked_mul(ENTRY_BYTES)?).ok()?;
+        borsh::from_slice(self.disk.verify_unit(height, &unit)?).ok()
+    }
+
+    /// Writes `entry` unless the stored entry is valid and `should_replace` rejects it.
+    pub fn write_entry(
+        &self,
+        height: u64,
+        entry: HeightEntry,
+        should_replace: impl FnOnce(HeightEntry) -> bool,
+    ) -> Result<(), StorageError> {
+        let _guard = self.write_lock.lock();
+        if !self.read_unlocked(height).is_none_or(should_replace) {
+            return Ok(());
+        }
+        let mut unit = encode(&(0u64, entry));
+        self.disk.seal_unit(height, &mut unit);
+        disk::write_file(&self.file, &self.path, &unit, height * ENTRY_BYTES)
+    }
+
+    pub fn sync_entries(&self) -> Result<(), StorageError> {
+        disk::sync_file(&self.file, &self.path)
+    }
+
+    /// Frees the space of the entries below `height`, if the file system supports holes.
+    pub fn discard_entries_below(&self, height: u64) {
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        if let Err(error) = fallocate(&self.file, flags, 0, height * ENTRY_BYTES) {
+            tracing::debug!(%error, height, "cannot free pruned entries of the height index");
+        }
+    }
+}

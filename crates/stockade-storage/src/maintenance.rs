@@ -1,0 +1,138 @@
+//! Background threads: indexing of message ids, space checks, merges and the scrub.
+//!
+//! Invariant: no sync waits for this work, and a failure in it loses only derived data, so it is logged and retried.
+
+use std::{
+    ops::Range,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use parking_lot::{Condvar, Mutex};
+
+use crate::{Shared, StorageError, block_store::BlockStore, error::IoContext};
+
+const INDEX_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 250 });
+const MERGE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 1000 });
+/// Time between the end of a scrub pass and the start of the next.
+const SCRUB_PAUSE: Duration = Duration::from_secs(600);
+/// Charged to the scrub's budget for each block, since a small read still costs a disk operation.
+const MIN_SCRUB_CHARGE_BYTES: u64 = 4096;
+
+pub fn spawn_thread(
+    name: &str,
+    shared: &Arc<Shared>,
+    run: impl FnOnce(&Shared) + Send + 'static,
+) -> Result<JoinHandle<()>, StorageError> {
+    let thread_shared = shared.clone();
+    let result = thread::Builder::new().name(name.into()).spawn(move || run(&thread_shared));
+    result.add_context("start a thread for", &shared.config.directory)
+}
+
+#[derive(Default)]
+struct StopSignal {
+    is_stopped: Mutex<bool>,
+    changed: Condvar,
+}
+
+/// Dropping it stops the threads.
+pub struct Maintenance {
+    stop_signal: Arc<StopSignal>,
+    threads: Vec<JoinHandle<()>>,
+}
+
+impl Maintenance {
+    pub fn start(shared: &Arc<Shared>) -> Result<Self, StorageError> {
+        let mut maintenance = Self { stop_signal: Arc::default(), threads: Vec::new() };
+        maintenance.spawn_periodic("storage-index", shared, INDEX_INTERVAL, |shared, should_stop| {
+            shared.update_space();
+            let deadline = Instant::now() + 4 * INDEX_INTERVAL;
+            shared.ids.index_new_blocks(&|| should_stop() || Instant::now() > deadline);
+        })?;
+        let mut scrub = Scrub::new(&shared.blocks);
+        maintenance.spawn_periodic("storage-merge", shared, MERGE_INTERVAL, move |shared, should_stop| {
+            // A merge needs space for a copy of its inputs.
+            if !shared.space.get_usage().is_space_low
+                && let Err(error) = shared.ids.maintain_runs(should_stop)
+            {
+                tracing::warn!(%error, "cannot maintain the message id index");
+            }
+            let budget_bytes = shared.config.scrub_bytes_per_s as f64 * MERGE_INTERVAL.as_secs_f64();
+            scrub.verify_next_blocks(&shared.blocks, budget_bytes as u64, should_stop);
+        })?;
+        Ok(maintenance)
+    }
+
+    fn spawn_periodic(
+        &mut self,
+        name: &str,
+        shared: &Arc<Shared>,
+        interval: Duration,
+        mut run_step: impl FnMut(&Shared, &dyn Fn() -> bool) + Send + 'static,
+    ) -> Result<(), StorageError> {
+        let signal = self.stop_signal.clone();
+        self.threads.push(spawn_thread(name, shared, move |shared| {
+            loop {
+                let mut is_stopped = signal.is_stopped.lock();
+                signal.changed.wait_while_for(&mut is_stopped, |is_stopped| !*is_stopped, interval);
+                if *is_stopped {
+                    return;
+                }
+                drop(is_stopped);
+                run_step(shared, &|| *signal.is_stopped.lock());
+            }
+        })?);
+        Ok(())
+    }
+}
+
+impl Drop for Maintenance {
+    fn drop(&mut self) {
+        *self.stop_signal.is_stopped.lock() = true;
+        self.stop_signal.changed.notify_all();
+        self.threads.drain(..).for_each(|thread| drop(thread.join()));
+    }
+}
+
+/// Reads every block and batch in passes, so that damage is listed before a client or a peer needs the data.
+struct Scrub {
+    /// The rest of the current pass.
+    heights: Range<u64>,
+    last_read_time: Instant,
+    /// Bytes read beyond the budget of earlier steps.
+    debt_bytes: u64,
+}
+
+impl Scrub {
+    fn new(blocks: &BlockStore) -> Self {
+        let extent = blocks.get_extent();
+        Self {
+            heights: extent.first_height..extent.final_height + 1,
+            last_read_time: Instant::now(),
+            debt_bytes: 0,
+        }
+    }
+
+    fn verify_next_blocks(&mut self, blocks: &BlockStore, budget_bytes: u64, should_stop: &dyn Fn() -> bool) {
+        if self.heights.is_empty() && self.last_read_time.elapsed() > SCRUB_PAUSE {
+            *self = Self::new(blocks);
+        }
+        self.heights.start = self.heights.start.max(blocks.get_extent().first_height);
+        while self.debt_bytes < budget_bytes
+            && !should_stop()
+            && let Some(height) = self.heights.next()
+        {
+            self.last_read_time = Instant::now();
+            self.debt_bytes += MIN_SCRUB_CHARGE_BYTES;
+            let Ok(stored) = blocks.read_uncached_block(height) else { continue };
+            for (batch_index, location) in stored.batch_locations.iter().enumerate() {
+                self.debt_bytes += u64::from(location.length);
+                if blocks.read_batch(&stored, batch_index).is_err() {
+                    break;
+                }
+            }
+        }
+        self.debt_bytes = self.debt_bytes.saturating_sub(budget_bytes);
+    }
+}

@@ -1,0 +1,182 @@
+//! The read interface.
+//!
+//! Invariant: a returned message was hashed and has the id that its block lists.
+//! Memory: a call holds its result and one batch.
+
+use std::{ops::Range, sync::Arc, time::Duration};
+
+use bytes::{Buf, Bytes};
+use stockade_types::{
+    BATCH_PREFIX_BYTES, BlockProof, Digest, FinalBlock, HistoryReader, Message, read_message_prefix,
+};
+
+use crate::{DiskUsage, IdLookup, ReadError, Shared, block_store::StoredBlock};
+
+/// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
+#[derive(Clone)]
+pub struct Reader {
+    shared: Arc<Shared>,
+}
+
+/// The unread messages of the batch that [`Reader::read_messages`] read last.
+struct BatchCursor {
+    batch_index: u32,
+    entry_index: u32,
+    unread_body: Bytes,
+}
+
+impl Reader {
+    pub(crate) fn new(shared: Arc<Shared>) -> Self {
+        Self { shared }
+    }
+
+    /// Returns the height of the newest readable block that the replica has replayed or appended; 0 if none.
+    pub fn get_final_height(&self) -> u64 {
+        self.shared.blocks.get_extent().final_height
+    }
+
+    /// Returns the greatest stored height. It exceeds the final height after a start that damage has set back;
+    /// the intact blocks in between can still be read, so that peers can fetch them.
+    pub fn get_stored_height(&self) -> u64 {
+        self.shared.blocks.get_extent().stored_height
+    }
+
+    /// Returns the height of the newest final block that has a certificate; 0 if none. Blocks up to it have a proof.
+    pub fn get_certified_height(&self) -> u64 {
+        self.shared.blocks.get_extent().certified_height
+    }
+
+    /// Returns the index that follows the last message of the final height.
+    pub fn get_message_count(&self) -> u64 {
+        self.shared.blocks.get_extent().message_count
+    }
+
+    /// Returns the lowest height that is not pruned.
+    pub fn get_first_height(&self) -> u64 {
+        self.shared.blocks.get_extent().first_height
+    }
+
+    /// Returns the lowest message index that is not pruned.
+    pub fn get_first_index(&self) -> u64 {
+        self.shared.blocks.get_extent().first_index
+    }
+
+    /// Returns the heights that await [`crate::Writer::repair_block`], in ascending order; at most 1,024.
+    pub fn get_damaged_heights(&self) -> Vec<u64> {
+        self.shared.blocks.get_damaged_heights()
+    }
+
+    /// Returns the usage as of the last measurement, which is repeated four times per second.
+    pub fn get_disk_usage(&self) -> DiskUsage {
+        self.shared.space.get_usage()
+    }
+
+    /// Returns whether the final height reached `height` within `timeout`.
+    pub fn wait_for_height(&self, height: u64, timeout: Duration) -> bool {
+        self.shared.blocks.wait_for_height(height, timeout)
+    }
+
+    pub fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
+        Ok(self.shared.blocks.read_block(height)?.block.clone())
+    }
+
+    /// Returns the messages at `offsets` in the block at `height`, and reads only their batches. The result ends
+    /// at the block's last message, or after the message with which the payloads reach `max_bytes`.
+    pub fn read_messages(
+        &self,
+        height: u64,
+        offsets: Range<usize>,
+        max_bytes: usize,
+    ) -> Result<Vec<Message>, ReadError> {
+        let stored = self.shared.blocks.read_block(height)?;
+        let (mut messages, mut total_bytes, mut cursor) = (Vec::new(), 0, None);
+        for entry in stored.block.messages.iter().take(offsets.end).skip(offsets.start) {
+            let is_fragmented = stored.block.get_message_lane(entry).is_some_and(|lane| lane.is_bulk());
+            let message = if is_fragmented {
+                self.read_fragmented_message(&stored, entry.batch_index as usize, entry.entry_index as usize)
+            } else {
+                self.read_inline_message(&stored, entry.batch_index, entry.entry_index, &mut cursor)
+            };
+            let message = message.filter(|message| message.get_id() == entry.id);
+            let message = message.ok_or_else(|| self.shared.blocks.report_damage(height))?;
+            total_bytes += message.get_payload().len();
+            messages.push(message);
+            if total_bytes >= max_bytes {
+                break;
+            }
+        }
+        Ok(messages)
+    }
+
+    fn read_batch_body(&self, stored: &StoredBlock, batch_index: usize) -> Option<Bytes> {
+        let encoding = self.shared.blocks.read_batch(stored, batch_index).ok()?;
+        (encoding.len() >= BATCH_PREFIX_BYTES).then(|| encoding.slice(BATCH_PREFIX_BYTES..))
+    }
+
+    fn read_fragmented_message(
+        &self,
+        stored: &StoredBlock,
+        first_batch_index: usize,
+        fragment_count: usize,
+    ) -> Option<Message> {
+        let batch_indexes = first_batch_index..first_batch_index + fragment_count;
+        let bodies: Option<Vec<Bytes>> =
+            batch_indexes.map(|index| self.read_batch_body(stored, index)).collect();
+        Message::split_from(self.shared.config.group_id, &mut bodies?.concat().into()).ok()
+    }
+
+    fn read_inline_message(
+        &self,
+        stored: &StoredBlock,
+        batch_index: u32,
+        entry_index: u32,
+        cursor: &mut Option<BatchCursor>,
+    ) -> Option<Message> {
+        cursor.take_if(|cursor| cursor.batch_index != batch_index || cursor.entry_index > entry_index);
+        if cursor.is_none() {
+            let unread_body = self.read_batch_body(stored, batch_index as usize)?;
+            *cursor = Some(BatchCursor { batch_index, entry_index: 0, unread_body });
+        }
+        let cursor = cursor.as_mut()?;
+        for _ in cursor.entry_index..entry_index {
+            cursor.unread_body.advance(read_message_prefix(&cursor.unread_body).ok()?.1);
+        }
+        cursor.entry_index = entry_index.saturating_add(1);
+        Message::split_from(self.shared.config.group_id, &mut cursor.unread_body).ok()
+    }
+
+    /// Returns the summaries from `height` to the next certified block, with that block's certificate.
+    /// [`ReadError::NotFinal`] if no such block is stored yet.
+    pub fn read_block_proof(&self, height: u64) -> Result<BlockProof, ReadError> {
+        let mut summaries = Vec::new();
+        loop {
+            let block = self.read_block(height + summaries.len() as u64)?;
+            summaries.push(block.summary);
+            if let Some(certificate) = block.certificate.as_deref() {
+                return Ok(BlockProof { summaries, certificate: certificate.clone() });
+            }
+        }
+    }
+
+    /// Returns the height of the block that delivers the message at `index`.
+    pub fn find_height(&self, index: u64) -> Result<u64, ReadError> {
+        self.shared.blocks.find_height(index)
+    }
+
+    /// Searches the retained history, up to at least the final height at the time of the call.
+    pub fn find_message(&self, message_id: Digest) -> IdLookup {
+        self.shared.ids.find_message(message_id)
+    }
+}
+
+impl HistoryReader for Reader {
+    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        self.read_block(height).ok()
+    }
+
+    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
+        let stored = self.shared.blocks.read_block(height).ok()?;
+        stored.batch_locations.get(batch_indexes.clone())?;
+        batch_indexes.map(|index| self.shared.blocks.read_batch(&stored, index).ok()).collect()
+    }
+}

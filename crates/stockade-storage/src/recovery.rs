@@ -1,0 +1,233 @@
+//! Recovery of a directory at start.
+//!
+//! Invariant: recovery discards only a torn tail. If damage makes a block unavailable for replay, the replica
+//! starts from an earlier height, but the later blocks stay stored and are served to peers.
+//! Cost: a scan of the newest segment and a read of each block to replay, whatever the length of the history.
+
+use std::{
+    ops::{ControlFlow, RangeInclusive},
+    sync::Arc,
+};
+
+use stockade_types::{Batch, Checkpoint, FinalBlock, RecoveredState, SigningState};
+
+use crate::{
+    StorageConfig, StorageError,
+    appender::Appender,
+    block_store::{BlockStore, Extent},
+    commit::{self, COMMIT_AREA_BYTES},
+    disk,
+    error::IoContext,
+    height_index::HeightEntry,
+    manifest::Manifest,
+    record::RecordKind,
+    segments::Segment,
+};
+
+/// Bound on the batches that become unordered again when damage sets the start back. Peers supply the others.
+const MAX_REVERTED_BATCH_BYTES: u64 = 32 << 20;
+
+/// The final blocks that a starting replica replays, read one at a time.
+pub struct Replay {
+    blocks: Arc<BlockStore>,
+    heights: RangeInclusive<u64>,
+}
+
+impl Iterator for Replay {
+    type Item = Arc<FinalBlock>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let stored = self.blocks.read_uncached_block(self.heights.next()?);
+        if stored.is_err() {
+            self.heights.nth(usize::MAX);
+        }
+        Some(stored.ok()?.block)
+    }
+}
+
+pub fn recover_log(
+    blocks: &Arc<BlockStore>,
+    config: &StorageConfig,
+) -> Result<(RecoveredState, Replay, Appender), StorageError> {
+    let segments = blocks.segments.list_segments();
+    let (end_position, signing_state) = match segments.last() {
+        Some(&newest) => recover_synced_state(blocks, newest)?,
+        None => (0, None),
+    };
+    blocks.segments.set_end_position(end_position);
+    let mut manifest = scan_newest_segments(blocks, &segments)?;
+    let Manifest { first_height, first_index, stored_height, .. } = manifest;
+    blocks.update_extent(|extent| {
+        *extent = Extent { first_height, first_index, stored_height, ..Extent::default() };
+    });
+
+    let (checkpoint, final_height) = choose_replay_range(blocks, &manifest);
+    if final_height < stored_height {
+        tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
+        restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
+    }
+    if final_height + 1 < first_height {
+        (manifest.first_height, manifest.first_index) = (1, 0);
+    }
+    publish_extent(blocks, &manifest, final_height);
+
+    let replay_from_height = checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
+    let epoch_proofs = (manifest.epoch_proofs.values().zip(1..))
+        .take_while(|(proof, number)| {
+            proof.epoch.number == *number && proof.closing_header.height <= final_height
+        })
+        .map(|(proof, _)| proof.clone())
+        .collect();
+    let proposals = (manifest.proposals.iter().filter(|&&(height, _)| height > final_height))
+        .filter_map(|&(_, location)| blocks.segments.read_record(location, RecordKind::Proposal))
+        .filter_map(|body| borsh::from_slice(&body).ok())
+        .collect();
+    let batches = read_pending_batches(blocks, config, &mut manifest);
+    let appender =
+        Appender::start(blocks.clone(), config.segment_bytes, end_position, manifest, signing_state.clone())?;
+    let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height };
+    Ok((RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals }, replay, appender))
+}
+
+/// Returns the end position of the log and the signing state.
+fn recover_synced_state(
+    blocks: &BlockStore,
+    segment: Segment,
+) -> Result<(u64, Option<SigningState>), StorageError> {
+    let (file, path) = (blocks.segments.open_segment(segment)?, blocks.segments.get_path(segment));
+    // A killed process may have left its last commit in the page cache only.
+    disk::sync_file(&file, &path)?;
+    let file_length = file.metadata().add_context("inspect", &path)?.len();
+    let Some(commit) = commit::recover_commit(&blocks.disk, &file, segment.base) else {
+        tracing::error!(path = %path.display(), "both copies of the signing state are damaged");
+        return Ok((segment.base + file_length.max(COMMIT_AREA_BYTES as u64), None));
+    };
+    let is_successor_missing = [commit.previous_length, commit.synced_length].contains(&file_length);
+    if is_successor_missing {
+        tracing::error!(path = %path.display(), "the segment after this one is missing, with the signing state");
+    }
+    Ok((segment.base + commit.synced_length, commit.signing_state.filter(|_| !is_successor_missing)))
+}
+
+/// Scans from the newest segment that has an intact manifest, and rewrites the index entries of the scanned blocks.
+fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Manifest, StorageError> {
+    let mut first_index = segments.len().saturating_sub(1);
+    while first_index > 0 && blocks.segments.read_manifest(segments[first_index])?.is_none() {
+        first_index -= 1;
+    }
+    let mut manifest = Manifest::default();
+    for &segment in &segments[first_index..] {
+        let mut write_result = Ok(());
+        blocks.segments.scan_segment(segment, |location, kind, body| {
+            if let Some(stored) = manifest.apply_record(location, kind, body, u64::MAX) {
+                let entry = HeightEntry::new(&stored.block, location);
+                let is_different = |stored: HeightEntry| stored.location != location;
+                write_result = blocks.heights.write_entry(stored.block.header.height, entry, is_different);
+            }
+            if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        write_result?;
+    }
+    Ok(manifest)
+}
+
+/// Returns the newest checkpoint whose replay range is intact, and the height up to which its successors are.
+fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<Checkpoint>>, u64) {
+    let mut final_height = manifest.stored_height;
+    // The blocks from this height up to `final_height` are intact.
+    let mut verified_height = final_height + 1;
+    let mut verify_from = |height: u64, final_height: &mut u64| {
+        let mut unverified_heights = height.max(1)..verified_height.min(*final_height + 1);
+        if let Some(damaged) = unverified_heights.find(|&height| blocks.read_uncached_block(height).is_err())
+        {
+            *final_height = damaged - 1;
+        }
+        verified_height = verified_height.min(height);
+    };
+    for stored in manifest.checkpoints.iter().rev() {
+        if stored.height <= final_height
+            && let Some(body) = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)
+            && let Ok(checkpoint) = borsh::from_slice(&body)
+        {
+            verify_from(stored.replay_from_height, &mut final_height);
+            if stored.height <= final_height {
+                return (Some(checkpoint), final_height);
+            }
+        }
+    }
+    verify_from(1, &mut final_height);
+    (None, final_height)
+}
+
+/// Adds to `manifest` the batches and proposals that blocks above `final_height` had made obsolete.
+fn restore_reverted_records(
+    blocks: &BlockStore,
+    segments: &[Segment],
+    final_height: u64,
+    manifest: &mut Manifest,
+) -> Result<(), StorageError> {
+    let first_base = blocks.segments.find_segment(final_height + 1).map_or(0, |segment| segment.base);
+    let mut reverted = Manifest::default();
+    let (mut has_manifest, mut reverted_bytes) = (false, 0);
+    for &segment in segments.iter().filter(|segment| segment.base >= first_base) {
+        blocks.segments.scan_segment(segment, |location, kind, body| {
+            if kind == RecordKind::Batch && reverted.stored_height >= final_height {
+                reverted_bytes += u64::from(location.length);
+            }
+            if kind != RecordKind::Manifest || !has_manifest {
+                reverted.apply_record(location, kind, body, final_height);
+            }
+            has_manifest = true;
+            if reverted_bytes < MAX_REVERTED_BATCH_BYTES {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        })?;
+        if reverted_bytes >= MAX_REVERTED_BATCH_BYTES {
+            break;
+        }
+    }
+    reverted.batches.append(&mut manifest.batches);
+    manifest.batches = reverted.batches;
+    manifest.proposals.append(&mut reverted.proposals);
+    manifest.proposals.sort_unstable_by_key(|&(_, location)| location);
+    manifest.proposals.dedup();
+    Ok(())
+}
+
+fn publish_extent(blocks: &BlockStore, manifest: &Manifest, final_height: u64) {
+    let Manifest { first_height, first_index, stored_height, .. } = *manifest;
+    let message_count = blocks.read_entry(final_height).map_or(first_index, |entry| entry.get_end_index());
+    let is_certified = |&height: &u64| {
+        blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
+    };
+    let certified_height = (first_height..=final_height).rfind(is_certified).unwrap_or(0);
+    blocks.update_extent(|extent| {
+        *extent = Extent {
+            first_height,
+            first_index,
+            final_height,
+            message_count,
+            certified_height,
+            stored_height,
+        };
+    });
+}
+
+/// Returns the intact pending batches in the order of appending, and removes the others from `manifest`.
+fn read_pending_batches(
+    blocks: &BlockStore,
+    config: &StorageConfig,
+    manifest: &mut Manifest,
+) -> Vec<Arc<Batch>> {
+    let mut batches = Vec::new();
+    manifest.batches.retain(|&(.., digest), &mut location| {
+        let batch = (blocks.read_batch_at(location))
+            .and_then(|(_, encoding)| Batch::decode(config.group_id, encoding).ok())
+            .filter(|batch| batch.digest == digest);
+        batch.map(|batch| batches.push((location, Arc::new(batch)))).is_some()
+    });
+    batches.sort_unstable_by_key(|&(location, _)| location);
+    batches.into_iter().map(|(_, batch)| batch).collect()
+}

@@ -1,0 +1,156 @@
+//! The table of segment files, and reads from them.
+//!
+//! Invariant: a segment's name holds its first position, and a segment ends where its successor starts. Bytes
+//! beyond that end, such as a torn tail, are therefore unreachable.
+//! Memory: 16 bytes per segment, and [`MAX_OPEN_FILES`] descriptors.
+
+use std::{
+    collections::VecDeque,
+    fs::{self, File},
+    ops::ControlFlow,
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::Arc,
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use crate::{
+    StorageError,
+    disk::{self, Disk, LOG_DIRECTORY},
+    error::IoContext,
+    manifest::Manifest,
+    record::{self, Location, RecordKind},
+};
+
+const MAX_OPEN_FILES: usize = 16;
+const EXTENSION: &str = ".segment";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segment {
+    /// Position of the first byte.
+    pub base: u64,
+    /// The greatest height in earlier segments.
+    pub previous_height: u64,
+}
+
+#[derive(Default)]
+struct Table {
+    /// In ascending order.
+    segments: Vec<Segment>,
+    /// Position after the last written record.
+    end_position: u64,
+    /// In the order of opening.
+    open_files: VecDeque<(Segment, Arc<File>)>,
+}
+
+pub struct Segments {
+    disk: Arc<Disk>,
+    table: Mutex<Table>,
+}
+
+impl Segments {
+    pub fn open(disk: Arc<Disk>) -> Result<Self, StorageError> {
+        let segments = (disk::list_files(&disk.directory.join(LOG_DIRECTORY))?.iter())
+            .filter_map(|name| disk::parse_file_name(name, EXTENSION))
+            .map(|[base, previous_height]| Segment { base, previous_height })
+            .collect();
+        Ok(Self { disk, table: Mutex::new(Table { segments, ..Table::default() }) })
+    }
+
+    pub fn get_path(&self, Segment { base, previous_height }: Segment) -> PathBuf {
+        self.disk.directory.join(LOG_DIRECTORY).join(format!("{base:020}-{previous_height}{EXTENSION}"))
+    }
+
+    pub fn list_segments(&self) -> Vec<Segment> {
+        self.table.lock().segments.clone()
+    }
+
+    /// Returns the segment to which the final block at `height` was first appended.
+    pub fn find_segment(&self, height: u64) -> Option<Segment> {
+        self.table.lock().segments.iter().rfind(|segment| segment.previous_height < height).copied()
+    }
+
+    pub fn add_segment(&self, segment: Segment) {
+        self.table.lock().segments.push(segment);
+    }
+
+    pub fn set_end_position(&self, position: u64) {
+        self.table.lock().end_position = position;
+    }
+
+    pub fn get_used_bytes(&self) -> u64 {
+        let table = self.table.lock();
+        table.segments.first().map_or(0, |first| table.end_position.saturating_sub(first.base))
+    }
+
+    /// Returns the number of segments that end at or before `position`.
+    pub fn count_segments_below(&self, position: u64) -> usize {
+        self.table.lock().segments.partition_point(|segment| segment.base <= position).saturating_sub(1)
+    }
+
+    pub fn delete_oldest_segments(&self, segment_count: usize) -> Result<(), StorageError> {
+        let mut table = self.table.lock();
+        table.open_files.clear();
+        let deleted_segments: Vec<_> = table.segments.drain(..segment_count).collect();
+        drop(table);
+        let mut paths = deleted_segments.into_iter().map(|segment| self.get_path(segment));
+        paths.try_for_each(|path| fs::remove_file(&path).add_context("delete", &path))
+    }
+
+    pub fn open_segment(&self, segment: Segment) -> Result<Arc<File>, StorageError> {
+        if let Some((_, file)) = self.table.lock().open_files.iter().rfind(|(other, _)| *other == segment) {
+            return Ok(file.clone());
+        }
+        let path = self.get_path(segment);
+        let file = Arc::new(File::open(&path).add_context("open", &path)?);
+        let mut table = self.table.lock();
+        if table.open_files.len() == MAX_OPEN_FILES {
+            table.open_files.pop_front();
+        }
+        table.open_files.push_back((segment, file.clone()));
+        Ok(file)
+    }
+
+    /// Returns the segment that contains `position`, and the position of its end.
+    fn locate_position(&self, position: u64) -> Option<(Segment, u64)> {
+        let table = self.table.lock();
+        let next_index = table.segments.partition_point(|segment| segment.base <= position);
+        let end_position = table.segments.get(next_index).map_or(table.end_position, |next| next.base);
+        Some((table.segments[next_index.checked_sub(1)?], end_position))
+    }
+
+    /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.
+    pub fn read_record(&self, location: Location, kind: RecordKind) -> Option<Bytes> {
+        let (segment, _) = (self.locate_position(location.position))
+            .filter(|&(_, end_position)| location.position + u64::from(location.length) <= end_position)?;
+        let mut record = vec![0; location.length as usize];
+        self.open_segment(segment).ok()?.read_exact_at(&mut record, location.position - segment.base).ok()?;
+        record::verify_record(&self.disk, location.position, kind, record.into())
+    }
+
+    /// Returns the manifest at the start of `segment`, or `None` if both of its copies are damaged.
+    pub fn read_manifest(&self, segment: Segment) -> Result<Option<Manifest>, StorageError> {
+        let mut manifest = None;
+        self.scan_segment(segment, |_, kind, body| {
+            manifest = (kind == RecordKind::Manifest).then(|| borsh::from_slice(body).ok()).flatten();
+            ControlFlow::Break(())
+        })?;
+        Ok(manifest)
+    }
+
+    /// Visits the intact records of `segment` in order.
+    pub fn scan_segment(
+        &self,
+        segment: Segment,
+        visit: impl FnMut(Location, RecordKind, &[u8]) -> ControlFlow<()>,
+    ) -> Result<(), StorageError> {
+        let file = self.open_segment(segment)?;
+        let file_length = file.metadata().add_context("inspect", &self.get_path(segment))?.len();
+        let end_position = self.locate_position(segment.base).map_or(0, |(_, end_position)| end_position);
+        let length = end_position.saturating_sub(segment.base).min(file_length);
+        record::scan_records(&self.disk, &file, segment.base, length, visit);
+        Ok(())
+    }
+}

@@ -1,0 +1,86 @@
+//! Disk usage and the low-space signal.
+//!
+//! Invariant: space is reported as low while a reserve remains, and as sufficient only a quarter of the reserve
+//! later, so the signal does not oscillate.
+//! Rationale: another program can fill the file system at once. A ballast file, deleted at that point, lets the
+//! replica start and reply busy instead of failing on every start.
+
+use std::{fs, path::PathBuf};
+
+use parking_lot::Mutex;
+use rustix::fs::{FallocateFlags, fallocate, statvfs};
+
+use crate::{StorageConfig, disk, error::IoContext};
+
+const MAX_BALLAST_BYTES: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// Size of the log and its indexes.
+    pub used_bytes: u64,
+    /// Available space of the file system.
+    pub free_bytes: u64,
+    pub is_space_low: bool,
+}
+
+pub struct SpaceMonitor {
+    config: StorageConfig,
+    ballast_path: PathBuf,
+    usage: Mutex<DiskUsage>,
+}
+
+impl SpaceMonitor {
+    /// Deletes or creates the ballast file, according to the free space.
+    pub fn new(config: &StorageConfig) -> Self {
+        let ballast_path = config.directory.join("ballast");
+        let monitor = Self { config: config.clone(), ballast_path, usage: Mutex::default() };
+        monitor.adjust_ballast(monitor.read_free_bytes());
+        monitor
+    }
+
+    pub fn get_usage(&self) -> DiskUsage {
+        *self.usage.lock()
+    }
+
+    /// A file system that cannot be queried counts as full.
+    fn read_free_bytes(&self) -> u64 {
+        statvfs(&self.config.directory).map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize))
+    }
+
+    fn adjust_ballast(&self, free_bytes: u64) {
+        let path = &self.ballast_path;
+        let ballast_bytes = MAX_BALLAST_BYTES.min(self.config.reserve_bytes / 4);
+        let result = match path.exists() {
+            true if free_bytes < ballast_bytes => fs::remove_file(path).add_context("delete", path),
+            false if ballast_bytes > 0 && free_bytes > self.config.reserve_bytes => {
+                disk::open_or_create(path).and_then(|file| {
+                    fallocate(file, FallocateFlags::empty(), 0, ballast_bytes).add_context("allocate", path)
+                })
+            }
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "cannot adjust the ballast file");
+        }
+    }
+
+    /// Measures the free space, and calls `on_change` if the low-space signal changes.
+    pub fn update_usage(&self, used_bytes: u64, on_change: impl FnOnce(bool)) {
+        let StorageConfig { max_disk_bytes, reserve_bytes, .. } = self.config;
+        let free_bytes = self.read_free_bytes();
+        self.adjust_ballast(free_bytes);
+        let mut usage = self.usage.lock();
+        let was_low = usage.is_space_low;
+        let is_below = |available_bytes: u64, reserve_bytes: u64| {
+            available_bytes < reserve_bytes.saturating_add(if was_low { reserve_bytes / 4 } else { 0 }).max(1)
+        };
+        let is_space_low = is_below(free_bytes, reserve_bytes)
+            || is_below(max_disk_bytes.saturating_sub(used_bytes), reserve_bytes.min(max_disk_bytes / 4));
+        *usage = DiskUsage { used_bytes, free_bytes, is_space_low };
+        if is_space_low != was_low {
+            tracing::warn!(is_space_low, used_bytes, max_disk_bytes, free_bytes, "low-space signal changed");
+            // Called under the lock, so that changes are reported in order.
+            on_change(is_space_low);
+        }
+    }
+}
