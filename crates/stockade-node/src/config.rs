@@ -170,6 +170,19 @@ impl NodeConfig {
         Ok(self.to_transport_limits(&Parameters::default()).validate()?)
     }
 
+    /// Lifts the memory and bandwidth caps far enough that only the hardware limits a saturation run.
+    pub fn raise_caps(&mut self) {
+        self.max_memory_bytes = 1 << 40;
+        self.peer_bytes_per_s = 2_000_000_000;
+        self.uplink_bytes_per_s = 100_000_000_000;
+        self.transport.peer_packets_per_s = Some(1_000_000);
+        self.transport.peer_datagrams_per_s = Some(1_000_000);
+        self.transport.sync_bytes_per_s = Some(2_000_000_000);
+        self.transport.queue_bytes = Some(32 << 20);
+        self.transport.window_bytes = Some(16 << 20);
+        self.transport.socket_buffer_bytes = Some(16 << 20);
+    }
+
     pub fn to_storage_config(&self, public_key: PublicKey) -> StorageConfig {
         let default = StorageConfig::new(&self.data_directory, self.group_id, public_key);
         StorageConfig { max_disk_bytes: self.max_disk_bytes.unwrap_or(default.max_disk_bytes), ..default }

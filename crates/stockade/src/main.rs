@@ -1,13 +1,19 @@
 //! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
 
+mod client;
+mod group_update;
+mod load;
+mod messages;
 mod options;
 mod output;
 mod setup;
+mod status;
 mod verify;
 
 use std::process::ExitCode;
 
 use clap::{Parser, Subcommand};
+use client::block_on;
 
 /// A messaging layer for Byzantine replica groups.
 #[derive(Parser)]
@@ -27,12 +33,17 @@ enum Command {
     /// Set up a replica on its own host
     #[command(subcommand, after_help = setup::REPLICA_INIT_EXAMPLE)]
     Replica(ReplicaCommand),
+    Submit(messages::SubmitArguments),
+    Subscribe(messages::SubscribeArguments),
+    Status(status::StatusArguments),
+    Load(load::LoadArguments),
     Verify(verify::VerifyArguments),
 }
 
 #[derive(Subcommand)]
 enum GroupCommand {
     Create(setup::GroupCreateArguments),
+    Update(group_update::GroupUpdateArguments),
 }
 
 #[derive(Subcommand)]
@@ -46,6 +57,13 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),
         Command::Replica(ReplicaCommand::Init(arguments)) => setup::run_replica_init(arguments),
+        Command::Group(GroupCommand::Update(arguments)) => {
+            block_on(group_update::run_group_update(arguments))
+        }
+        Command::Submit(arguments) => block_on(messages::run_submit(arguments)),
+        Command::Subscribe(arguments) => block_on(messages::run_subscribe(arguments)),
+        Command::Status(arguments) => block_on(status::run_status(arguments)),
+        Command::Load(arguments) => block_on(load::run_load(arguments)),
         Command::Verify(arguments) => verify::run_verify(arguments),
     }
 }

@@ -93,6 +93,15 @@ pub fn parse_replica_count(text: &str) -> anyhow::Result<usize> {
     Ok(replica_count)
 }
 
+pub fn check_base_port(base_port: u16, replica_count: usize) -> anyhow::Result<()> {
+    let max_base_port = (1 << 16) - 2 * replica_count;
+    ensure!(
+        (1..=max_base_port).contains(&usize::from(base_port)),
+        "--base-port {base_port} is outside the range 1 to {max_base_port} for --replicas {replica_count}"
+    );
+    Ok(())
+}
+
 /// Reads the file at `path`, or standard input if `path` is `-`.
 pub fn read_input(path: &Path, max_bytes: usize) -> anyhow::Result<Vec<u8>> {
     let read_bytes = || {

@@ -15,7 +15,7 @@ use stockade_node::{
 use stockade_types::{EpochChain, Parameters, SecretKey, Thresholds};
 
 use crate::{
-    options::{ConfigSettings, GroupOption, GroupSettings, parse_replica_count},
+    options::{ConfigSettings, GroupOption, GroupSettings, check_base_port, parse_replica_count},
     output::{OutputFormat, print_progress},
 };
 
@@ -47,11 +47,7 @@ pub struct InitArguments {
 
 pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     let InitArguments { replicas, output_directory, base_port, advertised_peer_addresses, .. } = &arguments;
-    let max_base_port = (1 << 16) - 2 * replicas;
-    ensure!(
-        (1..=max_base_port).contains(&usize::from(*base_port)),
-        "--base-port {base_port} is outside the range 1 to {max_base_port} for --replicas {replicas}"
-    );
+    check_base_port(*base_port, *replicas)?;
     let address_count = advertised_peer_addresses.len();
     ensure!(
         [0, *replicas].contains(&address_count),

@@ -1,0 +1,149 @@
+//! `submit` and `subscribe`.
+
+use std::{
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    time::Duration,
+};
+
+use anyhow::Context;
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::json;
+use stockade_client::{ClientError, LogMessage, SubmitOptions};
+use stockade_types::{MAX_PAYLOAD_BYTES, Message, ReplicaId, encode};
+
+use crate::{
+    client::{ClientOptions, check_member, parse_seconds},
+    options::{parse_replica_id, read_input},
+    output::OutputFormat,
+};
+
+/// The text output of `subscribe` shows this much of a payload.
+const PREVIEW_BYTES: usize = 80;
+
+/// Save one message and verify its receipt
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  stockade submit --group group.toml hello --json > receipt.json
+  stockade verify --group group.toml receipt.json")]
+pub struct SubmitArguments {
+    /// The payload, as text
+    #[arg(required_unless_present = "payload_file")]
+    payload: Option<String>,
+    /// Read the payload from a file; - for standard input
+    #[arg(long, value_name = "FILE", conflicts_with = "payload")]
+    payload_file: Option<PathBuf>,
+    /// Up to 32 bytes; the same payload, nonce and expiry are saved at most once [default: random]
+    #[arg(long, value_name = "BASE64", requires = "expires_at_ms")]
+    nonce: Option<String>,
+    /// Unix time after which the message is no longer saved [default: in 30 s]
+    #[arg(long, value_name = "MS")]
+    expires_at_ms: Option<u64>,
+    /// The entry replica to try first [default: random]
+    #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
+    replica: Option<ReplicaId>,
+    /// How long to wait for a receipt
+    #[arg(long, value_name = "S", default_value = "40", value_parser = parse_seconds)]
+    timeout_s: Duration,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
+    let payload = match &arguments.payload_file {
+        Some(path) => read_input(path, MAX_PAYLOAD_BYTES).context("--payload-file")?,
+        None => arguments.payload.unwrap_or_default().into_bytes(),
+    };
+    let client = arguments.client.create_client(|config| config.submit_timeout = arguments.timeout_s)?;
+    check_member(&client, arguments.replica)?;
+    let nonce = match &arguments.nonce {
+        Some(text) => {
+            BASE64_STANDARD.decode(text).with_context(|| format!("--nonce {text} is not base64"))?
+        }
+        None => stockade_node::generate_seed()[..16].to_vec(),
+    };
+    let expires_at_ms = arguments.expires_at_ms.unwrap_or_else(|| client.choose_expiry_ms());
+    let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, &payload)?;
+    let nonce = BASE64_STANDARD.encode(nonce);
+    let options = SubmitOptions { entry: arguments.replica, ..SubmitOptions::default() };
+    let saved = client.submit_message(message, options).await.map_err(|error| match error {
+        ClientError::Busy { .. } | ClientError::OutcomeUnknown { .. } | ClientError::Unavailable(_) => {
+            anyhow::anyhow!(
+                "{error}\nTo retry without a duplicate, add --nonce={nonce} --expires-at-ms {expires_at_ms}"
+            )
+        }
+        error => error.into(),
+    })?;
+    let (message_id, index, height) = (saved.message_id, saved.index, saved.height);
+    let result = json!({
+        "message_id": message_id, "index": index, "height": height, "nonce": nonce, "expires_at_ms": expires_at_ms,
+        "receipt": BASE64_STANDARD.encode(encode(&saved.to_receipt())),
+    });
+    let text =
+        format!("Saved message {message_id} with index {index} at height {height}; the receipt is verified");
+    arguments.format.print_result(&result, text)
+}
+
+/// Print the group's verified log in order, one message per line, and wait for more
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade subscribe --group group.toml --from-index 0 --count 100 --json")]
+pub struct SubscribeArguments {
+    /// Index of the first message
+    #[arg(long, value_name = "I", default_value_t = 0)]
+    from_index: u64,
+    /// Exit after this many messages
+    #[arg(long, value_name = "N")]
+    count: Option<u64>,
+    /// The replica to read from first; another takes over if it fails [default: random]
+    #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
+    replica: Option<ReplicaId>,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> {
+    let client = arguments.client.create_client(|_| {})?;
+    check_member(&client, arguments.replica)?;
+    let mut subscription = client.subscribe(arguments.from_index);
+    if let Some(replica) = arguments.replica {
+        subscription = subscription.with_preferred_replica(replica);
+    }
+    let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
+    while remaining_count > 0 {
+        let mut messages = subscription.receive_messages().await?;
+        messages.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
+        remaining_count -= messages.len() as u64;
+        match print_messages(&messages, arguments.format) {
+            // The reader, such as `head`, has what it needs.
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => break,
+            result => result.context("cannot write to standard output")?,
+        }
+    }
+    Ok(())
+}
+
+fn print_messages(messages: &[LogMessage], format: OutputFormat) -> io::Result<()> {
+    let mut output = BufWriter::with_capacity(1 << 16, io::stdout().lock());
+    for LogMessage { index, height, timestamp_ms, message } in messages {
+        let (message_id, payload) = (message.get_id(), message.get_payload());
+        if format.json {
+            // Numbers, hex and base64 need no escaping.
+            let payload = BASE64_STANDARD.encode(payload);
+            write!(output, r#"{{"index":{index},"height":{height},"timestamp_ms":{timestamp_ms},"#)?;
+            writeln!(output, r#""message_id":"{message_id}","payload":"{payload}"}}"#)?;
+        } else {
+            let preview = String::from_utf8_lossy(&payload[..payload.len().min(PREVIEW_BYTES)]);
+            let ellipsis = if payload.len() > PREVIEW_BYTES { "..." } else { "" };
+            writeln!(
+                output,
+                "index {index}  height {height}  {} bytes  {preview:?}{ellipsis}",
+                payload.len()
+            )?;
+        }
+    }
+    output.flush()
+}

@@ -1,0 +1,200 @@
+//! `status`: asks every member of one or more groups for its own view.
+//!
+//! Invariant: a group's summary uses the value that `f + 1` members reach, so `f` members cannot inflate it, and
+//! text from a member is escaped before it reaches the terminal.
+
+use std::{fmt::Write, path::PathBuf, time::Duration};
+
+use anyhow::ensure;
+use serde::Serialize;
+use serde_json::Value;
+use stockade_client::{Client, ClientConfig};
+use stockade_types::{Digest, GroupFile, Member, ReplicaId};
+use tokio::task::JoinSet;
+
+use crate::{
+    client::{TlsOptions, parse_seconds},
+    output::OutputFormat,
+};
+
+/// Keeps the connections of a large fleet within the default limit of 1,024 file descriptors.
+const MAX_CONCURRENT_GROUPS: usize = 12;
+
+/// Show each member of a group, or one line for each of several groups
+///
+/// Exits with status 1 if fewer than a quorum of any group's members are ready.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade status --group groups/*.toml")]
+pub struct StatusArguments {
+    /// One or more group files
+    #[arg(long = "group", value_name = "FILE", required = true, num_args = 1..)]
+    groups: Vec<PathBuf>,
+    /// How long to wait for each member
+    #[arg(long, value_name = "S", default_value = "2", value_parser = parse_seconds)]
+    timeout_s: Duration,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+#[derive(Serialize)]
+struct GroupStatus {
+    group_file: String,
+    name: String,
+    group_id: Digest,
+    epoch: u64,
+    member_count: usize,
+    quorum: usize,
+    ready_count: usize,
+    /// `None` if fewer than `f + 1` members answered.
+    height: Option<u64>,
+    message_count: Option<u64>,
+    replicas: Vec<MemberStatus>,
+}
+
+#[derive(Serialize)]
+struct MemberStatus {
+    replica: ReplicaId,
+    api_address: String,
+    /// The member's reply to `GET /v1/status`; null if there is an `error`.
+    status: Value,
+    error: Option<String>,
+}
+
+async fn query_members(client: &Client) -> Vec<MemberStatus> {
+    let query_member = |Member { replica, api_address, .. }: Member| {
+        let client = client.clone();
+        async move {
+            let result = client.get_status(replica).await;
+            let error = result.as_ref().err().map(ToString::to_string);
+            MemberStatus { replica, api_address, status: result.unwrap_or_default(), error }
+        }
+    };
+    let members = client.get_epochs().get_newest().epoch.members.clone();
+    let mut replicas = members.into_iter().map(query_member).collect::<JoinSet<_>>().join_all().await;
+    replicas.sort_by_key(|member| member.replica);
+    replicas
+}
+
+async fn query_group(group_file: String, client: Client) -> GroupStatus {
+    let mut replicas = query_members(&client).await;
+    let known_epoch = client.get_epochs().get_newest().epoch.number;
+    let is_outdated = replicas.iter().any(|member| member.status["epoch"].as_u64() > Some(known_epoch));
+    if is_outdated && client.refresh_epochs().await.is_ok() {
+        replicas = query_members(&client).await;
+    }
+    let membership = client.get_epochs().get_newest().clone();
+    let get_attested = |field: &str| {
+        let mut values: Vec<_> = replicas.iter().filter_map(|member| member.status[field].as_u64()).collect();
+        values.sort_unstable();
+        values.into_iter().nth_back(membership.thresholds.max_faulty)
+    };
+    GroupStatus {
+        group_file,
+        name: membership.epoch.name.clone(),
+        group_id: membership.group_id,
+        epoch: membership.epoch.number,
+        member_count: membership.thresholds.member_count,
+        quorum: membership.thresholds.quorum,
+        ready_count: replicas.iter().filter(|member| member.status["is_ready"] == true).count(),
+        height: get_attested("height"),
+        message_count: get_attested("message_count"),
+        replicas,
+    }
+}
+
+fn format_value(value: &Value) -> String {
+    match value {
+        Value::Null => "-".into(),
+        Value::Number(number) => number.to_string(),
+        Value::Bool(is_true) => if *is_true { "yes" } else { "no" }.into(),
+        other => other.as_str().unwrap_or("?").escape_debug().take(40).collect(),
+    }
+}
+
+fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+    let rows: Vec<_> = [header.iter().map(ToString::to_string).collect()].into_iter().chain(rows).collect();
+    let get_width =
+        |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);
+    let widths: Vec<_> = (0..header.len()).map(get_width).collect();
+    let format_row = |row: &Vec<String>| {
+        let cells = row.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}"));
+        cells.collect::<Vec<_>>().join("  ").trim_end().to_owned()
+    };
+    rows.iter().map(format_row).collect::<Vec<_>>().join("\n")
+}
+
+fn format_groups(groups: &[GroupStatus]) -> String {
+    let to_row = |group: &GroupStatus| {
+        vec![
+            group.name.escape_debug().to_string(),
+            group.group_id.to_string()[..12].to_owned(),
+            group.epoch.to_string(),
+            format!("{}/{}", group.ready_count, group.member_count),
+            group.quorum.to_string(),
+            format_value(&group.height.into()),
+            format_value(&group.message_count.into()),
+            group.group_file.clone(),
+        ]
+    };
+    format_table(
+        &["GROUP", "ID", "EPOCH", "READY", "QUORUM", "HEIGHT", "MESSAGES", "FILE"],
+        groups.iter().map(to_row),
+    )
+}
+
+impl GroupStatus {
+    /// Returns the state of `replica` that the most members report.
+    fn get_member_state(&self, replica: ReplicaId) -> &Value {
+        let entries = self.replicas.iter().filter_map(|reporter| {
+            reporter.status["members"].as_array()?.iter().find(|entry| entry["replica"] == replica.to_index())
+        });
+        let states: Vec<_> = entries.map(|entry| &entry["state"]).collect();
+        let count_reports = |state: &&Value| states.iter().filter(|&other| other == state).count();
+        states.iter().copied().max_by_key(count_reports).unwrap_or(&Value::Null)
+    }
+
+    fn format_members(&self) -> String {
+        let to_row = |member: &MemberStatus| {
+            let fields = ["role", "is_ready", "epoch", "view", "leader", "height", "message_count"];
+            let values = [self.get_member_state(member.replica)]
+                .into_iter()
+                .chain(fields.map(|name| &member.status[name]));
+            let identity = [member.replica.to_string(), member.api_address.escape_debug().to_string()];
+            identity.into_iter().chain(values.map(format_value)).collect()
+        };
+        let header =
+            ["REPLICA", "API", "STATE", "ROLE", "READY", "EPOCH", "VIEW", "LEADER", "HEIGHT", "MESSAGES"];
+        let errors = self.replicas.iter().filter_map(|member| member.error.as_deref());
+        errors
+            .fold(format_table(&header, self.replicas.iter().map(to_row)), |text, error| text + "\n" + error)
+    }
+}
+
+pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
+    let config = ClientConfig { request_timeout: arguments.timeout_s, ..arguments.tls.to_client_config()? };
+    let mut groups = Vec::new();
+    for paths in arguments.groups.chunks(MAX_CONCURRENT_GROUPS) {
+        let mut queries = Vec::new();
+        for path in paths {
+            let client = Client::new(GroupFile::read_from(path)?.epochs, config.clone());
+            queries.push(tokio::spawn(query_group(path.display().to_string(), client)));
+        }
+        for query in queries {
+            groups.push(query.await?);
+        }
+    }
+    let mut text = format_groups(&groups);
+    if let [group] = &groups[..] {
+        write!(text, "\n\n{}", group.format_members())?;
+    }
+    arguments.format.print_result(&serde_json::json!({"groups": groups}), text)?;
+    let unready: Vec<_> = groups
+        .iter()
+        .filter(|group| group.ready_count < group.quorum)
+        .map(|group| &*group.group_file)
+        .collect();
+    ensure!(unready.is_empty(), "fewer than a quorum of members are ready in {}", unready.join(", "));
+    Ok(())
+}
