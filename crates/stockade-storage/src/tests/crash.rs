@@ -1,0 +1,204 @@
+//! Power loss at any write or sync: each unsynced sector is lost or persisted independently.
+
+use std::{
+    collections::BTreeMap,
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use fastrand::Rng;
+use parking_lot::Mutex;
+use stockade_types::LogRecord;
+
+use super::{Operation, add_fault_hook, fixture::*, history::History, remove_fault_hooks, run_seeds};
+use crate::{StorageError, StorageEvent, disk::SECTOR_BYTES, initialize};
+
+/// Tracks the synced content of a directory, and copies what a power loss would leave to `image_directory`.
+struct PowerLoss {
+    rng: Rng,
+    directory: PathBuf,
+    image_directory: PathBuf,
+    /// Keyed by path without extension, so that it follows the renaming of a temporary file.
+    synced_content: BTreeMap<PathBuf, Vec<u8>>,
+    remaining_operation_count: usize,
+}
+
+impl PowerLoss {
+    fn handle_operation(&mut self, operation: Operation, path: &Path) -> io::Result<()> {
+        if self.remaining_operation_count == 1 {
+            self.write_image();
+        }
+        self.remaining_operation_count = self.remaining_operation_count.saturating_sub(1);
+        if self.remaining_operation_count == 0 {
+            return Err(io::Error::other("power loss"));
+        }
+        if operation == Operation::Sync {
+            self.synced_content.insert(path.with_extension(""), fs::read(path)?);
+        }
+        Ok(())
+    }
+
+    fn write_image(&mut self) {
+        let loss_probability = [0.0, 0.02, 0.1, 0.5, 1.0][self.rng.usize(0..5)];
+        for path in list_paths(&self.directory) {
+            let Ok(mut content) = fs::read(&path) else { continue };
+            let mut synced = self.synced_content.get(&path.with_extension("")).cloned().unwrap_or_default();
+            if synced.len() > content.len() && self.rng.bool() {
+                content.extend_from_slice(&synced[content.len()..]);
+            }
+            synced.resize(content.len(), 0);
+            for (sector, synced_sector) in content.chunks_mut(SECTOR_BYTES).zip(synced.chunks(SECTOR_BYTES)) {
+                if self.rng.f64() < loss_probability {
+                    sector.copy_from_slice(synced_sector);
+                }
+            }
+            let image_path = self.image_directory.join(path.strip_prefix(&self.directory).unwrap());
+            fs::create_dir_all(image_path.parent().unwrap()).unwrap();
+            fs::write(image_path, content).unwrap();
+        }
+    }
+}
+
+/// The number of records that the last completed sync covered, and that the last requested sync covered.
+#[derive(Default)]
+struct Progress {
+    synced_count: usize,
+    requested_count: usize,
+}
+
+/// Checks the recovered state, then appends until the history ends or storage fails.
+fn run_until_failure(
+    fixture: &Fixture,
+    history: &History,
+    rng: &mut Rng,
+    progress: &mut Progress,
+) -> Result<(), StorageError> {
+    let state = fixture.recovered.signing_state.clone().expect("a power loss keeps the signing state");
+    let covered_count = state.view as usize;
+    assert!(
+        [progress.synced_count, progress.requested_count].contains(&covered_count),
+        "state {covered_count}"
+    );
+    assert!(covered_count == 0 || state == create_state(covered_count));
+    *progress = Progress { synced_count: covered_count, requested_count: covered_count };
+
+    // Everything that the state covers is recovered, even if its sync was not reported.
+    let final_height = fixture.reader.get_final_height();
+    fixture.check_replay(history);
+    for batch in history.get_pending_batches(covered_count, final_height) {
+        assert!(fixture.recovered.batches.contains(&batch), "batch {:?} is lost", batch.to_tip());
+    }
+    for record in &history.records[..covered_count] {
+        match record {
+            LogRecord::Final(block) => assert!(block.header.height <= final_height),
+            LogRecord::Proposal(proposal) if proposal.header.height > final_height => {
+                assert!(fixture.recovered.proposals.contains(proposal));
+            }
+            LogRecord::Checkpoint(checkpoint) => {
+                assert!(fixture.recovered.checkpoint.as_ref().unwrap().height >= checkpoint.height);
+            }
+            _ => {}
+        }
+    }
+    fixture.count_failed_reads(history);
+    assert_eq!(fixture.reader.get_damaged_heights(), [0u64; 0]);
+
+    // A checkpoint directly after the recovered block may be lost, so that record is appended again.
+    let first_index = covered_count.max(history.count_records_through(final_height));
+    for (record_count, record) in (1..).zip(&history.records).skip(first_index) {
+        fixture.writer.append(record.clone());
+        if rng.u8(0..40) == 0 {
+            fixture.writer.prune_below(fixture.reader.get_final_height() / 2);
+        }
+        if rng.u8(0..8) == 0 || record_count == history.records.len() {
+            progress.requested_count = record_count;
+            fixture.sync_state(Some(create_state(record_count)))?;
+            progress.synced_count = record_count;
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn keeps_synced_records_and_state_across_repeated_power_losses() {
+    run_seeds(25, |seed| {
+        let (history, mut rng) = (History::generate(seed, 50), Rng::with_seed(seed));
+        let mut directory = create_directory();
+        initialize(&create_config(directory.path(), &history)).unwrap();
+        let mut progress = Progress::default();
+        loop {
+            let image_directory = create_directory();
+            let read_content = |path: PathBuf| (path.with_extension(""), fs::read(path).unwrap());
+            let power_loss = Arc::new(Mutex::new(PowerLoss {
+                rng: rng.fork(),
+                directory: directory.path().to_owned(),
+                image_directory: image_directory.path().to_owned(),
+                synced_content: list_paths(directory.path()).into_iter().map(read_content).collect(),
+                remaining_operation_count: rng.usize(1..60),
+            }));
+            let hook_state = power_loss.clone();
+            add_fault_hook(directory.path(), move |operation, path| {
+                // The id index has its own thread, and its files are never relied on to be durable.
+                let is_tracked = !path.parent().unwrap().ends_with("ids");
+                if is_tracked { hook_state.lock().handle_operation(operation, path) } else { Ok(()) }
+            });
+            let config = create_config(directory.path(), &history);
+            let result = Fixture::open(&config)
+                .and_then(|fixture| run_until_failure(&fixture, &history, &mut rng, &mut progress));
+            remove_fault_hooks(directory.path());
+            if power_loss.lock().remaining_operation_count > 0 {
+                result.unwrap();
+                let fixture = Fixture::open(&config).unwrap();
+                assert_eq!(fixture.reader.get_final_height(), 50);
+                return fixture.check_all_reads(&history);
+            }
+            directory = image_directory;
+        }
+    });
+}
+
+#[test]
+fn reports_a_failed_sync_or_a_full_disk_once_and_never_syncs_again() {
+    for (failing_operation, kind) in
+        [(Operation::Sync, io::ErrorKind::Other), (Operation::Write, io::ErrorKind::StorageFull)]
+    {
+        let (history, directory) = (History::generate(1, 5), create_directory());
+        let config = create_config(directory.path(), &history);
+        let fixture = Fixture::create_filled(&config, &history);
+        add_fault_hook(directory.path(), move |operation, _| {
+            if operation == failing_operation { Err(kind.into()) } else { Ok(()) }
+        });
+        let error = fixture.sync_state(Some(create_state(1000))).unwrap_err();
+        assert!(matches!(&error, StorageError::Io { source, .. } if source.kind() == kind), "{error}");
+        assert!(error.to_string().contains(".segment"), "{error}");
+
+        remove_fault_hooks(directory.path());
+        fixture.writer.sync(6, Some(create_state(2000)));
+        drop(fixture.writer);
+        assert!(!fixture.events.try_iter().any(|event| matches!(event, StorageEvent::Synced { .. })));
+        let fixture = Fixture::open(&config).unwrap();
+        let view = fixture.recovered.signing_state.as_ref().unwrap().view;
+        assert!([history.records.len() as u64, 1000].contains(&view), "view {view}");
+        fixture.check_all_reads(&history);
+    }
+}
+
+#[test]
+fn syncs_one_file_once_per_request() {
+    let (history, directory) = (History::generate(1, 10), create_directory());
+    let config = crate::StorageConfig { segment_bytes: 8 << 20, ..create_config(directory.path(), &history) };
+    let fixture = Fixture::open(&config).unwrap();
+    let sync_count = Arc::new(Mutex::new(0));
+    let hook_count = sync_count.clone();
+    add_fault_hook(directory.path(), move |operation, _| {
+        *hook_count.lock() += usize::from(operation == Operation::Sync);
+        Ok(())
+    });
+    for record in &history.records {
+        fixture.writer.append(record.clone());
+        fixture.sync_state(Some(create_state(2))).unwrap();
+        fixture.sync_state(None).unwrap();
+    }
+    assert_eq!(*sync_count.lock(), history.records.len());
+}

@@ -1,0 +1,199 @@
+//! Damage to synced data.
+
+use std::{fs, path::PathBuf};
+
+use fastrand::Rng;
+use stockade_types::{Digest, HistoryReader, encode};
+
+use super::{fixture::*, history::History, run_seeds};
+use crate::{
+    IdLookup, ReadError, StorageConfig,
+    commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
+    disk::{PAGE_BYTES, SECTOR_BYTES},
+};
+
+fn get_newest_segment(config: &StorageConfig) -> PathBuf {
+    list_paths(&config.directory.join("log")).pop().unwrap()
+}
+
+fn get_written_length(content: &[u8]) -> usize {
+    content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1)
+}
+
+#[test]
+fn survives_and_repairs_damage_anywhere() {
+    run_seeds(60, |seed| {
+        let (history, directory, mut rng) =
+            (History::generate(seed, 47), create_directory(), Rng::with_seed(seed));
+        let config = create_config(directory.path(), &history);
+        Fixture::create_filled(&config, &history).check_all_reads(&history);
+        // One damaged sector per file leaves a copy of everything that is stored twice.
+        for path in list_paths(directory.path()) {
+            mutate_file(&path, |content| {
+                let length = get_written_length(content);
+                let skips_commit_area = length > COMMIT_AREA_BYTES && rng.u8(0..4) > 0;
+                let first_offset = if skips_commit_area { COMMIT_AREA_BYTES } else { 0 };
+                let Some(offset) = rng.choice(first_offset..length) else { return };
+                let sector = content.chunks_mut(SECTOR_BYTES).nth(offset / SECTOR_BYTES).unwrap();
+                match rng.u8(0..4) {
+                    0 => sector.fill(0),
+                    1 => rng.fill(sector),
+                    _ => sector[offset % SECTOR_BYTES] ^= 1 << rng.u8(0..8),
+                }
+            });
+        }
+        let fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.recovered.signing_state, Some(create_state(history.records.len())));
+        fixture.check_replay(&history);
+        fixture.count_failed_reads(&history);
+        fixture.catch_up(&history);
+        wait_until("every block is repaired", || {
+            let failure_count = fixture.count_failed_reads(&history);
+            fixture.repair_listed_blocks(&history);
+            failure_count == 0
+        });
+        drop(fixture);
+        let fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.reader.get_final_height(), 47);
+        fixture.check_replay(&history);
+        fixture.check_all_reads(&history);
+    });
+}
+
+/// Returns the view of the recovered signing state after `mutate` has changed the newest segment. The last sync
+/// has view 1000 and covers the last 20 records; the one before it has view 500.
+fn recover_view_after(mutate: impl FnOnce(&mut Vec<u8>)) -> Option<u64> {
+    let (history, directory) = (History::generate(3, 8), create_directory());
+    let config = StorageConfig { segment_bytes: 256 << 10, ..create_config(directory.path(), &history) };
+    let fixture = Fixture::open(&config).unwrap();
+    let (earlier_records, last_records) = history.records.split_at(history.records.len() - 20);
+    for (records, view) in [(earlier_records, 500), (last_records, 1000)] {
+        records.iter().for_each(|record| fixture.writer.append(record.clone()));
+        fixture.sync_state(Some(create_state(view))).unwrap();
+    }
+    drop(fixture);
+    mutate_file(&get_newest_segment(&config), mutate);
+    Fixture::open(&config).unwrap().recovered.signing_state.map(|state| state.view)
+}
+
+#[test]
+fn keeps_the_last_vote_if_one_copy_is_damaged_and_never_returns_an_older_one() {
+    let slot = COMMIT_AREA_BYTES / 2;
+    for offset in [0, 9, 12, 40, 4095] {
+        assert_eq!(recover_view_after(|content| content[slot + offset] ^= 1), Some(1000));
+        assert_eq!(recover_view_after(|content| content[slot + PAGE_BYTES + offset] ^= 1), Some(1000));
+        let damage_both_copies = |content: &mut Vec<u8>| {
+            content[slot + offset] ^= 1;
+            content[slot + PAGE_BYTES + offset] ^= 1;
+        };
+        assert_eq!(recover_view_after(damage_both_copies), None);
+    }
+    assert_eq!(recover_view_after(|content| content[slot..][..PAGE_BYTES].fill(0)), Some(1000));
+    assert_eq!(recover_view_after(|content| content[slot..][..2 * PAGE_BYTES].fill(0)), None);
+    assert_eq!(recover_view_after(|content| content.fill(0)), None);
+    assert_eq!(recover_view_after(Vec::clear), None);
+}
+
+#[test]
+fn distinguishes_a_torn_last_sync_from_a_damaged_one() {
+    // Returns the offset of a sector in the last sync's records.
+    let remove_marker = |content: &mut Vec<u8>| {
+        let marker_offset = get_written_length(content) - COMPLETION_MARKER.len();
+        content[marker_offset..].fill(0);
+        marker_offset - SECTOR_BYTES
+    };
+    let flip_bit = |content: &mut Vec<u8>| {
+        let offset = remove_marker(content);
+        content[offset] ^= 1;
+    };
+    let lose_sector = |content: &mut Vec<u8>| {
+        let offset = remove_marker(content);
+        content[offset..].fill(0);
+    };
+    let erase_synced_sector = |content: &mut Vec<u8>| {
+        let marker_offset = get_written_length(content) - COMPLETION_MARKER.len();
+        content[marker_offset - SECTOR_BYTES..marker_offset].fill(0);
+    };
+    assert_eq!(recover_view_after(flip_bit), Some(1000));
+    assert_eq!(recover_view_after(lose_sector), Some(500));
+    assert_eq!(recover_view_after(erase_synced_sector), Some(1000));
+    assert_eq!(
+        recover_view_after(|content| content.truncate(get_written_length(content) - 2000)),
+        Some(1000)
+    );
+}
+
+#[test]
+fn returns_no_signing_state_if_the_newest_segment_is_deleted() {
+    let (history, directory) = (History::generate(1, 40), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    fs::remove_file(get_newest_segment(&config)).unwrap();
+    for _ in 0..2 {
+        let fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.recovered.signing_state, None);
+        fixture.check_replay(&history);
+        fixture.catch_up(&history);
+        fixture.check_all_reads(&history);
+    }
+}
+
+#[test]
+fn starts_before_a_damaged_block_and_keeps_serving_later_ones() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    damage_pattern(directory.path(), &encode(&history.get_block(38).block.summary));
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_final_height(), fixture.reader.get_stored_height()), (37, 43));
+    assert_eq!(fixture.recovered.checkpoint.as_ref().unwrap().height, 30);
+    assert_eq!(fixture.recovered.signing_state, Some(create_state(history.records.len())));
+    assert_eq!(fixture.recovered.batches, history.get_pending_batches(history.records.len(), 37));
+    assert!(fixture.recovered.proposals.iter().map(|proposal| proposal.header.height).eq(38..=43));
+    fixture.check_replay(&history);
+    assert_eq!(fixture.reader.read_final_block(38), None);
+    assert_eq!(fixture.reader.read_final_block(43), Some(history.get_block(43).block.clone()));
+    fixture.catch_up(&history);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absent() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = StorageConfig { scrub_bytes_per_s: 8 << 20, ..create_config(directory.path(), &history) };
+    drop(Fixture::create_filled(&config, &history));
+    let mut heights = (5..).filter(|&height| !history.get_block(height).messages.is_empty());
+    let (block_height, batch_height) = (heights.next().unwrap(), heights.nth(3).unwrap());
+    damage_pattern(directory.path(), &encode(&history.get_block(block_height).block.summary));
+    damage_pattern(directory.path(), &history.get_block(batch_height).batches[0].encoding);
+    fs::remove_dir_all(directory.path().join("ids")).unwrap();
+    fs::remove_file(directory.path().join("heights")).unwrap();
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.reader.get_final_height(), 43);
+    wait_until("the scrub lists both", || {
+        fixture.reader.get_damaged_heights() == [block_height, batch_height]
+    });
+    assert_eq!(fixture.reader.read_block(block_height), Err(ReadError::Damaged { height: block_height }));
+    assert_eq!(fixture.reader.read_batches(batch_height, 0..1), None);
+    for message_id in [history.get_block(block_height).messages[0].get_id(), Digest::ZERO] {
+        assert_eq!(fixture.reader.find_message(message_id), IdLookup::Incomplete);
+    }
+    fixture.repair_listed_blocks(&history);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn recovers_from_an_earlier_segment_if_both_manifests_are_damaged() {
+    let (history, directory) = (History::generate(4, 40), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    drop(Fixture::open(&config).unwrap());
+    mutate_file(&get_newest_segment(&config), |content| content[COMMIT_AREA_BYTES..].fill(0xAA));
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.reader.get_final_height(), 40);
+    assert_eq!(fixture.recovered.batches, history.get_pending_batches(history.records.len(), 40));
+    fixture.check_replay(&history);
+    fixture.check_all_reads(&history);
+}

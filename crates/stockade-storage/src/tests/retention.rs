@@ -1,0 +1,122 @@
+//! Space limits, pruning and starting from a snapshot.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stockade_types::{Checkpoint, LogRecord};
+
+use super::{fixture::*, history::History, run_seeds};
+use crate::{IdLookup, ReadError, StorageConfig, StorageEvent};
+
+fn wait_for_space_signal(fixture: &Fixture) -> bool {
+    match fixture.events.recv_timeout(TIMEOUT).unwrap() {
+        StorageEvent::SpaceLow(is_low) => is_low,
+        event => panic!("unexpected event {event:?}"),
+    }
+}
+
+#[test]
+fn reports_low_space_until_pruning_frees_it() {
+    let (history, directory) = (History::generate(1, 300), create_directory());
+    let defaults = create_config(directory.path(), &history);
+    let config = StorageConfig { max_disk_bytes: 1600 << 10, reserve_bytes: 100 << 10, ..defaults };
+    let fixture = Fixture::open(&config).unwrap();
+    assert!(!fixture.reader.get_disk_usage().is_space_low);
+    fixture.catch_up(&history);
+    assert!(wait_for_space_signal(&fixture));
+    fixture.writer.prune_below(300);
+    assert!(!wait_for_space_signal(&fixture));
+    assert_eq!(fixture.reader.get_first_height(), 296, "the checkpoint's replay range is kept");
+}
+
+#[test]
+fn starts_and_syncs_with_less_free_space_than_the_reserve() {
+    let (history, directory) = (History::generate(1, 3), create_directory());
+    let config = StorageConfig { reserve_bytes: u64::MAX, ..create_config(directory.path(), &history) };
+    let fixture = Fixture::open(&config).unwrap();
+    assert!(wait_for_space_signal(&fixture));
+    fixture.sync_state(Some(create_state(2))).unwrap();
+}
+
+#[test]
+fn prunes_segments_but_keeps_epoch_proofs_and_unordered_batches() {
+    run_seeds(4, |seed| {
+        let (history, directory) = (History::generate(seed, 120), create_directory());
+        let config = create_config(directory.path(), &history);
+        let mut fixture = Fixture::create_filled(&config, &history);
+        for first_height in [50 + seed % 20, 110] {
+            let oldest_segment = list_paths(&directory.path().join("log")).remove(0);
+            fixture.writer.prune_below(first_height);
+            fixture.sync_state(None).unwrap();
+            assert!(!oldest_segment.exists());
+            fixture.check_all_reads(&history);
+            drop(fixture);
+
+            fixture = Fixture::open(&config).unwrap();
+            let first_index = history.get_block(first_height).block.summary.first_index;
+            let pruned = ReadError::Pruned { first_height, first_index };
+            assert_eq!(fixture.reader.read_block(first_height - 1), Err(pruned));
+            assert_eq!(fixture.reader.find_height(first_index - 1), Err(pruned));
+            fixture.check_replay(&history);
+            fixture.check_all_reads(&history);
+            let pruned_message = history.blocks.iter().find_map(|model| model.messages.first()).unwrap();
+            let absent = IdLookup::Absent { first_height, final_height: 120 };
+            assert_eq!(fixture.reader.find_message(pruned_message.get_id()), absent);
+            for batch in history.get_pending_batches(history.records.len(), 120) {
+                assert!(fixture.recovered.batches.contains(&batch));
+            }
+        }
+    });
+}
+
+/// Installs a checkpoint at height 40 on a log of 5 blocks, and appends the blocks up to `last_height`.
+fn install_checkpoint(config: &StorageConfig, history: &History, replay_from_height: u64, last_height: u64) {
+    let fixture = Fixture::open(config).unwrap();
+    history.records[..history.count_records_through(5)]
+        .iter()
+        .for_each(|record| fixture.writer.append(record.clone()));
+    let checkpoint =
+        Arc::new(Checkpoint { height: 40, replay_from_height, state: Bytes::from_static(b"state") });
+    let first_index = history.get_block(replay_from_height).block.summary.first_index;
+    fixture.writer.install_checkpoint(checkpoint, history.get_epoch_proofs(40), first_index);
+    for model in (replay_from_height..=last_height).map(|height| history.get_block(height)) {
+        model.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
+        fixture.writer.append(LogRecord::Final(model.block.clone()));
+    }
+    fixture.sync_state(Some(create_state(2))).unwrap();
+    assert_eq!(fixture.reader.get_first_height(), replay_from_height);
+    fixture.check_all_reads(history);
+}
+
+#[test]
+fn starts_from_an_installed_checkpoint_without_earlier_blocks() {
+    let history = History::generate(1, 60);
+    for (replay_from_height, last_height) in [(41, 40), (41, 46), (36, 40), (36, 46)] {
+        let directory = create_directory();
+        let config = create_config(directory.path(), &history);
+        install_checkpoint(&config, &history, replay_from_height, last_height);
+        let fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.recovered.checkpoint.as_ref().unwrap().state, "state");
+        assert_eq!(fixture.reader.get_final_height(), last_height);
+        assert_eq!(
+            fixture.reader.get_message_count(),
+            history.get_block(last_height).block.summary.get_end_index()
+        );
+        fixture.check_replay(&history);
+        fixture.catch_up(&history);
+        fixture.check_all_reads(&history);
+    }
+}
+
+#[test]
+fn starts_from_height_zero_if_the_replay_range_of_an_installed_checkpoint_is_incomplete() {
+    let (history, directory) = (History::generate(1, 60), create_directory());
+    let config = create_config(directory.path(), &history);
+    install_checkpoint(&config, &history, 36, 38);
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_final_height(), fixture.reader.get_first_height()), (0, 1));
+    assert_eq!(fixture.recovered.signing_state, Some(create_state(2)));
+    fixture.check_replay(&history);
+    fixture.catch_up(&history);
+    fixture.check_all_reads(&history);
+}
