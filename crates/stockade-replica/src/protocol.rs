@@ -6,6 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use stockade_accountability::Governance;
 use stockade_types::{
     Channel, DeliveredBlock, EpochChain, HistoryRequest, Instant, LogRecord, Member, Message, Now, ReplicaId,
     SecretKey, SigningState,
@@ -128,6 +129,9 @@ pub trait Protocol {
 
     /// Returns when [`Self::make_progress`] is next due if no input arrives.
     fn get_deadline(&self) -> Instant;
+
+    /// Returns the tallies and sanctions of the delivered log.
+    fn get_governance(&self) -> &Arc<Governance>;
 
     /// Builds a snapshot of the replica's state. It costs O(members), so call it a few times per second at most.
     fn get_status(&self, now: Now) -> ReplicaStatus;

@@ -1,0 +1,127 @@
+//! The validity of a header, as a function of its ancestors and its epoch alone.
+
+use stockade_types::{
+    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, BlockHeader, Digest, FORMAT_VERSION, LaneId, LaneTip, MAX_LANES,
+    Membership, Parameters,
+};
+
+use crate::LedgerState;
+
+/// A voter prepares a block only if its timestamp is within this distance of the voter's clock.
+pub const MAX_CLOCK_SKEW_MS: u64 = 15_000;
+/// The group may order this much of its capacity at once.
+const CAPACITY_BURST_MS: u64 = 100;
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    #[error("the header is for another format, group, epoch or parent")]
+    WrongContext,
+    #[error("the parent closes the epoch")]
+    ChildOfClosingBlock,
+    #[error("timestamp_ms {timestamp_ms} is before the earliest allowed value {earliest_ms}")]
+    EarlyTimestamp { timestamp_ms: u64, earliest_ms: u64 },
+    #[error("the tip of lane {} is out of order, not a member's, or not within one window", .0.0)]
+    InvalidTip(LaneId),
+    #[error("a closing block has a cut")]
+    ClosingBlockWithCut,
+    #[error("backlog_bytes {actual} is not {expected} or exceeds the limit {limit}")]
+    InvalidBacklog { actual: u64, expected: u64, limit: u64 },
+}
+
+/// Returns the backlog up to which the leader adds any batch.
+pub fn get_soft_backlog_limit(parameters: &Parameters) -> u64 {
+    parameters.capacity_bytes_per_s * CAPACITY_BURST_MS / 1_000
+}
+
+/// Returns the backlog that no block may exceed. Above the soft limit it leaves room for one large message, and
+/// for the fair share of lanes with little traffic.
+pub fn get_hard_backlog_limit(parameters: &Parameters) -> u64 {
+    let block_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
+    get_soft_backlog_limit(parameters) + BULK_WINDOW_BYTES + 2 * block_bytes
+}
+
+/// What a chain of headers implies for its next block.
+#[derive(Clone, Debug)]
+pub struct ChainEnd {
+    pub height: u64,
+    pub digest: Digest,
+    pub timestamp_ms: u64,
+    pub backlog_bytes: u64,
+    pub is_closed: bool,
+    /// Indexed by lane id.
+    pub lane_tips: Box<[LaneTip; MAX_LANES]>,
+}
+
+impl ChainEnd {
+    pub fn from_ledger(state: &LedgerState) -> Self {
+        let head = state.head;
+        Self {
+            height: head.height,
+            digest: head.digest,
+            timestamp_ms: head.timestamp_ms,
+            backlog_bytes: head.backlog_bytes,
+            is_closed: false,
+            lane_tips: Box::new(state.lane_tips),
+        }
+    }
+
+    pub fn get_earliest_timestamp(&self, parameters: &Parameters) -> u64 {
+        self.timestamp_ms.saturating_add(parameters.block_interval_ms)
+    }
+
+    /// Returns the backlog that remains at `timestamp_ms`.
+    pub fn get_backlog_at(&self, timestamp_ms: u64, parameters: &Parameters) -> u64 {
+        let elapsed_ms = timestamp_ms.saturating_sub(self.timestamp_ms);
+        self.backlog_bytes.saturating_sub(parameters.capacity_bytes_per_s.saturating_mul(elapsed_ms) / 1_000)
+    }
+
+    /// Checks that `header` is a valid next block.
+    pub fn validate_child(&self, header: &BlockHeader, membership: &Membership) -> Result<(), BlockError> {
+        let parameters = &membership.epoch.parameters;
+        let expected_context =
+            (FORMAT_VERSION, membership.group_id, membership.epoch.number, self.height + 1, self.digest);
+        if (header.format_version, header.group_id, header.epoch, header.height, header.parent)
+            != expected_context
+        {
+            return Err(BlockError::WrongContext);
+        }
+        if self.is_closed {
+            return Err(BlockError::ChildOfClosingBlock);
+        }
+        if header.next_epoch.is_some() && !header.cut.is_empty() {
+            return Err(BlockError::ClosingBlockWithCut);
+        }
+        let earliest_ms = self.get_earliest_timestamp(parameters);
+        if header.timestamp_ms < earliest_ms {
+            return Err(BlockError::EarlyTimestamp { timestamp_ms: header.timestamp_ms, earliest_ms });
+        }
+        let mut expected = self.get_backlog_at(header.timestamp_ms, parameters);
+        let mut previous_lane = None;
+        for tip in &header.cut {
+            let previous = self.lane_tips[tip.lane.to_index()];
+            let added_bytes = tip.offset.saturating_sub(previous.offset);
+            let batch_count = tip.sequence.saturating_sub(previous.sequence);
+            if previous_lane.replace(tip.lane) >= Some(tip.lane)
+                || !membership.members.contains(tip.lane.get_owner())
+                || added_bytes > parameters.get_window_bytes(tip.lane)
+                || !(1..=added_bytes / BATCH_CHARGE_BYTES).contains(&batch_count)
+            {
+                return Err(BlockError::InvalidTip(tip.lane));
+            }
+            expected += added_bytes;
+        }
+        let limit = get_hard_backlog_limit(parameters);
+        if header.backlog_bytes != expected || (expected > limit && !header.cut.is_empty()) {
+            return Err(BlockError::InvalidBacklog { actual: header.backlog_bytes, expected, limit });
+        }
+        Ok(())
+    }
+
+    /// Appends a valid next block.
+    pub fn append_block(&mut self, header: &BlockHeader, digest: Digest) {
+        (self.height, self.digest) = (header.height, digest);
+        (self.timestamp_ms, self.backlog_bytes) = (header.timestamp_ms, header.backlog_bytes);
+        self.is_closed = header.next_epoch.is_some();
+        header.cut.iter().for_each(|tip| self.lane_tips[tip.lane.to_index()] = *tip);
+    }
+}

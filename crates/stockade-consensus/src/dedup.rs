@@ -1,0 +1,123 @@
+//! The ids of delivered messages that have not expired.
+//!
+//! Invariant: whether a message is accepted depends only on the blocks delivered before it, and every change can
+//! be undone until its block is final.
+//! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets.
+//! Memory: at most `max_live_messages` entries of 21 bytes, in tables that are at least 7/16 full. A member may
+//! add an entry only while it has fewer entries than are free, so hostile lanes cannot fill the table.
+
+use std::collections::{BTreeMap, hash_map::Entry};
+
+use stockade_types::{Digest, MAX_MEMBERS, ReplicaId};
+
+/// Width of a bucket's range of expiry times.
+const BUCKET_MS: u64 = 1_000;
+
+/// Occupying another message's key takes a 128-bit second preimage.
+type Key = [u8; 16];
+
+#[derive(Debug)]
+struct Bucket {
+    /// The low 32 bits of each message's index. The map is never iterated, so its random seed has no effect.
+    indexes: foldhash::HashMap<Key, u32>,
+    counts: [u32; MAX_MEMBERS],
+    /// No block below this height has added an entry.
+    first_height: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct DedupTable {
+    buckets: BTreeMap<u64, Bucket>,
+    /// `counts` and `total_count` cover the buckets from this one on.
+    first_live_bucket: u64,
+    counts: [u64; MAX_MEMBERS],
+    total_count: u64,
+}
+
+/// A message as the table sees it.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct DedupEntry {
+    pub id: Digest,
+    pub expires_at_ms: u64,
+    pub owner: ReplicaId,
+}
+
+fn to_key(id: Digest) -> Key {
+    std::array::from_fn(|index| id.0[index])
+}
+
+impl DedupTable {
+    pub fn new() -> Self {
+        Self { buckets: BTreeMap::new(), first_live_bucket: 0, counts: [0; MAX_MEMBERS], total_count: 0 }
+    }
+
+    pub fn get_live_count(&self) -> u64 {
+        self.total_count
+    }
+
+    pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, max_live_messages: u64) -> bool {
+        self.counts[owner.to_index()] + self.total_count + 2 * added_count < max_live_messages
+    }
+
+    /// Returns the message's index, given that it is below `end_index`.
+    pub fn find_index(&self, id: Digest, expires_at_ms: u64, end_index: u64) -> Option<u64> {
+        let low_bits = *self.buckets.get(&(expires_at_ms / BUCKET_MS))?.indexes.get(&to_key(id))?;
+        end_index.checked_sub((end_index as u32).wrapping_sub(low_bits).into())
+    }
+
+    /// Moves the clock, forward for a new block or backward for an undone one.
+    pub fn set_time(&mut self, timestamp_ms: u64) {
+        let (old, new) = (self.first_live_bucket, timestamp_ms / BUCKET_MS);
+        for (_, bucket) in self.buckets.range(old.min(new)..old.max(new)) {
+            for (count, &bucket_count) in self.counts.iter_mut().zip(&bucket.counts) {
+                *count = if new > old {
+                    *count - u64::from(bucket_count)
+                } else {
+                    *count + u64::from(bucket_count)
+                };
+            }
+            self.total_count = self.counts.iter().sum();
+        }
+        self.first_live_bucket = new;
+    }
+
+    /// Returns whether the entry was absent. Its expiry must not be before the clock.
+    pub fn insert_entry(&mut self, entry: DedupEntry, index: u64, height: u64) -> bool {
+        let bucket = self.buckets.entry(entry.expires_at_ms / BUCKET_MS).or_insert_with(|| Bucket {
+            indexes: foldhash::HashMap::default(),
+            counts: [0; MAX_MEMBERS],
+            first_height: height,
+        });
+        let Entry::Vacant(slot) = bucket.indexes.entry(to_key(entry.id)) else { return false };
+        slot.insert(index as u32);
+        bucket.first_height = bucket.first_height.min(height);
+        bucket.counts[entry.owner.to_index()] += 1;
+        self.counts[entry.owner.to_index()] += 1;
+        self.total_count += 1;
+        true
+    }
+
+    /// Undoes [`Self::insert_entry`], with the clock as it was then.
+    pub fn remove_entry(&mut self, entry: DedupEntry) {
+        let Some(bucket) = self.buckets.get_mut(&(entry.expires_at_ms / BUCKET_MS)) else { return };
+        if bucket.indexes.remove(&to_key(entry.id)).is_some() {
+            bucket.counts[entry.owner.to_index()] -= 1;
+            self.counts[entry.owner.to_index()] -= 1;
+            self.total_count -= 1;
+        }
+    }
+
+    /// Frees the buckets that expired before the final block's `timestamp_ms`.
+    pub fn drop_expired(&mut self, timestamp_ms: u64) {
+        while let Some(entry) =
+            self.buckets.first_entry().filter(|entry| *entry.key() < timestamp_ms / BUCKET_MS)
+        {
+            entry.remove();
+        }
+    }
+
+    /// Returns a height below which no block has an entry.
+    pub fn get_first_height(&self) -> Option<u64> {
+        self.buckets.values().map(|bucket| bucket.first_height).min()
+    }
+}

@@ -1,0 +1,122 @@
+//! Turns admitted messages into the signed batches of the replica's own lanes.
+//!
+//! Invariant: no batch is sealed beyond its lane's window, and no sequence is signed twice in an incarnation.
+//! Memory: the pending messages and the unordered batches together stay within one window.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use bytes::Bytes;
+use stockade_types::{
+    BATCH_CHARGE_BYTES, Batch, BatchContent, Digest, LaneTip, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES,
+    MIN_RECORD_CHARGE_BYTES, Message, Parameters, SecretKey, get_message_charge,
+};
+
+/// Upper bound on the charge of the messages in one batch. It keeps batches of tiny messages small.
+const MAX_BATCH_CHARGE_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64;
+/// Part of the main window that messages cannot use, so that an overloaded replica can still send records.
+const RECORD_RESERVE_BYTES: u64 = 4 * MIN_RECORD_CHARGE_BYTES + MAX_BATCH_CHARGE_BYTES;
+
+#[derive(Debug)]
+pub struct LaneWriter {
+    group_id: Digest,
+    key: SecretKey,
+    incarnation: u64,
+    /// The newest signed batch of the main lane and of the bulk lane.
+    tips: [LaneTip; 2],
+    pending: VecDeque<Message>,
+    pending_bytes: u64,
+}
+
+pub fn is_large_message(message: &Message) -> bool {
+    message.get_encoding().len() > MAX_INLINE_MESSAGE_BYTES
+}
+
+impl LaneWriter {
+    pub fn new(group_id: Digest, key: SecretKey, incarnation: u64, tips: [LaneTip; 2]) -> Self {
+        Self { group_id, key, incarnation, tips, pending: VecDeque::new(), pending_bytes: 0 }
+    }
+
+    pub fn get_tips(&self) -> [LaneTip; 2] {
+        self.tips
+    }
+
+    pub fn has_pending_messages(&self) -> bool {
+        !self.pending.is_empty()
+    }
+
+    pub fn has_full_batch(&self) -> bool {
+        self.pending_bytes > MAX_BATCH_CHARGE_BYTES
+    }
+
+    /// Returns the charged bytes of `final_tip`'s lane that are admitted but not final.
+    pub fn get_unordered_bytes(&self, final_tip: LaneTip) -> u64 {
+        let is_bulk = final_tip.lane.is_bulk();
+        let sealed_bytes = self.tips[usize::from(is_bulk)].offset.saturating_sub(final_tip.offset);
+        sealed_bytes + if is_bulk { 0 } else { self.pending_bytes }
+    }
+
+    /// Returns whether `message` fits the window of its lane, whose final tip is `final_tip`.
+    pub fn has_room_for_message(
+        &self,
+        message: &Message,
+        final_tip: LaneTip,
+        parameters: &Parameters,
+    ) -> bool {
+        let window_bytes = parameters.get_window_bytes(final_tip.lane);
+        let length = message.get_encoding().len();
+        let required_bytes = if final_tip.lane.is_bulk() {
+            length as u64 + length.div_ceil(MAX_BATCH_BODY_BYTES) as u64 * BATCH_CHARGE_BYTES
+        } else {
+            // Peers' credit trails the final tip by a one-way delay, so the last eighth would only queue.
+            get_message_charge(message) + RECORD_RESERVE_BYTES + window_bytes / 8
+        };
+        self.get_unordered_bytes(final_tip) + required_bytes <= window_bytes
+    }
+
+    /// Returns whether any one batch fits the window of the main lane.
+    pub fn has_room_for_batch(&self, final_tip: LaneTip, parameters: &Parameters) -> bool {
+        let sealed_bytes = self.tips[0].offset.saturating_sub(final_tip.offset);
+        sealed_bytes + MAX_BATCH_CHARGE_BYTES + BATCH_CHARGE_BYTES <= parameters.lane_window_bytes
+    }
+
+    pub fn queue_message(&mut self, message: Message) {
+        self.pending_bytes += get_message_charge(&message);
+        self.pending.push_back(message);
+    }
+
+    /// Seals the oldest pending messages, or an empty batch if there are none.
+    pub fn seal_messages(&mut self) -> Arc<Batch> {
+        let mut batch_bytes = 0;
+        let mut messages = Vec::new();
+        while let Some(message) = self
+            .pending
+            .pop_front_if(|message| batch_bytes + get_message_charge(message) <= MAX_BATCH_CHARGE_BYTES)
+        {
+            batch_bytes += get_message_charge(&message);
+            messages.push(message);
+        }
+        self.pending_bytes -= batch_bytes;
+        self.seal_batch(0, BatchContent::Messages(messages))
+    }
+
+    pub fn seal_record(&mut self, record: Bytes) -> Arc<Batch> {
+        self.seal_batch(0, BatchContent::Record(record))
+    }
+
+    pub fn seal_fragments(&mut self, message: &Message) -> Vec<Arc<Batch>> {
+        let mut unsealed = message.get_encoding().clone();
+        let mut fragments = Vec::new();
+        while !unsealed.is_empty() {
+            let bytes = unsealed.split_to(unsealed.len().min(MAX_BATCH_BODY_BYTES));
+            fragments
+                .push(self.seal_batch(1, BatchContent::Fragment { bytes, is_last: unsealed.is_empty() }));
+        }
+        fragments
+    }
+
+    fn seal_batch(&mut self, tip_index: usize, content: BatchContent) -> Arc<Batch> {
+        let batch = Batch::seal(self.group_id, &self.key, self.incarnation, self.tips[tip_index], content);
+        self.tips[tip_index] = batch.to_tip();
+        Arc::new(batch)
+    }
+}

@@ -1,0 +1,246 @@
+//! Delivery: turns blocks into a dense, duplicate-free sequence of messages.
+//!
+//! Invariant: the result depends only on the chain of blocks. Blocks are executed before they are final, so that
+//! commit votes can attest their summaries; an execution is undone if its block is abandoned.
+//! Memory: the deduplication table, and one execution per block in the pipeline.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{
+    Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
+    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, ReplicaId,
+    assemble_message,
+};
+
+use crate::dedup::{DedupEntry, DedupTable};
+
+/// The state after a block, on which its child builds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerHead {
+    pub height: u64,
+    pub digest: Digest,
+    pub timestamp_ms: u64,
+    pub backlog_bytes: u64,
+    pub summary: Digest,
+    pub message_count: u64,
+}
+
+impl LedgerHead {
+    fn from_block(block: &FinalBlock) -> Self {
+        Self {
+            height: block.header.height,
+            digest: block.summary.block,
+            timestamp_ms: block.header.timestamp_ms,
+            backlog_bytes: block.header.backlog_bytes,
+            summary: block.summary.compute_digest(),
+            message_count: block.summary.get_end_index(),
+        }
+    }
+}
+
+/// The final state, except the deduplication table, which is rebuilt from recent blocks.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LedgerState {
+    pub head: LedgerHead,
+    /// Indexed by lane id.
+    pub lane_tips: [LaneTip; MAX_LANES],
+}
+
+impl LedgerState {
+    pub fn from_group_id(group_id: Digest) -> Self {
+        let (digest, summary) = (group_id, group_id);
+        Self {
+            head: LedgerHead {
+                height: 0,
+                digest,
+                timestamp_ms: 0,
+                backlog_bytes: 0,
+                summary,
+                message_count: 0,
+            },
+            lane_tips: std::array::from_fn(|index| LaneTip::empty(LaneId(index as u8))),
+        }
+    }
+
+    fn advance(&mut self, block: &FinalBlock) {
+        self.head = LedgerHead::from_block(block);
+        block.header.cut.iter().for_each(|tip| self.lane_tips[tip.lane.to_index()] = *tip);
+    }
+}
+
+#[derive(Debug)]
+struct Execution {
+    head: LedgerHead,
+    block: FinalBlock,
+    messages: Vec<Message>,
+    tree: MerkleTree,
+}
+
+#[derive(Debug)]
+pub struct Ledger {
+    state: LedgerState,
+    dedup: DedupTable,
+    /// Executed blocks above the final one, in order.
+    executions: VecDeque<Execution>,
+}
+
+fn get_dedup_entries(block: &FinalBlock) -> impl Iterator<Item = DedupEntry> {
+    block.messages.iter().filter_map(|message| {
+        let owner = block.get_message_lane(message)?.get_owner();
+        Some(DedupEntry { id: message.id, expires_at_ms: message.expires_at_ms, owner })
+    })
+}
+
+impl Ledger {
+    pub fn new(state: LedgerState) -> Self {
+        Self { state, dedup: DedupTable::new(), executions: VecDeque::new() }
+    }
+
+    /// Restores a stored block. Blocks up to the initial state only refill the deduplication table.
+    pub fn replay_block(&mut self, block: &FinalBlock) {
+        self.dedup.set_time(block.header.timestamp_ms);
+        self.dedup.drop_expired(block.header.timestamp_ms);
+        for (entry, index) in get_dedup_entries(block).zip(block.summary.first_index..) {
+            self.dedup.insert_entry(entry, index, block.header.height);
+        }
+        if block.header.height > self.state.head.height {
+            self.state.advance(block);
+        }
+    }
+
+    pub fn get_state(&self) -> &LedgerState {
+        &self.state
+    }
+
+    /// Returns the state after the final block.
+    pub fn get_head(&self) -> LedgerHead {
+        self.state.head
+    }
+
+    /// Returns the state after the newest executed block.
+    pub fn get_executed_head(&self) -> LedgerHead {
+        self.executions.back().map_or(self.state.head, |execution| execution.head)
+    }
+
+    /// Returns the digest of the summary of the executed, not yet final block at `height`.
+    pub fn get_executed_summary(&self, height: u64) -> Option<Digest> {
+        let index = height.checked_sub(self.state.head.height + 1)?;
+        Some(self.executions.get(index as usize)?.head.summary)
+    }
+
+    pub fn get_live_message_count(&self) -> u64 {
+        self.dedup.get_live_count()
+    }
+
+    /// Returns the lowest height that a replay needs to rebuild the deduplication table.
+    pub fn get_replay_height(&self) -> u64 {
+        self.dedup.get_first_height().unwrap_or(u64::MAX).min(self.state.head.height + 1)
+    }
+
+    /// Returns whether `added_count` more messages from `owner`'s lanes would fit the deduplication table.
+    pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, parameters: &Parameters) -> bool {
+        self.dedup.has_room_for(owner, added_count, parameters.max_live_messages)
+    }
+
+    /// Returns the index of `message` if a final block delivered it and it has not expired.
+    pub fn find_final_index(&self, message: &Message) -> Option<u64> {
+        let end_index = self.get_executed_head().message_count;
+        let index = self.dedup.find_index(message.get_id(), message.get_expiry_ms(), end_index)?;
+        (index < self.state.head.message_count).then_some(index)
+    }
+
+    /// Executes the child of the newest executed block. `batches` are those that it orders, by lane and sequence.
+    pub fn execute_block(
+        &mut self,
+        header: &BlockHeader,
+        digest: Digest,
+        batches: &[Arc<Batch>],
+        parameters: &Parameters,
+    ) {
+        let parent = self.get_executed_head();
+        let lifetime = header.timestamp_ms..=header.timestamp_ms.saturating_add(parameters.max_lifetime_ms);
+        self.dedup.set_time(header.timestamp_ms);
+        let (mut locations, mut messages, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let mut deliver_message =
+            |message: &Message, owner: ReplicaId, batch_index: usize, entry_index: usize| {
+                let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
+                let index = parent.message_count + messages.len() as u64;
+                if lifetime.contains(&expires_at_ms)
+                    && self.dedup.has_room_for(owner, 0, parameters.max_live_messages)
+                    && self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
+                {
+                    let (batch_index, entry_index) = (batch_index as u32, entry_index as u32);
+                    locations.push(DeliveredMessage { id, expires_at_ms, batch_index, entry_index });
+                    messages.push(message.clone());
+                }
+            };
+        for (batch_index, batch) in batches.iter().enumerate() {
+            let owner = batch.header.lane.get_owner();
+            match batch.header.kind {
+                BatchKind::Messages => {
+                    (batch.messages.iter().enumerate()).for_each(|(entry_index, message)| {
+                        deliver_message(message, owner, batch_index, entry_index)
+                    })
+                }
+                BatchKind::Record => records.push((owner, batch.get_body())),
+                BatchKind::Fragment => {}
+                BatchKind::LastFragment => {
+                    let is_same_message = |earlier: &&Arc<Batch>| {
+                        earlier.header.lane == batch.header.lane && !earlier.is_message_boundary()
+                    };
+                    let first_index =
+                        batch_index - batches[..batch_index].iter().rev().take_while(is_same_message).count();
+                    let fragments = &batches[first_index..=batch_index];
+                    if let Some(message) = assemble_message(header.group_id, fragments) {
+                        deliver_message(&message, owner, first_index, fragments.len());
+                    }
+                }
+            }
+        }
+        let tree = MerkleTree::from_leaves(locations.iter().map(|message| message.id).collect());
+        let summary = DeliverySummary {
+            previous: parent.summary,
+            height: header.height,
+            block: digest,
+            timestamp_ms: header.timestamp_ms,
+            first_index: parent.message_count,
+            message_count: locations.len() as u32,
+            root: tree.get_root(),
+        };
+        let block = FinalBlock {
+            header: header.clone(),
+            summary,
+            certificate: None,
+            batches: batches.iter().map(|batch| batch.to_tip()).collect(),
+            messages: locations,
+            records,
+            next_epoch: None,
+        };
+        self.executions.push_back(Execution { head: LedgerHead::from_block(&block), block, messages, tree });
+    }
+
+    /// Undoes the executions above `height`.
+    pub fn undo_above(&mut self, height: u64) {
+        while let Some(execution) = self.executions.pop_back_if(|execution| execution.head.height > height) {
+            get_dedup_entries(&execution.block).for_each(|entry| self.dedup.remove_entry(entry));
+            self.dedup.set_time(self.get_executed_head().timestamp_ms);
+        }
+    }
+
+    /// Makes the oldest executed block final. Returns `None` if no block is executed.
+    pub fn finalize_block(
+        &mut self,
+        certificate: Option<Arc<Certificate>>,
+        next_epoch: Option<Epoch>,
+    ) -> Option<DeliveredBlock> {
+        let Execution { block, messages, tree, .. } = self.executions.pop_front()?;
+        self.state.advance(&block);
+        self.dedup.drop_expired(block.header.timestamp_ms);
+        Some(DeliveredBlock {
+            block: Arc::new(FinalBlock { certificate, next_epoch, ..block }),
+            messages,
+            tree,
+        })
+    }
+}

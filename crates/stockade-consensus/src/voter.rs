@@ -1,0 +1,213 @@
+//! The voting rules on which safety depends, and the signing state that covers each signature.
+//!
+//! Invariants:
+//! - Within a view, each prepare is higher than the last and extends the *anchor*: first the block that the view's
+//!   reports name, then the previous prepare, or a certificate of this view that is at least as high. All prepare
+//!   certificates of a view therefore lie on one chain.
+//! - A commit vote names the highest prepare certificate of the current view or one of its ancestors.
+//! - Nothing is signed for a view below the current one, so a report covers every earlier commit vote.
+//!
+//! The caller must sync [`Voter::take_changed_state`] before it sends anything that was signed here.
+
+use std::sync::Arc;
+
+use stockade_types::{
+    BlockRef, CommitStatement, Digest, LaneTip, PrepareCertificate, PrepareStatement, SecretKey, SigningState,
+};
+
+use crate::{BlockId, BlockStore, NewView, Phase, Report, ReportStatement, Vote};
+
+#[derive(Debug)]
+pub struct Voter {
+    group_id: Digest,
+    key: SecretKey,
+    state: SigningState,
+    is_changed: bool,
+    /// `None` until the view's start is verified.
+    anchor: Option<BlockId>,
+}
+
+/// The anchor of a view in which no block was prepared before: any final block replaces it.
+const EPOCH_BASE: BlockId = BlockId { height: 0, digest: Digest::ZERO };
+
+impl Voter {
+    pub fn new(group_id: Digest, key: SecretKey, state: SigningState) -> Self {
+        let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
+        let in_view =
+            [state.last_prepare, prepared].into_iter().flatten().filter(|block| block.view == state.view);
+        // `max_by_key` returns the last of equal elements, so a certificate replaces a vote of the same height.
+        let anchor = in_view
+            .max_by_key(|block| block.height)
+            .map(BlockId::from)
+            .or((state.view == 0).then_some(EPOCH_BASE));
+        Self { group_id, key, state, is_changed: false, anchor }
+    }
+
+    pub fn get_state(&self) -> &SigningState {
+        &self.state
+    }
+
+    pub fn take_changed_state(&mut self) -> Option<SigningState> {
+        std::mem::take(&mut self.is_changed).then(|| self.state.clone())
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.state.view
+    }
+
+    /// Returns the lowest view that this replica has not voted to leave.
+    pub fn get_next_view(&self) -> u64 {
+        self.state.leave_view.map_or(0, |view| view.saturating_add(1)).max(self.state.view)
+    }
+
+    /// Returns the block that the next prepare must extend. The final block replaces an anchor that is not higher.
+    pub fn get_anchor(&self, final_block: BlockId) -> Option<BlockId> {
+        self.anchor.map(|anchor| if anchor.height <= final_block.height { final_block } else { anchor })
+    }
+
+    /// Returns the highest prepare certificate's block if it is of the current view.
+    pub fn get_prepared_in_view(&self) -> Option<BlockRef> {
+        self.state
+            .prepared
+            .as_ref()
+            .map(|certificate| certificate.block)
+            .filter(|block| block.view == self.state.view)
+    }
+
+    /// Returns the last prepare if it is of the current view.
+    pub fn get_last_prepare_in_view(&self) -> Option<BlockRef> {
+        self.state.last_prepare.filter(|block| block.view == self.state.view)
+    }
+
+    /// Records the incarnation in which this disk votes, and the newest signed batches of its lanes.
+    pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
+        (self.state.incarnation, self.state.lane_tips) = (Some(incarnation), lane_tips.to_vec());
+        self.is_changed = true;
+    }
+
+    /// Starts view 0 of `epoch`, unless the state is already that far.
+    pub fn enter_epoch(&mut self, epoch: u64) {
+        if epoch > self.state.epoch {
+            let (incarnation, lane_tips) =
+                (self.state.incarnation, std::mem::take(&mut self.state.lane_tips));
+            self.state = SigningState { incarnation, epoch, lane_tips, ..SigningState::default() };
+            (self.anchor, self.is_changed) = (Some(EPOCH_BASE), true);
+        }
+    }
+
+    /// Votes, irrevocably, to leave every view below `next_view`. The replica keeps voting until it enters one.
+    pub fn vote_to_leave(&mut self, next_view: u64) {
+        if next_view > self.get_next_view() {
+            (self.state.leave_view, self.is_changed) = (Some(next_view - 1), true);
+        }
+    }
+
+    /// Returns whether `view` is above the previous view.
+    pub fn enter_view(&mut self, view: u64) -> bool {
+        let is_higher = view > self.state.view;
+        if is_higher {
+            (self.state.view, self.anchor, self.is_changed) = (view, None, true);
+        }
+        is_higher
+    }
+
+    /// Adopts the anchor of the current view's verified start.
+    pub fn observe_new_view(&mut self, new_view: &NewView) {
+        if (new_view.epoch, new_view.view) == (self.state.epoch, self.state.view) && self.anchor.is_none() {
+            self.anchor =
+                Some(new_view.prepared.as_ref().map_or(EPOCH_BASE, |certificate| certificate.block.into()));
+        }
+    }
+
+    /// Notes that `block` has a verified prepare or commit certificate.
+    pub fn observe_certified_block(&mut self, block: BlockRef) {
+        let is_current = (block.epoch, block.view) == (self.state.epoch, self.state.view);
+        if is_current && self.anchor.is_none_or(|anchor| anchor.height <= block.height) {
+            self.anchor = Some(block.into());
+        }
+    }
+
+    /// Records a verified prepare certificate of the current view.
+    pub fn observe_prepare_certificate(&mut self, certificate: Arc<PrepareCertificate>) {
+        let block = certificate.block;
+        let is_highest = self.state.prepared.as_ref().is_none_or(|known| known.block < block);
+        if (block.epoch, block.view) == (self.state.epoch, self.state.view) && is_highest {
+            self.observe_certified_block(block);
+            (self.state.prepared, self.is_changed) = (Some(certificate), true);
+        }
+    }
+
+    fn to_block_ref(&self, block: BlockId) -> BlockRef {
+        BlockRef {
+            epoch: self.state.epoch,
+            view: self.state.view,
+            height: block.height,
+            digest: block.digest,
+        }
+    }
+
+    /// Prepares `block`, whose parent is `parent`, if it is the anchor or extends it, and is above the last prepare.
+    pub fn sign_prepare(
+        &mut self,
+        block: BlockId,
+        parent: Digest,
+        final_block: BlockId,
+        blocks: &BlockStore,
+    ) -> Option<Vote> {
+        let anchor = self.get_anchor(final_block)?;
+        let parent = BlockId { height: block.height.checked_sub(1)?, digest: parent };
+        let extends_anchor = parent == anchor
+            || (parent.height > anchor.height && blocks.resolve_path(anchor, parent).is_ok());
+        let is_higher = self.get_last_prepare_in_view().is_none_or(|last| last.height < block.height);
+        if !is_higher || !(extends_anchor || block == anchor) {
+            return None;
+        }
+        (self.state.last_prepare, self.anchor, self.is_changed) =
+            (Some(self.to_block_ref(block)), Some(block), true);
+        self.repeat_last_prepare()
+    }
+
+    /// Signs the last prepare of the current view again, which gives the same signature.
+    pub fn repeat_last_prepare(&self) -> Option<Vote> {
+        let block = self.get_last_prepare_in_view()?;
+        let signature = self.key.sign_statement(self.group_id, &PrepareStatement { block });
+        Some(Vote {
+            phase: Phase::Prepare,
+            height: block.height,
+            digest: block.digest,
+            summary: None,
+            signature,
+        })
+    }
+
+    /// Votes to commit `block` if it is the block of this view's highest prepare certificate or an ancestor.
+    pub fn sign_commit(&self, block: BlockId, summary: Option<Digest>, blocks: &BlockStore) -> Option<Vote> {
+        let prepared = BlockId::from(self.get_prepared_in_view()?);
+        let is_covered = prepared == block
+            || (prepared.height > block.height && blocks.resolve_path(block, prepared).is_ok());
+        is_covered.then(|| {
+            let signature = self
+                .key
+                .sign_statement(self.group_id, &CommitStatement { block: self.to_block_ref(block), summary });
+            Vote { phase: Phase::Commit, height: block.height, digest: block.digest, summary, signature }
+        })
+    }
+
+    /// Reports to the current view's leader, unless the view has already started.
+    pub fn sign_report(&self) -> Option<Report> {
+        let SigningState { epoch, view, ref prepared, .. } = self.state;
+        self.anchor.is_none().then(|| {
+            let statement = ReportStatement {
+                epoch,
+                view,
+                prepared: prepared.as_ref().map(|certificate| certificate.block),
+            };
+            Report {
+                epoch,
+                view,
+                prepared: prepared.clone(),
+                signature: self.key.sign_statement(self.group_id, &statement),
+            }
+        })
+    }
+}

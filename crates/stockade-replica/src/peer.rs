@@ -1,0 +1,132 @@
+//! What a replica keeps per member. Quotas belong to the member and survive reconnects; credit belongs to the link.
+//!
+//! Memory: about 20 KiB per connected member.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use stockade_gossip::{AdvertTable, FrameCredit, TokenBucket};
+use stockade_types::{Instant, LaneId, LaneTip};
+
+use crate::wire::{NewestStatements, Position, get_advert_identity};
+
+/// Signature checks that a member can cause outside the quorums that the replica needs anyway.
+const SIGNATURE_CHECKS_PER_S: u64 = 100;
+const SIGNATURE_CHECK_BURST: u64 = 400;
+/// Bytes of responses with unordered or recent batches.
+const REPAIR_BYTES_PER_S: u64 = 1_000_000;
+const REPAIR_BURST_BYTES: u64 = 4_000_000;
+/// Bytes of other members' lanes that are relayed under a standing request.
+const RELAY_BYTES_PER_S: u64 = 200_000;
+/// A peer that has sent no status for this long does not count as responsive.
+const RESPONSIVE_TIMEOUT: Duration = Duration::from_millis(400);
+/// Assumed until the transport has measured the link.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
+/// A larger measurement is treated as this value, so that a peer cannot inflate timeouts without bound.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
+
+/// The peer's standing request for one lane.
+#[derive(Debug, Default)]
+pub(crate) struct StandingRequest {
+    pub limit_offset: u64,
+    pub sent_sequence: u64,
+    pub sent_at: Instant,
+}
+
+#[derive(Debug)]
+pub(crate) struct Link {
+    pub adverts: AdvertTable,
+    pub credit: FrameCredit,
+    /// The highest offset that this link was ever granted, per lane.
+    pub granted_offsets: BTreeMap<LaneId, u64>,
+    /// At most [`crate::wire::MAX_LANE_CREDITS`] entries.
+    pub standing_requests: BTreeMap<LaneId, StandingRequest>,
+    pub status_serial: u64,
+    /// The outbox version at each of the last three statuses sent, newest first.
+    pub sent_versions: [u64; 3],
+    pub status_sent_at: Instant,
+    /// When the last report, view start or query was sent.
+    pub repeated_at: Option<Instant>,
+    pub missing_frame_count: u64,
+}
+
+impl Link {
+    pub fn new(now: Instant, link_key: [u8; 16]) -> Self {
+        Self {
+            adverts: AdvertTable::new(link_key),
+            credit: FrameCredit::new(now),
+            granted_offsets: BTreeMap::new(),
+            standing_requests: BTreeMap::new(),
+            status_serial: 0,
+            sent_versions: [0; 3],
+            status_sent_at: now,
+            repeated_at: None,
+            missing_frame_count: 0,
+        }
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Peer {
+    pub link: Option<Box<Link>>,
+    pub round_trip: Duration,
+    pub position: Position,
+    pub heard_at: Option<Instant>,
+    /// While the link loses frames, votes are repeated sooner and the leader's path gets parity.
+    pub lossy_until: Instant,
+    /// The peer did something that no correct member does.
+    pub is_hostile: bool,
+    pub statements: NewestStatements,
+    pub signature_budget: TokenBucket,
+    pub repair_budget: TokenBucket,
+    pub relay_budget: TokenBucket,
+    pub rejected_frame_count: u64,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            link: None,
+            round_trip: INITIAL_ROUND_TRIP,
+            position: Position::default(),
+            heard_at: None,
+            lossy_until: Instant::default(),
+            is_hostile: false,
+            statements: NewestStatements::default(),
+            signature_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
+            repair_budget: TokenBucket::new(REPAIR_BYTES_PER_S, REPAIR_BURST_BYTES),
+            relay_budget: TokenBucket::new(RELAY_BYTES_PER_S, RELAY_BYTES_PER_S),
+            rejected_frame_count: 0,
+        }
+    }
+}
+
+impl Peer {
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip.min(MAX_ROUND_TRIP);
+    }
+
+    pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
+        self.link.is_some() && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
+    }
+
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.is_heard_within(now, RESPONSIVE_TIMEOUT)
+    }
+
+    pub fn is_lossy(&self, now: Instant) -> bool {
+        now < self.lossy_until
+    }
+
+    pub fn has_advertised(&self, tip: &LaneTip) -> bool {
+        self.link
+            .as_ref()
+            .is_some_and(|link| link.adverts.has_advert(tip.lane.0, tip.sequence, &get_advert_identity(tip)))
+    }
+
+    /// Returns the highest sequence that the peer advertised for the lane of `final_tip`, or 0.
+    pub fn get_advertised_sequence(&self, final_tip: &LaneTip) -> u64 {
+        self.link
+            .as_ref()
+            .map_or(0, |link| link.adverts.get_newest_sequence(final_tip.lane.0, final_tip.sequence))
+    }
+}

@@ -1,0 +1,146 @@
+//! Turns local observations into proofs and complaints.
+//!
+//! Invariant: an observation alone never disconnects a member. It lowers the member's quota and rank here, and the
+//! sanction follows from the log. Observations of timing or silence file only statistical complaints.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_consensus::{BlockId, Vote};
+use stockade_types::{FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Reason, Record, ReplicaId};
+
+use super::Replica;
+use crate::{Output, wire::Control};
+
+const WATCH_INTERVAL: Duration = Duration::from_secs(1);
+/// A link counts as lossy for this long after a lost frame.
+const LOSSY_DURATION: Duration = Duration::from_secs(10);
+/// A responsive voter whose commit votes are absent for this many blocks is reported.
+const MAX_VOTE_LAG_BLOCKS: u64 = 400;
+/// A responsive member is reported once its stalled requests exceed its delivered ones by this number.
+const MAX_STALL_EXCESS: u64 = 8;
+/// Votes are compared with a final block this many blocks later, when late votes have arrived too.
+const DISSENT_DELAY_BLOCKS: usize = 8;
+
+#[derive(Debug)]
+pub(super) struct ComplaintState {
+    /// Members against which this replica has filed a proof.
+    pub convicted: MemberSet,
+    /// Members whose dissenting vote was published in this watch interval.
+    published_dissenters: MemberSet,
+    recent_blocks: VecDeque<BlockId>,
+    watched_at: Instant,
+    /// Per member: the final height at which it was last unable to vote, and its stall excess at the last report.
+    baselines: [(u64, u64); MAX_MEMBERS],
+}
+
+impl Default for ComplaintState {
+    fn default() -> Self {
+        Self {
+            convicted: MemberSet::EMPTY,
+            published_dissenters: MemberSet::EMPTY,
+            recent_blocks: VecDeque::new(),
+            watched_at: Instant::default(),
+            baselines: [(0, 0); MAX_MEMBERS],
+        }
+    }
+}
+
+impl Replica {
+    pub(super) fn blame_member(&mut self, member: ReplicaId, reason: Reason) {
+        if !std::mem::replace(&mut self.peers[member.to_index()].is_hostile, true) {
+            tracing::warn!(%member, ?reason, "a member violated the protocol");
+            self.outputs.push_back(Output::Throttle { peer: member });
+        }
+        self.reporter.report_misbehavior(self.now, member, reason);
+    }
+
+    pub(super) fn file_proof(&mut self, culprit: ReplicaId, proof: Proof) {
+        if self.complaints.convicted.insert(culprit) {
+            self.reporter.queue_record(self.id, Record::Proof(proof));
+        }
+    }
+
+    /// Files a proof if `signer` signed both votes. `source` pays for the signature checks.
+    pub(super) fn compare_votes(&mut self, source: ReplicaId, signer: ReplicaId, votes: [Vote; 2]) {
+        if votes[0].digest != votes[1].digest
+            && !self.complaints.convicted.contains(signer)
+            && self.charge_signature_checks(source, 2)
+            && let Some(proof) = self.votes.create_proof(signer, votes, &self.membership)
+        {
+            self.file_proof(signer, proof);
+        }
+    }
+
+    /// An equivocator shows each member only one of its votes, so votes for a losing block are passed on.
+    pub(super) fn publish_dissenting_votes(&mut self, block: &FinalBlock) {
+        let recent_blocks = &mut self.complaints.recent_blocks;
+        recent_blocks.push_back(BlockId { height: block.header.height, digest: block.summary.block });
+        let Some(block) =
+            (recent_blocks.len() > DISSENT_DELAY_BLOCKS).then(|| recent_blocks.pop_front()).flatten()
+        else {
+            return;
+        };
+        let (epoch, view) = (self.membership.epoch.number, self.voter.get_view());
+        for (signer, vote) in self.votes.get_dissenting_votes(block.height, block.digest).collect::<Vec<_>>()
+        {
+            if self.complaints.published_dissenters.insert(signer) {
+                self.get_other_members().iter().for_each(|peer| {
+                    _ = self.send_control(peer, Control::Dissent { epoch, view, signer, vote })
+                });
+            }
+        }
+    }
+
+    pub(super) fn handle_dissent(
+        &mut self,
+        peer: ReplicaId,
+        (epoch, view): (u64, u64),
+        signer: ReplicaId,
+        vote: Vote,
+    ) {
+        if self.is_current_member(peer, epoch)
+            && view == self.voter.get_view()
+            && let Some(stored) = self.votes.get_vote(signer, vote.phase, vote.height)
+        {
+            self.compare_votes(peer, signer, [stored, vote]);
+        }
+    }
+
+    /// Returns the number of final blocks since the last one for which `member`'s commit vote arrived.
+    pub(super) fn get_vote_lag(&self, member: ReplicaId) -> u64 {
+        let voted_height = self.get_peer(member).statements.commit.map_or(0, |(vote, _)| vote.block.height);
+        self.ledger.get_head().height.saturating_sub(voted_height)
+    }
+
+    pub(super) fn watch_members(&mut self) {
+        let (now, height) = (self.now.instant, self.ledger.get_head().height);
+        if now - self.complaints.watched_at < WATCH_INTERVAL {
+            return;
+        }
+        (self.complaints.watched_at, self.complaints.published_dissenters) = (now, MemberSet::EMPTY);
+        self.votes
+            .get_distrusted()
+            .iter()
+            .for_each(|forger| self.blame_member(forger, Reason::InvalidSignature));
+        for member in self.get_other_members().iter() {
+            let (vote_lag, counters) = (self.get_vote_lag(member), self.fetcher.get_counters(member));
+            let peer = &mut self.peers[member.to_index()];
+            if let Some(link) =
+                peer.link.as_mut().filter(|link| link.credit.get_missing_count() > link.missing_frame_count)
+            {
+                link.missing_frame_count = link.credit.get_missing_count();
+                peer.lossy_until = now + LOSSY_DURATION;
+            }
+            let (excused_height, stall_baseline) = &mut self.complaints.baselines[member.to_index()];
+            let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
+            if !self.is_ready || !peer.is_responsive(now) || !peer.position.is_voter {
+                (*excused_height, *stall_baseline) = (height, stall_excess);
+            } else if stall_excess > *stall_baseline + MAX_STALL_EXCESS {
+                *stall_baseline = stall_excess;
+                self.reporter.report_misbehavior(self.now, member, Reason::Withholding);
+            } else if vote_lag.min(height - *excused_height) > MAX_VOTE_LAG_BLOCKS {
+                self.reporter.report_misbehavior(self.now, member, Reason::MissingVotes);
+            }
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Standing requests: byte credit for a lane's next batches, granted to its owner and, if needed, to relays.
+//!
+//! Invariant: a batch is sent only within the credit that its receiver granted on the current link, and is stored
+//! only within its lane's window.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_types::{Batch, Channel, LaneId, LogRecord, Proof, Reason, ReplicaId};
+
+use super::{Replica, ingress::Verdict};
+use crate::{
+    Output,
+    wire::{Frame, MAX_LANE_CREDITS},
+};
+
+/// Batches that a peer has not advertised this long after the last push are pushed again.
+const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
+
+impl Replica {
+    /// Returns the standing requests for the next status to `peer`, and records them as granted.
+    pub(super) fn grant_lane_credits(&mut self, peer: ReplicaId) -> Vec<(LaneId, u64)> {
+        if self.own_lanes.is_space_low || !self.membership.members.contains(peer) {
+            return Vec::new();
+        }
+        let lanes = LaneId::both_of(peer)
+            .into_iter()
+            .chain(self.lane_watch.get_relayed_lanes(peer))
+            .take(MAX_LANE_CREDITS);
+        let credits: Vec<_> = lanes.map(|lane| (lane, self.get_window_end(lane))).collect();
+        if let Some(link) = &mut self.peers[peer.to_index()].link {
+            for &(lane, offset) in &credits {
+                let granted = link.granted_offsets.entry(lane).or_default();
+                *granted = offset.max(*granted);
+            }
+        }
+        credits
+    }
+
+    fn get_window_end(&self, lane: LaneId) -> u64 {
+        self.get_lane(lane).get_final_tip().offset + self.membership.epoch.parameters.get_window_bytes(lane)
+    }
+
+    pub(super) fn update_standing_requests(
+        &mut self,
+        peer: ReplicaId,
+        epoch: u64,
+        credits: &[(LaneId, u64)],
+    ) {
+        let Some(link) = &mut self.peers[peer.to_index()].link else { return };
+        link.standing_requests.retain(|lane, _| credits.iter().any(|credit| credit.0 == *lane));
+        for &(lane, limit_offset) in credits {
+            let owner = lane.get_owner();
+            let knows_incarnation = self.lane_watch.incarnations[owner.to_index()]
+                .is_some_and(|incarnation| incarnation <= epoch);
+            if knows_incarnation && (owner == self.id || !lane.is_bulk()) {
+                link.standing_requests.entry(lane).or_default().limit_offset = limit_offset;
+            }
+        }
+    }
+
+    /// Sends each peer the batches that its standing requests cover and that it has not advertised.
+    pub(super) fn push_batches(&mut self) {
+        let (now, leader) = (self.now.instant, self.get_leader());
+        // Each batch is framed once, and all peers share the frame.
+        let mut frames = std::collections::BTreeMap::new();
+        let mut forgers = Vec::new();
+        // The leader is served first, because its copy is on the critical path.
+        for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
+            let peer = &mut self.peers[peer_id.to_index()];
+            let needs_parity = peer_id == leader && peer.is_lossy(now);
+            let Some(link) = &mut peer.link else { continue };
+            for (&lane_id, request) in &mut link.standing_requests {
+                let (lane, owner) = (&self.lanes[lane_id.to_index()], lane_id.get_owner());
+                let published_sequence = self.own_lanes.published_sequences[usize::from(lane_id.is_bulk())];
+                let advertised_sequence =
+                    link.adverts.get_newest_sequence(lane_id.0, lane.get_final_tip().sequence);
+                for batch in lane.get_chain_after(request.sent_sequence.max(advertised_sequence)) {
+                    let is_allowed = batch.header.offset <= request.limit_offset
+                        && if owner == self.id {
+                            batch.header.sequence <= published_sequence
+                        } else {
+                            !self.lane_watch.forgers.contains(owner)
+                                && peer.relay_budget.try_consume(now, batch.charge_bytes + RELAY_CHARGE_BYTES)
+                        };
+                    if !is_allowed {
+                        break;
+                    }
+                    // The receiver cannot authenticate a relayed batch by its link, and blames a bad signature on the relay.
+                    if owner != self.id
+                        && !frames.contains_key(&batch.digest)
+                        && !batch.verify_signature(&self.membership)
+                    {
+                        forgers.push(owner);
+                        break;
+                    }
+                    let frame: &Bytes = frames
+                        .entry(batch.digest)
+                        .or_insert_with(|| Frame::Batch(batch.encoding.clone()).encode());
+                    let channels: &[Channel] = match (owner == self.id, lane_id.is_bulk()) {
+                        (true, false) if needs_parity => &[Channel::Protected, Channel::Batch],
+                        (true, false) => &[Channel::Batch],
+                        (true, true) => &[Channel::Bulk],
+                        (false, _) => &[Channel::Repair],
+                    };
+                    self.outputs.extend(channels.iter().map(|&channel| Output::Send {
+                        peer: peer_id,
+                        channel,
+                        frame: frame.clone(),
+                    }));
+                    (request.sent_sequence, request.sent_at) = (batch.header.sequence, now);
+                }
+            }
+        }
+        forgers.into_iter().for_each(|owner| self.handle_forged_batch(owner));
+    }
+
+    pub(super) fn repeat_stalled_pushes(&mut self) {
+        let now = self.now.instant;
+        for link in self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.standing_requests
+                .values_mut()
+                .filter(|request| now - request.sent_at > PUSH_TIMEOUT)
+                .for_each(|request| request.sent_sequence = 0);
+        }
+    }
+
+    /// A stored batch of `owner` has an invalid signature. Only the link that delivered it knows whom to blame.
+    pub(super) fn handle_forged_batch(&mut self, owner: ReplicaId) {
+        self.lane_watch.forgers.insert(owner);
+    }
+
+    pub(super) fn handle_pushed_batch(&mut self, peer: ReplicaId, encoding: Bytes) -> Verdict {
+        let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
+        let granted_offset =
+            self.get_peer(peer).link.as_ref().and_then(|link| link.granted_offsets.get(&header.lane));
+        if header.offset > *granted_offset.ok_or(Reason::UnrequestedDelivery)? {
+            return Err(Reason::CreditOverrun);
+        }
+        let (lane, owner) = (self.get_lane(header.lane), header.lane.get_owner());
+        if header.sequence <= lane.get_final_tip().sequence
+            || self.lane_watch.incarnations[owner.to_index()] != Some(header.incarnation)
+            || lane.get_batches_at(header.sequence).any(|stored| stored.encoding == encoding)
+        {
+            return Ok(());
+        }
+        let batch = Batch::decode(self.membership.group_id, encoding).map_err(|_| Reason::MalformedFrame)?;
+        let is_conflicting = lane.get_batches_at(header.sequence).next().is_some();
+        // The link authenticates the owner's batches. A sample is verified so that they remain usable as proofs.
+        let is_sampled = self.lane_watch.forgers.contains(owner)
+            || (batch.digest.0[0] ^ self.config.seed[31]).is_multiple_of(32);
+        let must_verify = peer != owner || is_conflicting || is_sampled;
+        if must_verify && self.charge_signature_checks(peer, 1) {
+            if !batch.verify_signature(&self.membership) {
+                return Err(Reason::InvalidSignature);
+            }
+        } else if peer != owner || is_conflicting || self.get_peer(peer).is_hostile {
+            return Ok(());
+        }
+        let window_bytes = self.membership.epoch.parameters.get_window_bytes(header.lane);
+        self.accept_batch(Arc::new(batch), window_bytes / 2);
+        Ok(())
+    }
+
+    /// Stores an authentic batch that no block names, and returns whether it did. A batch that does not extend the
+    /// chain is stored only while the lane holds less than `limit_bytes`.
+    pub(super) fn accept_batch(&mut self, batch: Arc<Batch>, limit_bytes: u64) -> bool {
+        let lane = self.get_lane(batch.header.lane);
+        let has_room = batch.to_parent_tip() == lane.get_head() || lane.get_stored_bytes() < limit_bytes;
+        if lane.get_batches_at(batch.header.sequence).next().is_some() {
+            self.check_equivocation(&batch);
+            return false;
+        }
+        has_room && batch.header.offset <= self.get_window_end(batch.header.lane) && self.store_batch(batch)
+    }
+
+    /// Files a proof if `batch` conflicts with a stored batch and the owner signed both.
+    pub(super) fn check_equivocation(&mut self, batch: &Batch) {
+        let owner = batch.header.lane.get_owner();
+        let conflicting = self
+            .get_lane(batch.header.lane)
+            .get_batches_at(batch.header.sequence)
+            .find(|stored| stored.digest != batch.digest);
+        let Some(stored) = conflicting.filter(|_| !self.complaints.convicted.contains(owner)) else { return };
+        if stored.verify_signature(&self.membership) && batch.verify_signature(&self.membership) {
+            let proof = Proof::Batch {
+                first: (stored.to_statement(), stored.signature),
+                second: (batch.to_statement(), batch.signature),
+            };
+            self.file_proof(owner, proof);
+        }
+    }
+
+    /// Adds a batch to its lane and to the log. Returns whether it was new.
+    pub(super) fn store_batch(&mut self, batch: Arc<Batch>) -> bool {
+        let is_new = self.restore_batch(batch.clone());
+        if is_new {
+            self.outputs.push_back(Output::Append(LogRecord::Batch(batch)));
+        }
+        is_new
+    }
+
+    /// Adds a batch that is already in the log to its lane. Returns whether it was new.
+    pub(super) fn restore_batch(&mut self, batch: Arc<Batch>) -> bool {
+        let lane = batch.header.lane;
+        let is_current =
+            self.lane_watch.incarnations[lane.get_owner().to_index()] == Some(batch.header.incarnation);
+        if !is_current || !self.lanes[lane.to_index()].insert_batch(batch.clone()) {
+            return false;
+        }
+        self.record_batch_statement(&batch);
+        self.durability.unsynced_lanes.insert(lane);
+        true
+    }
+}
+
+/// Added to the charge of each relayed batch, for its signature check and its packet.
+const RELAY_CHARGE_BYTES: u64 = 512;

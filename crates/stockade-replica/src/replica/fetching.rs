@@ -1,0 +1,345 @@
+//! Derives what the replica lacks from its current state, and verifies the responses.
+//!
+//! Invariant: needs come from proposals, certificates and `f + 1` adverts. A height that a peer merely claims
+//! starts a request for a certificate and nothing else.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_consensus::{BlockId, RangeError, select_largest};
+use stockade_gossip::{FetchSpec, Outcome, ResponseError, Urgency};
+use stockade_types::{
+    Batch, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet, Proposal, Reason, ReplicaId,
+};
+
+use super::{Replica, ingress::Verdict, serving::MAX_RESPONSE_BYTES};
+use crate::{
+    history::{HistoryPosition, HistorySync},
+    wire::{Artifact, Control},
+};
+
+/// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
+const MAX_LIVE_LAG_BLOCKS: u64 = 16;
+/// History requests continue for this long after the last sign of lag.
+const HISTORY_LINGER: Duration = Duration::from_millis(300);
+/// Only this many incomplete blocks have their batches requested at once.
+const MAX_FETCHED_BLOCKS: usize = 8;
+const MAX_PROPOSALS_PER_REQUEST: u64 = 32;
+const MAX_BATCHES_PER_REQUEST: u64 = 64;
+const FRAGMENTS_PER_REQUEST: u64 = (MAX_RESPONSE_BYTES / MAX_BATCH_BODY_BYTES) as u64;
+
+type Need = (Artifact, FetchSpec);
+
+#[derive(Default)]
+pub(super) struct FetchState {
+    pub history: HistorySync,
+    pub history_until: Instant,
+    /// The final height, and since when a peer has claimed a higher one.
+    behind_since: Option<(u64, Instant)>,
+    /// The highest proposal that the pipeline lacks.
+    pub missing_block: Option<BlockId>,
+    missing_block_since: Option<Instant>,
+}
+
+/// Borrows the fields of a [`HistoryPosition`] individually, so that `fetching.history` can be borrowed mutably.
+macro_rules! get_history_position {
+    ($replica:expr) => {
+        &HistoryPosition {
+            height: $replica.ledger.get_head().height,
+            digest: $replica.ledger.get_head().digest,
+            lane_tips: &$replica.ledger.get_state().lane_tips,
+            epochs: &$replica.config.epochs,
+        }
+    };
+}
+
+impl Replica {
+    /// Returns a height that an honest member has reached.
+    pub(super) fn get_group_height(&self) -> u64 {
+        let linked = self.peer_set.iter().map(|peer| self.get_peer(peer)).filter(|peer| peer.link.is_some());
+        let rank = self.config.epochs.get_newest().thresholds.one_honest;
+        select_largest(linked.map(|peer| peer.position.height), rank)
+            .unwrap_or(0)
+            .max(self.fetching.history.get_certified_height())
+    }
+
+    pub(super) fn is_lagging(&self) -> bool {
+        self.get_group_height() > self.ledger.get_head().height + MAX_LIVE_LAG_BLOCKS
+            || !self.is_in_newest_epoch()
+    }
+
+    /// A frame that is still in flight on another path arrives within this time.
+    pub(super) fn get_reorder_grace(&self) -> Duration {
+        Duration::from_millis(4)
+            + self.timing.round_trip / 25
+            + self.timing.noise.min(Duration::from_millis(100)) / 2
+    }
+
+    pub(super) fn apply_synced_blocks(&mut self) {
+        // A bounded step keeps the event loop responsive during a long catch-up.
+        for _ in 0..64 {
+            let Some(block) = self.fetching.history.poll_block(get_history_position!(self)) else { return };
+            self.finalize_synced_block(block);
+        }
+        self.is_due(self.now.instant + Duration::from_micros(1));
+    }
+
+    pub(super) fn request_artifacts(&mut self) {
+        let is_lagging = self.is_lagging();
+        let mut needs = self.collect_history_needs(is_lagging);
+        if !is_lagging {
+            needs.extend(self.collect_proposal_need());
+            self.collect_batch_needs(&mut needs);
+        }
+        self.fetcher.set_needs(self.now.instant, needs);
+        while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
+            if !self.send_control(peer, Control::Request { request_id, artifact }) {
+                self.fetcher.record_outcome(self.now.instant, peer, request_id, Outcome::Missing);
+            }
+        }
+        if let Some(deadline) = self.fetcher.get_deadline() {
+            self.is_due(deadline);
+        }
+    }
+
+    fn collect_history_needs(&mut self, is_lagging: bool) -> Vec<Need> {
+        let (now, height) = (self.now.instant, self.ledger.get_head().height);
+        let linked = self.peer_set.iter().filter(|&peer| self.get_peer(peer).link.is_some());
+        let claims: Vec<_> = linked.map(|peer| (peer, self.get_peer(peer).position.height)).collect();
+        let is_behind = claims.iter().any(|claim| claim.1 > height);
+        let state = &mut self.fetching;
+        state.behind_since = state
+            .behind_since
+            .filter(|since| since.0 == height)
+            .or(Some((height, now)))
+            .filter(|_| is_behind);
+        let timeout = 2 * self.timing.round_trip + self.timing.noise + Duration::from_millis(100);
+        if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
+            state.history_until = now + HISTORY_LINGER;
+        }
+        if now >= state.history_until {
+            return Vec::new();
+        }
+        let needs = state.history.get_needs(get_history_position!(self), &claims);
+        needs.into_iter().map(|(request, spec)| (Artifact::History(request), spec)).collect()
+    }
+
+    fn collect_proposal_need(&mut self) -> Option<Need> {
+        let (leader, one_honest) = (self.get_leader(), self.membership.thresholds.one_honest);
+        let unknown_block = self.votes.get_prepared_blocks(self.ledger.get_head().height).find_map(
+            |(height, digest, preparers)| {
+                let is_known = self
+                    .blocks
+                    .get_proposal(BlockId { height, digest })
+                    .is_some_and(|stored| stored.view == self.voter.get_view());
+                (!is_known && (preparers.contains(leader) || preparers.len() >= one_honest))
+                    .then_some(BlockId { height, digest })
+            },
+        );
+        let Some(block) = self.fetching.missing_block.or(unknown_block) else {
+            self.fetching.missing_block_since = None;
+            return None;
+        };
+        let since = *self.fetching.missing_block_since.get_or_insert(self.now.instant);
+        self.is_due(since + self.get_reorder_grace()).then(|| {
+            let holders = self.votes.get_preparers(block.height, block.digest).with(leader).without(self.id);
+            let count =
+                block.height.saturating_sub(self.pipeline.end.height).clamp(1, MAX_PROPOSALS_PER_REQUEST);
+            let artifact =
+                Artifact::Proposals { height: block.height, digest: block.digest, count: count as u8 };
+            (artifact, self.create_spec(holders, Urgency::Blocking, count * 2_000))
+        })
+    }
+
+    fn create_spec(&self, holders: MemberSet, urgency: Urgency, expected_bytes: u64) -> FetchSpec {
+        let members = self.get_other_members();
+        let expected_bytes = expected_bytes.min(MAX_RESPONSE_BYTES as u64);
+        FetchSpec { holders: holders & members, fallback: members - holders, urgency, expected_bytes }
+    }
+
+    fn get_lane_holders(&self, lane: LaneId, sequence: u64) -> MemberSet {
+        let final_tip = self.get_lane(lane).get_final_tip();
+        self.select_members(|peer| peer.get_advertised_sequence(&final_tip) >= sequence)
+    }
+
+    /// Returns the lowest sequence from which every batch up to `last` is absent, within one request.
+    fn find_gap_start(&self, lane: LaneId, lowest: u64, last: u64) -> u64 {
+        let limit = if lane.is_bulk() { FRAGMENTS_PER_REQUEST } else { MAX_BATCHES_PER_REQUEST };
+        let absent = (lowest..last)
+            .rev()
+            .take_while(|&sequence| self.get_lane(lane).get_batches_at(sequence).next().is_none());
+        absent.take(limit as usize - 1).last().unwrap_or(last)
+    }
+
+    /// Returns the height up to which the pipeline's blocks have a quorum behind them.
+    fn get_quorum_height(&self) -> u64 {
+        self.voter
+            .get_state()
+            .prepared
+            .as_ref()
+            .map_or(0, |certificate| certificate.block.height)
+            .max(self.get_certified_height())
+            .max(self.views.base_height)
+    }
+
+    fn collect_batch_needs(&mut self, needs: &mut Vec<Need>) {
+        let (now, grace) = (self.now.instant, self.get_reorder_grace());
+        let (mut named_lanes, mut next_due_at) = (Vec::new(), None);
+        for block in self.pipeline.blocks.iter().filter(|block| !block.is_held()).take(MAX_FETCHED_BLOCKS) {
+            if now < block.added_at + grace {
+                next_due_at = Some(block.added_at + grace);
+                break;
+            }
+            let height = block.get_id().height;
+            for entry in &block.entries {
+                let (lane, Err(RangeError::Missing { sequence, digest })) = (entry.tip.lane, &entry.batches)
+                else {
+                    continue;
+                };
+                let window_bytes = self.membership.epoch.parameters.get_window_bytes(lane);
+                if self.get_lane(lane).get_stored_bytes() >= window_bytes && height > self.get_quorum_height()
+                {
+                    continue;
+                }
+                let mut holders = self.get_lane_holders(lane, *sequence)
+                    | self.select_members(|peer| peer.position.height >= height);
+                if holders.len() < self.membership.thresholds.one_honest {
+                    holders.insert(self.membership.get_leader(block.proposal.view));
+                }
+                let first = self.find_gap_start(lane, entry.previous.sequence + 1, *sequence);
+                let artifact = Artifact::Batches { lane, first, last: *sequence, digest: Some(*digest) };
+                needs.push((
+                    artifact,
+                    self.create_spec(holders, Urgency::Blocking, entry.tip.offset - entry.previous.offset),
+                ));
+                named_lanes.push(lane);
+            }
+        }
+        for (lane, target) in self.lane_watch.get_fetch_targets(now) {
+            if lane.is_bulk() || !named_lanes.contains(&lane) {
+                let urgency = if named_lanes.contains(&lane) { Urgency::Blocking } else { Urgency::Early };
+                self.collect_sequence_needs(lane, target, urgency, needs);
+            }
+        }
+        if let Some(due_at) = next_due_at {
+            self.is_due(due_at);
+        }
+    }
+
+    /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
+    fn collect_sequence_needs(&self, lane: LaneId, target: u64, urgency: Urgency, needs: &mut Vec<Need>) {
+        let (range_length, batch_bytes) =
+            if lane.is_bulk() { (FRAGMENTS_PER_REQUEST, MAX_BATCH_BODY_BYTES as u64) } else { (16, 4_000) };
+        let (stored, holders) = (self.get_lane(lane), self.get_lane_holders(lane, target));
+        // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
+        let lowest = (stored.get_head().sequence + 1).min(target);
+        let is_absent =
+            |sequence: &u64| lowest == target || stored.get_batches_at(*sequence).next().is_none();
+        for range_index in (lowest / range_length..=target / range_length).take(10) {
+            let range =
+                (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);
+            if let (Some(first), Some(last)) = (range.clone().find(is_absent), range.rev().find(is_absent)) {
+                let spec = self.create_spec(holders, urgency, (last - first + 1) * batch_bytes);
+                needs.push((
+                    Artifact::Batches { lane, first, last, digest: None },
+                    FetchSpec { fallback: MemberSet::EMPTY, ..spec },
+                ));
+            }
+        }
+    }
+
+    pub(super) fn handle_response(
+        &mut self,
+        peer: ReplicaId,
+        request_id: u64,
+        body: Option<Bytes>,
+    ) -> Verdict {
+        let artifact = match self.fetcher.match_response(peer, request_id) {
+            Ok(artifact) => artifact,
+            Err(ResponseError::Late) => return Ok(()),
+            Err(ResponseError::Unrequested) => return Err(Reason::UnrequestedDelivery),
+        };
+        let outcome = match (artifact, body) {
+            (_, None) => Outcome::Missing,
+            (Artifact::Proposals { height, digest, count }, Some(body)) => {
+                self.accept_proposals(BlockId { height, digest }, count, &body)
+            }
+            (Artifact::Batches { lane, first, last, digest }, Some(body)) => {
+                match self.decode_batches(lane, (first, last), digest, &body) {
+                    Some(batches) => self.accept_batches(peer, batches, digest.is_some()),
+                    None => Outcome::Invalid,
+                }
+            }
+            (Artifact::History(request), Some(body)) => {
+                self.fetching.history.handle_response(get_history_position!(self), request, body)
+            }
+        };
+        self.fetcher.record_outcome(self.now.instant, peer, request_id, outcome);
+        if outcome == Outcome::Invalid { Err(Reason::WrongDigest) } else { Ok(()) }
+    }
+
+    fn accept_proposals(&mut self, mut expected: BlockId, count: u8, body: &[u8]) -> Outcome {
+        let proposals = borsh::from_slice::<Vec<Arc<Proposal>>>(body).unwrap_or_default();
+        if !(1..=count.into()).contains(&proposals.len()) {
+            return Outcome::Invalid;
+        }
+        for proposal in proposals {
+            let parent =
+                BlockId { height: expected.height.saturating_sub(1), digest: proposal.header.parent };
+            if BlockId::from(proposal.to_block_ref()) != expected || self.accept_proposal(proposal).is_err() {
+                return Outcome::Invalid;
+            }
+            expected = parent;
+        }
+        Outcome::Delivered
+    }
+
+    /// Decodes a descending chain of batches that starts at the requested one.
+    fn decode_batches(
+        &self,
+        lane: LaneId,
+        (first, last): (u64, u64),
+        mut digest: Option<Digest>,
+        body: &[u8],
+    ) -> Option<Vec<Arc<Batch>>> {
+        let is_bounded = body.len() <= MAX_RESPONSE_BYTES + 2 * MAX_BATCH_BODY_BYTES;
+        let encodings = is_bounded.then(|| borsh::from_slice::<Vec<Bytes>>(body).ok())??;
+        if !(1..=last - first + 1).contains(&(encodings.len() as u64)) {
+            return None;
+        }
+        let decode_next = |(encoding, sequence)| {
+            let batch = Batch::decode(self.membership.group_id, encoding).ok()?;
+            let is_expected = (batch.header.lane, batch.header.sequence) == (lane, sequence)
+                && digest.replace(batch.header.parent).is_none_or(|digest| digest == batch.digest);
+            is_expected.then(|| Arc::new(batch))
+        };
+        encodings.into_iter().zip((first..=last).rev()).map(decode_next).collect()
+    }
+
+    fn accept_batches(&mut self, peer: ReplicaId, batches: Vec<Arc<Batch>>, is_named: bool) -> Outcome {
+        let Some(newest) = batches.first().cloned() else { return Outcome::Missing };
+        let lane = newest.header.lane;
+        if self.get_lane(lane).get_batch(newest.header.sequence, newest.digest).is_none()
+            && !is_named
+            && !(self.charge_signature_checks(peer, 1) && newest.verify_signature(&self.membership))
+        {
+            // An honest holder may have stored the batch without checking its signature.
+            return Outcome::Missing;
+        }
+        let mut entries = self.pipeline.blocks.iter().flat_map(|block| &block.entries);
+        let missing = RangeError::Missing { sequence: newest.header.sequence, digest: newest.digest };
+        let is_in_pipeline = entries.any(|entry| entry.batches.as_ref().err() == Some(&missing));
+        let window_bytes = self.membership.epoch.parameters.get_window_bytes(lane);
+        let mut is_any_new = false;
+        for batch in batches.into_iter().rev() {
+            is_any_new |= if is_in_pipeline {
+                self.check_equivocation(&batch);
+                self.store_batch(batch)
+            } else {
+                self.accept_batch(batch, window_bytes)
+            };
+        }
+        self.handle_fetched_lane(lane, is_any_new);
+        Outcome::Delivered
+    }
+}

@@ -1,0 +1,191 @@
+//! Makes certified blocks final: appends and delivers them, applies their governance records and changes epochs.
+//!
+//! Invariant: a block is delivered only if a verified certificate covers it, and only with the summary that the
+//! certificate attests.
+
+use std::sync::Arc;
+
+use stockade_accountability::Governance;
+use stockade_consensus::{BlockStore, Lane, VoteTable};
+use stockade_types::{Batch, Certificate, EpochProof, LaneId, LogRecord, MAX_MEMBERS, Member, ReplicaId};
+
+use super::Replica;
+use crate::{Output, history::SyncedBlock, peer::Peer, pipeline::Pipeline};
+
+/// A restart replays at most this many blocks beyond those that the deduplication table needs.
+const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
+
+impl Replica {
+    pub(super) fn finalize_certified_blocks(&mut self) {
+        let executed_height = self.ledger.get_executed_head().height;
+        let mut certificates = self.certificates.range(..=executed_height).rev();
+        let Some(last_index) =
+            certificates.find_map(|(_, certificate)| self.pipeline.find_index(certificate.block.into()))
+        else {
+            return;
+        };
+        for block in self.pipeline.blocks.drain(..=last_index).collect::<Vec<_>>() {
+            let certificate = self.certificates.remove(&block.get_id().height);
+            let batches =
+                block.entries.into_iter().filter_map(|entry| entry.batches.ok()).flatten().collect();
+            self.finalize_executed_block(certificate, block.proposal.header.next_epoch.is_some(), batches);
+        }
+    }
+
+    pub(super) fn finalize_synced_block(
+        &mut self,
+        SyncedBlock { header, certificate, batches }: SyncedBlock,
+    ) {
+        let stored = |batch: &&Arc<Batch>| {
+            self.lanes[batch.header.lane.to_index()].get_batch(batch.header.sequence, batch.digest).is_some()
+        };
+        let appends = batches
+            .iter()
+            .filter(|batch| !stored(batch))
+            .map(|batch| Output::Append(LogRecord::Batch(batch.clone())));
+        self.outputs.extend(appends);
+        self.ledger.undo_above(self.ledger.get_head().height);
+        self.ledger.execute_block(
+            &header,
+            header.compute_digest(),
+            &batches,
+            &self.membership.epoch.parameters,
+        );
+        if let Some(certificate) =
+            certificate.as_ref().filter(|certificate| certificate.block.epoch == self.voter.get_state().epoch)
+        {
+            self.enter_view(certificate.block.view);
+            self.voter.observe_certified_block(certificate.block);
+        }
+        self.certificates.remove(&header.height);
+        self.finalize_executed_block(certificate, header.next_epoch.is_some(), batches);
+        self.pipeline = Pipeline::new(&self.ledger);
+        self.suspicion.record_progress(self.now.instant);
+    }
+
+    fn finalize_executed_block(
+        &mut self,
+        certificate: Option<Arc<Certificate>>,
+        is_closing: bool,
+        batches: Vec<Arc<Batch>>,
+    ) {
+        let next_epoch = self.governance.get_pending_epoch().filter(|_| is_closing).cloned();
+        let Some(delivered) = self.ledger.finalize_block(certificate, next_epoch) else { return };
+        let (block, head) = (delivered.block.clone(), self.ledger.get_head());
+        // Both assertions need an honest signature on a wrong value, so they fail only beyond the fault budget or on
+        // a hardware fault. Stopping is then the only way to avoid a wrong answer.
+        if let Some(certificate) = &block.certificate {
+            assert_eq!(
+                certificate.summary, head.summary,
+                "the certified summary at height {} differs from the computed one",
+                head.height
+            );
+            self.record_certificate_statements(certificate);
+        }
+        let next_epoch_digest = block.next_epoch.as_ref().map(|epoch| epoch.compute_digest());
+        assert_eq!(
+            block.header.next_epoch, next_epoch_digest,
+            "the block at height {} names an unknown epoch",
+            head.height
+        );
+
+        block.header.cut.iter().for_each(|&tip| self.lanes[tip.lane.to_index()].finalize_tip(tip));
+        batches.into_iter().for_each(|batch| self.recent_batches.insert_batch(batch));
+        self.blocks.prune_below(head.height);
+        self.votes.prune_below(VoteTable::get_lowest_height(head.height));
+        self.publish_dissenting_votes(&block);
+        self.measure_commit_latency();
+        if !block.messages.is_empty() {
+            self.own_lanes.delivered_at = Some(self.now.instant);
+        }
+
+        self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
+        if let Some(proof) = block.to_epoch_proof() {
+            self.append_epoch(Arc::new(proof));
+        }
+        let disconnected = self.governance.get_disconnected();
+        Governance::apply_block(&mut self.governance, &self.epochs, &block.header, &block.records);
+        self.fetcher.set_demoted(self.governance.get_demoted());
+        if is_closing {
+            self.enter_epoch();
+        } else if disconnected != self.governance.get_disconnected() {
+            self.update_peer_set();
+        }
+        if head.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
+            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(Arc::new(self.create_checkpoint()))));
+        }
+        self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
+    }
+
+    fn append_epoch(&mut self, proof: Arc<EpochProof>) {
+        for epochs in [&mut self.epochs, &mut self.config.epochs] {
+            epochs.append_proof(proof.clone()).expect("a final closing block proves the next epoch");
+        }
+        self.outputs.push_back(Output::SetEpochs(self.epochs.clone()));
+    }
+
+    fn enter_epoch(&mut self) {
+        let previous = std::mem::replace(&mut self.membership, self.epochs.get_newest().clone());
+        for replica in (0..MAX_MEMBERS).map(ReplicaId::from_index) {
+            let get_identity = |member: &Member| (member.public_key, member.incarnation);
+            if previous.epoch.get_member(replica).map(get_identity)
+                != self.membership.epoch.get_member(replica).map(get_identity)
+            {
+                self.forget_member(replica);
+            }
+        }
+        self.voter.enter_epoch(self.membership.epoch.number);
+        (self.blocks, self.votes) = (BlockStore::default(), VoteTable::default());
+        self.pipeline = Pipeline::new(&self.ledger);
+        self.certificates.clear();
+        self.views = Default::default();
+        self.reset_view_state();
+        self.own_lanes.enter_epoch(&self.config, &self.membership);
+        self.update_peer_set();
+        self.rejoin.enter_epoch();
+        self.update_role();
+    }
+
+    /// Drops what belongs to a member's previous incarnation: its lanes end at the closing block's cut.
+    fn forget_member(&mut self, replica: ReplicaId) {
+        for lane in LaneId::both_of(replica) {
+            self.lanes[lane.to_index()] = Lane::new(self.get_lane(lane).get_final_tip());
+            self.outbox.retain_adverts(|tip| tip.lane != lane);
+            for link in self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
+                link.adverts.clear_slot(lane.0);
+                link.standing_requests.remove(&lane);
+            }
+        }
+        self.lane_watch.forget_member(replica);
+        self.complaints.convicted.remove(replica);
+        let peer = &mut self.peers[replica.to_index()];
+        *peer = Peer {
+            link: peer.link.take(),
+            round_trip: peer.round_trip,
+            position: peer.position,
+            heard_at: peer.heard_at,
+            ..Peer::default()
+        };
+    }
+
+    /// Derives the peers and the lanes' incarnations from the current epoch and the sanctions.
+    pub(super) fn update_peer_set(&mut self) {
+        let (current, newest) = (&self.membership.epoch, &self.config.epochs.get_newest().epoch);
+        self.lane_watch.incarnations =
+            std::array::from_fn(|index| Some(current.get_member(ReplicaId::from_index(index))?.incarnation));
+        // A sanction in an old epoch says nothing about the members of a newer one.
+        let excluded = if current.number == newest.number {
+            self.governance.get_disconnected()
+        } else {
+            Default::default()
+        }
+        .with(self.id);
+        let members: Vec<Member> =
+            newest.members.iter().filter(|member| !excluded.contains(member.replica)).cloned().collect();
+        let peer_set = members.iter().map(|member| member.replica).collect();
+        (std::mem::replace(&mut self.peer_set, peer_set) - peer_set)
+            .iter()
+            .for_each(|peer| self.replace_link(peer, None));
+        self.outputs.push_back(Output::SetPeers(members));
+    }
+}

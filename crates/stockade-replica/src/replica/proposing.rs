@@ -1,0 +1,135 @@
+//! The leader's part: proposes a cut of the lanes at most once per block interval.
+//!
+//! Rationale: a main lane's tip is proposed as soon as the leader holds it, which saves a one-way delay. Bulk lanes,
+//! and lanes that have delayed voters, are proposed only once a quorum advertises them.
+
+use std::{sync::Arc, time::Duration};
+
+use stockade_consensus::{BlockId, CutScheduler, LaneCandidates};
+use stockade_types::{BlockHeader, Channel, FORMAT_VERSION, Instant, LaneId, LaneTip, Proposal};
+
+use super::{Replica, durability::Effect};
+use crate::{Role, wire::Frame};
+
+/// The leader stops while this many blocks are not final.
+pub(super) const MAX_PIPELINE_DEPTH: usize = 32;
+/// An idle leader proposes an empty block this often, so that block time advances and messages expire.
+pub(super) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Proposer {
+    scheduler: CutScheduler,
+    /// The start of the block interval in which the last block was proposed.
+    interval_start: Instant,
+}
+
+impl Replica {
+    /// Returns the tips on the replica's chain of `lane` that can follow the pipeline's last block.
+    pub(super) fn get_unproposed_tips(&self, lane_id: LaneId) -> impl Iterator<Item = LaneTip> {
+        let (previous, lane) = (self.pipeline.end.lane_tips[lane_id.to_index()], self.get_lane(lane_id));
+        let window_end = previous.offset + self.membership.epoch.parameters.get_window_bytes(lane_id);
+        let is_linked = lane
+            .get_chain_batch(previous.sequence + 1)
+            .is_some_and(|batch| batch.to_parent_tip() == previous);
+        let batches = lane
+            .get_chain_after(previous.sequence)
+            .take_while(move |batch| is_linked && batch.header.offset <= window_end);
+        batches.filter(|batch| batch.is_message_boundary()).map(|batch| batch.to_tip())
+    }
+
+    fn collect_candidates(&self) -> Vec<LaneCandidates> {
+        let lanes = self.get_other_members().with(self.id).iter().flat_map(LaneId::both_of);
+        let candidates = lanes.filter_map(|lane| {
+            let highest_sequence = self.lane_watch.get_proposable_sequence(self.now.instant, lane);
+            let tips: Vec<_> =
+                self.get_unproposed_tips(lane).take_while(|tip| tip.sequence <= highest_sequence).collect();
+            (!tips.is_empty())
+                .then(|| LaneCandidates { previous: self.pipeline.end.lane_tips[lane.to_index()], tips })
+        });
+        candidates.collect()
+    }
+
+    pub(super) fn propose_block(&mut self) {
+        let end = BlockId { height: self.pipeline.end.height, digest: self.pipeline.end.digest };
+        if self.role != Role::Voter
+            || self.get_leader() != self.id
+            || self.voter.get_anchor(self.get_final_block()) != Some(end)
+        {
+            return;
+        }
+        let is_first_in_view = self.voter.get_last_prepare_in_view().is_none();
+        if self.pipeline.end.is_closed {
+            if let Some(closing) = self.pipeline.blocks.back().filter(|_| is_first_in_view) {
+                self.sign_proposal(closing.proposal.header.clone());
+            }
+            return;
+        }
+        let (now, interval_start) = (self.now.instant, self.proposer.interval_start);
+        let interval = Duration::from_millis(self.membership.epoch.parameters.block_interval_ms);
+        if !is_first_in_view
+            && (self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH || !self.is_due(interval_start + interval))
+        {
+            return;
+        }
+        let next_epoch = self.governance.get_pending_epoch().map(|epoch| epoch.compute_digest());
+        let candidates = if next_epoch.is_some() { Vec::new() } else { self.collect_candidates() };
+        let parameters = &self.membership.epoch.parameters;
+        let timestamp_ms = self.now.unix_ms.max(self.pipeline.end.get_earliest_timestamp(parameters));
+        let backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
+        let (cut, backlog_bytes) =
+            self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);
+        if cut.is_empty()
+            && next_epoch.is_none()
+            && !is_first_in_view
+            && now < interval_start + IDLE_BLOCK_INTERVAL
+        {
+            return;
+        }
+        // A late wake-up does not shift the cadence, unless the leader was idle.
+        self.proposer.interval_start = if now < interval_start + interval + interval / 4 {
+            now.min(interval_start + interval)
+        } else {
+            now
+        };
+        self.sign_proposal(BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: self.membership.group_id,
+            epoch: self.membership.epoch.number,
+            view: self.voter.get_view(),
+            height: end.height + 1,
+            parent: end.digest,
+            timestamp_ms,
+            backlog_bytes,
+            cut,
+            next_epoch,
+        });
+    }
+
+    fn sign_proposal(&mut self, header: BlockHeader) {
+        let block = BlockId { height: header.height, digest: header.compute_digest() };
+        let Some(vote) = self.voter.sign_prepare(block, header.parent, self.get_final_block(), &self.blocks)
+        else {
+            return;
+        };
+        let proposal = Arc::new(Proposal {
+            view: self.voter.get_view(),
+            header,
+            signature: vote.signature,
+            digest: block.digest,
+        });
+        let pipeline = &self.pipeline;
+        self.blocks.insert_proposal(proposal.clone(), |stored| pipeline.find_index(stored).is_some());
+        self.run_after_sync(Effect::Proposal(proposal));
+        self.run_after_sync(Effect::Vote(vote));
+        self.update_pipeline();
+    }
+
+    pub(super) fn publish_proposal(&mut self, proposal: Arc<Proposal>) {
+        let frame = Frame::Proposal(proposal).encode();
+        for peer in self.select_members(|peer| peer.link.is_some()).iter() {
+            // With `f` members silent, one voter that misses a proposal delays every voter by a round trip.
+            let copy_count = if self.get_peer(peer).is_lossy(self.now.instant) { 2 } else { 1 };
+            (0..copy_count).for_each(|_| self.send_frame(peer, Channel::Protected, frame.clone()));
+        }
+    }
+}

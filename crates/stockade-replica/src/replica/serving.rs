@@ -1,0 +1,92 @@
+//! Answers requests for proposals and batches from memory, and passes requests for history to the driver.
+//!
+//! Invariant: a peer's requests cost at most its repair quota; beyond it the answer is an immediate refusal.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stockade_consensus::BlockId;
+use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId, encode};
+
+use super::Replica;
+use crate::{
+    Output,
+    wire::{Artifact, Frame},
+};
+
+/// A response ends with the element that reaches this size.
+pub(super) const MAX_RESPONSE_BYTES: usize = 240 << 10;
+/// Charged for each request in addition to its response.
+const REQUEST_CHARGE_BYTES: u64 = 2_000;
+
+/// Encodes a prefix of `elements` as a Borsh sequence. `None` if there is no element.
+fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) -> Option<Bytes> {
+    let (mut body, mut count) = (vec![0; 4], 0u32);
+    for element in elements {
+        body.extend(encode(&element));
+        count += 1;
+        if body.len() >= MAX_RESPONSE_BYTES {
+            break;
+        }
+    }
+    body[..4].copy_from_slice(&count.to_le_bytes());
+    (count > 0).then(|| body.into())
+}
+
+impl Replica {
+    pub(super) fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
+        let now = self.now.instant;
+        let has_quota = self.peers[peer.to_index()].repair_budget.try_consume(now, REQUEST_CHARGE_BYTES);
+        let (channel, body) = match artifact {
+            Artifact::History(request) => {
+                return self.outputs.push_back(Output::ServeHistory { peer, request_id, request });
+            }
+            _ if !has_quota => (Channel::Control, None),
+            Artifact::Proposals { height, digest, count } => {
+                (Channel::Repair, self.encode_proposals(BlockId { height, digest }, count))
+            }
+            Artifact::Batches { lane, first, last, digest } => {
+                (Channel::Repair, self.encode_batches(lane, first, last, digest))
+            }
+        };
+        self.peers[peer.to_index()]
+            .repair_budget
+            .consume_with_debt(now, body.as_ref().map_or(0, |body| body.len() as u64));
+        self.send_frame(peer, channel, Frame::Response { request_id, body }.encode());
+    }
+
+    fn encode_proposals(&self, newest: BlockId, count: u8) -> Option<Bytes> {
+        let proposals = std::iter::successors(self.blocks.get_proposal(newest), |child| {
+            self.blocks.get_proposal(BlockId {
+                height: child.header.height.checked_sub(1)?,
+                digest: child.header.parent,
+            })
+        });
+        encode_prefix(
+            proposals
+                .take(count.into())
+                .take_while(|proposal| !self.durability.is_unsynced_proposal(proposal)),
+        )
+    }
+
+    fn encode_batches(&self, lane: LaneId, first: u64, last: u64, digest: Option<Digest>) -> Option<Bytes> {
+        let is_unsynced = lane.get_owner() == self.id
+            && last > self.own_lanes.published_sequences[usize::from(lane.is_bulk())];
+        let newest = self.find_batch(lane, last, digest).filter(|_| !is_unsynced);
+        let batches = std::iter::successors(newest, |child| {
+            self.find_batch(lane, child.header.sequence - 1, Some(child.header.parent))
+        });
+        encode_prefix(batches.take_while(|batch| batch.header.sequence >= first).map(|batch| &batch.encoding))
+    }
+
+    fn find_batch(&self, lane: LaneId, sequence: u64, digest: Option<Digest>) -> Option<&Arc<Batch>> {
+        let unordered = match digest {
+            Some(digest) => self.get_lane(lane).get_batch(sequence, digest),
+            None => self.get_lane(lane).get_chain_batch(sequence),
+        };
+        unordered.or(self
+            .recent_batches
+            .get_batch(lane, sequence)
+            .filter(|batch| digest.is_none_or(|digest| digest == batch.digest)))
+    }
+}

@@ -1,0 +1,142 @@
+//! Builds a replica from its configuration and its stored log.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use stockade_accountability::{Governance, Reporter};
+use stockade_consensus::{BlockStore, Lane, Ledger, LedgerState, VoteTable, Voter};
+use stockade_gossip::Fetcher;
+use stockade_types::{
+    Checkpoint, Digest, EpochChain, EpochChainError, FinalBlock, MAX_MEMBERS, MemberSet, Now, RecoveredState,
+    encode,
+};
+
+use super::{Replica, admission::OwnLanes, rejoin::RejoinState, views::ViewState};
+use crate::{Output, ReplicaConfig, Role, peer::Peer, pipeline::Pipeline};
+
+/// Version of the encoding of [`Checkpoint::state`].
+const CHECKPOINT_VERSION: u16 = 1;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the stored epochs do not match the group file: {0}")]
+    Epochs(#[from] EpochChainError),
+    #[error("the checkpoint at height {0} is malformed or has an unsupported version")]
+    Checkpoint(u64),
+    #[error("the stored block at height {height} does not follow the block at height {previous_height}")]
+    LogGap { height: u64, previous_height: u64 },
+}
+
+fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(LedgerState, Governance), StartError> {
+    match borsh::from_slice::<(u16, LedgerState, Governance)>(&checkpoint.state) {
+        Ok((CHECKPOINT_VERSION, ledger, governance)) => Ok((ledger, governance)),
+        _ => Err(StartError::Checkpoint(checkpoint.height)),
+    }
+}
+
+impl Replica {
+    /// Starts from stored state. `replay` yields the final blocks from the checkpoint's `replay_from_height`, or
+    /// from height 1 if there is no checkpoint.
+    pub fn start(
+        now: Now,
+        mut config: ReplicaConfig,
+        recovered: RecoveredState,
+        replay: impl Iterator<Item = Arc<FinalBlock>>,
+    ) -> Result<Self, StartError> {
+        let group_id = config.epochs.get_group_id();
+        let genesis = config.epochs.get_genesis().clone();
+        let (state, governance) = match &recovered.checkpoint {
+            Some(checkpoint) => decode_checkpoint(checkpoint)?,
+            None => (LedgerState::from_group_id(group_id), Governance::new(&genesis)),
+        };
+        let mut epochs = EpochChain::from_genesis(genesis.epoch.clone()).map_err(EpochChainError::from)?;
+        for proof in
+            recovered.epoch_proofs.iter().filter(|proof| proof.closing_header.height <= state.head.height)
+        {
+            epochs.append_proof(proof.clone())?;
+        }
+        let (mut ledger, mut governance) = (Ledger::new(state), Arc::new(governance));
+        let mut newest_certificate = None;
+        for block in replay {
+            let (height, previous) = (block.header.height, ledger.get_head());
+            if height > previous.height {
+                if (height, block.header.parent) != (previous.height + 1, previous.digest) {
+                    return Err(StartError::LogGap { height, previous_height: previous.height });
+                }
+                if let Some(proof) = block.to_epoch_proof() {
+                    epochs.append_proof(Arc::new(proof))?;
+                }
+                Governance::apply_block(&mut governance, &epochs, &block.header, &block.records);
+            }
+            ledger.replay_block(&block);
+            newest_certificate = block.certificate.clone().or(newest_certificate);
+        }
+        for proof in epochs.get_proofs() {
+            config.epochs.append_proof(proof.clone())?;
+        }
+
+        let rejoin =
+            RejoinState::new(Digest::of_value("stockade/start-nonce", &config.seed), recovered.signing_state);
+        let membership = epochs.get_newest().clone();
+        let mut replica = Self {
+            id: config.replica,
+            now,
+            deadline: now.instant,
+            ticked_at: now.instant,
+            outputs: [Output::SetEpochs(epochs.clone())].into(),
+            epochs,
+            governance,
+            lanes: ledger.get_state().lane_tips.iter().map(|&tip| Lane::new(tip)).collect(),
+            recent_batches: Default::default(),
+            peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
+            peer_set: MemberSet::EMPTY,
+            timing: Default::default(),
+            outbox: Default::default(),
+            fetcher: Fetcher::new(u64::from_le_bytes(std::array::from_fn(|index| config.seed[index]))),
+            reporter: Reporter::default(),
+            role: Role::Recovering,
+            is_ready: false,
+            voter: Voter::new(group_id, config.key.clone(), rejoin.get_initial_state().clone()),
+            votes: VoteTable::default(),
+            blocks: BlockStore::default(),
+            pipeline: Pipeline::new(&ledger),
+            certificates: BTreeMap::new(),
+            own_lanes: OwnLanes::new(&config, &membership),
+            complaints: Default::default(),
+            durability: Default::default(),
+            fetching: Default::default(),
+            lane_watch: Default::default(),
+            proposer: Default::default(),
+            suspicion: Default::default(),
+            views: ViewState::default(),
+            repeated_at: now.instant,
+            rejoin,
+            ledger,
+            membership,
+            config,
+        };
+        replica.voter.enter_epoch(replica.membership.epoch.number);
+        replica.reset_view_state();
+        replica.update_peer_set();
+        replica.fetcher.set_demoted(replica.governance.get_demoted());
+        if let Some(certificate) = newest_certificate {
+            replica.record_certificate_statements(&certificate);
+        }
+        for batch in recovered.batches {
+            replica.restore_batch(batch);
+        }
+        let epoch = replica.membership.epoch.number;
+        for proposal in recovered.proposals.into_iter().filter(|proposal| proposal.header.epoch == epoch) {
+            replica.blocks.insert_proposal(proposal, |_| false);
+        }
+        Ok(replica)
+    }
+
+    pub(super) fn create_checkpoint(&self) -> Checkpoint {
+        let state = encode(&(CHECKPOINT_VERSION, self.ledger.get_state(), self.governance.as_ref()));
+        Checkpoint {
+            height: self.ledger.get_head().height,
+            replay_from_height: self.ledger.get_replay_height(),
+            state: state.into(),
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Sends and receives status datagrams, which carry votes, adverts and standing requests.
+//!
+//! Rationale: packets dominate CPU, so adverts and repetitions ride on the datagrams that votes need anyway. Only
+//! a link that loses frames gets extra datagrams, which make a loss cost milliseconds instead of a round trip.
+
+use std::time::Duration;
+
+use stockade_types::{Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, ReplicaId};
+
+use super::Replica;
+use crate::{
+    Role,
+    wire::{Control, Frame, MAX_LANE_CREDITS, Position, Status, get_advert_identity},
+};
+
+/// The longest wait of a new advert for a datagram with a vote.
+const ADVERT_DELAY: Duration = Duration::from_millis(20);
+/// The interval between the three transmissions of a vote on a lossy link.
+const LOSSY_REPEAT_INTERVAL: Duration = Duration::from_millis(7);
+const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
+/// The leader's silence ends its view, so it is heard more often.
+const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(30);
+/// The interval at which the newest votes and all unordered tips are sent again, whatever was lost before.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
+const STATUS_PREFIX_BYTES: usize = 18 + 61 + 12 + 9 * MAX_LANE_CREDITS;
+const VOTE_BYTES: usize = 138;
+const ADVERT_BYTES: usize = 9;
+
+impl Replica {
+    pub(super) fn get_position(&self) -> Position {
+        let is_live = self.is_in_newest_epoch();
+        Position {
+            epoch: self.membership.epoch.number,
+            view: if is_live { self.voter.get_view() } else { 0 },
+            height: self.ledger.get_head().height,
+            is_voter: self.role == Role::Voter,
+            has_anchor: self.voter.get_anchor(self.get_final_block()).is_some(),
+            next_view: self.views.published_next_view,
+            suspected_until: self.suspicion.suspected_until,
+            is_accusing: self.suspicion.is_accusing(),
+            quorum_round_trip_ms: self.timing.own_round_trip.as_millis() as u16,
+            late_lanes: self.lane_watch.late_lanes,
+        }
+    }
+
+    pub(super) fn send_statuses(&mut self) {
+        let now = self.now.instant;
+        if now - self.repeated_at >= REFRESH_INTERVAL {
+            self.repeated_at = now;
+            self.outbox.retain_adverts(|tip| {
+                self.lanes[tip.lane.to_index()].get_batch(tip.sequence, tip.digest).is_some()
+            });
+            self.outbox.repeat_newest();
+        }
+        let position = self.get_position();
+        let heartbeat =
+            if self.get_leader() == self.id { LEADER_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+        let (version, urgent_version) = (self.outbox.get_version(), self.outbox.get_urgent_version());
+        for peer_id in self.peer_set.iter() {
+            let peer = self.get_peer(peer_id);
+            let Some(link) = &peer.link else { continue };
+            let interval = if link.sent_versions[0] < urgent_version {
+                Duration::ZERO
+            } else if peer.is_lossy(now) && link.sent_versions[2] < urgent_version {
+                LOSSY_REPEAT_INTERVAL
+            } else if link.sent_versions[0] < version {
+                ADVERT_DELAY
+            } else {
+                heartbeat
+            };
+            if self.is_due(link.status_sent_at + interval) {
+                self.send_status(peer_id, position);
+            }
+        }
+    }
+
+    fn send_status(&mut self, peer_id: ReplicaId, position: Position) {
+        let now = self.now.instant;
+        let lane_credits = self.grant_lane_credits(peer_id);
+        let peer = &mut self.peers[peer_id.to_index()];
+        let is_lossy = peer.is_lossy(now);
+        let Some(link) = &mut peer.link else { return };
+        let [last_version, second_version, third_version] = link.sent_versions;
+        let (vote_version, advert_version) =
+            if is_lossy { (third_version, second_version) } else { (last_version, last_version) };
+        let votes = self.outbox.get_votes_after(vote_version, peer.position.height);
+
+        let mut due_adverts: Vec<_> = self.outbox.get_adverts_after(advert_version).collect();
+        let capacity =
+            (MAX_DATAGRAM_FRAME_BYTES - STATUS_PREFIX_BYTES - votes.len() * VOTE_BYTES) / ADVERT_BYTES;
+        let mut further_adverts = Vec::new();
+        if due_adverts.len() > capacity {
+            // Repetitions are dropped first; first transmissions that do not fit go in further datagrams.
+            due_adverts.sort_unstable_by_key(|item| std::cmp::Reverse(item.0));
+            further_adverts = due_adverts.split_off(capacity);
+            further_adverts.retain(|item| item.0 > last_version);
+        }
+        let create_status =
+            |lane_credits: &Vec<(LaneId, u64)>, votes, tips: &[&(u64, stockade_types::LaneTip)]| {
+                let adverts = tips.iter().map(|(_, tip)| {
+                    link.adverts.create_advert(tip.lane.0, tip.sequence, &get_advert_identity(tip))
+                });
+                Status { position, lane_credits: lane_credits.clone(), votes, adverts: adverts.collect() }
+            };
+        let further_statuses =
+            further_adverts.chunks((MAX_DATAGRAM_FRAME_BYTES - STATUS_PREFIX_BYTES) / ADVERT_BYTES);
+        let statuses: Vec<_> = std::iter::once(create_status(&lane_credits, votes, &due_adverts))
+            .chain(further_statuses.map(|tips| create_status(&lane_credits, Vec::new(), tips)))
+            .collect();
+        link.sent_versions = [self.outbox.get_version(), last_version, second_version];
+        link.status_sent_at = now;
+        let credit = link.credit.get_header(now);
+        if !statuses.into_iter().all(|status| self.send_control(peer_id, Control::Status(status))) {
+            self.send_frame(peer_id, Channel::Datagram, Frame::Credit(credit).encode());
+        }
+        if is_lossy {
+            self.is_due(now + LOSSY_REPEAT_INTERVAL);
+        }
+    }
+
+    pub(super) fn handle_status(&mut self, peer_id: ReplicaId, serial: u64, status: Status) {
+        let Status { mut position, lane_credits, votes, adverts } = status;
+        let peer = &mut self.peers[peer_id.to_index()];
+        let Some(link) = &mut peer.link else { return };
+        peer.heard_at = Some(self.now.instant);
+        for advert in adverts {
+            let lane = LaneId(advert.slot);
+            // An advert from before the owner's incarnation names a batch that its holder has since dropped.
+            if self.lane_watch.incarnations[lane.get_owner().to_index()]
+                .is_some_and(|incarnation| incarnation <= position.epoch)
+            {
+                link.adverts.insert_advert(advert);
+                self.lane_watch.note_advert(&self.lanes[lane.to_index()], advert);
+            }
+        }
+        if serial > link.status_serial {
+            link.status_serial = serial;
+            if position.epoch == peer.position.epoch {
+                position.next_view = position.next_view.max(peer.position.next_view);
+            }
+            self.views.has_news |= (position.next_view, position.suspected_until, position.epoch)
+                != (peer.position.next_view, peer.position.suspected_until, peer.position.epoch);
+            peer.position = position;
+            self.update_standing_requests(peer_id, position.epoch, &lane_credits);
+        }
+        for vote in votes {
+            self.record_vote_statement(peer_id, position.epoch, position.view, vote);
+            if self.is_current_member(peer_id, position.epoch) && position.view == self.voter.get_view() {
+                self.insert_vote(peer_id, vote, false);
+            }
+        }
+    }
+}

@@ -1,0 +1,55 @@
+//! The measurements from which the replica derives its timeouts.
+//!
+//! Invariant: `f` members cannot raise a round-trip estimate above the largest value of an honest member.
+
+use std::time::Duration;
+
+use stockade_consensus::select_largest;
+use stockade_types::{Instant, MemberSet, Membership};
+
+use crate::peer::Peer;
+
+const NOISE_HALF_LIFE: Duration = Duration::from_secs(1);
+const MAX_NOISE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(crate) struct Timing {
+    /// The round trip within which this replica reaches a quorum.
+    pub own_round_trip: Duration,
+    /// The larger of `own_round_trip` and the same value of the worst-placed third of the group.
+    pub round_trip: Duration,
+    /// The recent peak of this machine's own delays: syncs, and wake-ups after their deadline.
+    pub noise: Duration,
+    noise_set_at: Instant,
+}
+
+impl Timing {
+    pub fn record_delay(&mut self, now: Instant, delay: Duration) {
+        if now - self.noise_set_at >= NOISE_HALF_LIFE {
+            (self.noise, self.noise_set_at) = (self.noise / 2, now);
+        }
+        if delay > self.noise {
+            (self.noise, self.noise_set_at) = (delay.min(MAX_NOISE), now);
+        }
+    }
+
+    pub fn update_round_trips(
+        &mut self,
+        now: Instant,
+        peers: &[Peer],
+        members: MemberSet,
+        membership: &Membership,
+    ) {
+        let responsive =
+            || members.iter().map(|member| &peers[member.to_index()]).filter(|peer| peer.is_responsive(now));
+        let nearest_first = responsive().map(|peer| std::cmp::Reverse(peer.round_trip));
+        if let Some(round_trip) = select_largest(nearest_first, membership.thresholds.quorum - 1) {
+            self.own_round_trip = round_trip.0;
+        }
+        let reported_ms = select_largest(
+            responsive().map(|peer| peer.position.quorum_round_trip_ms),
+            membership.thresholds.one_honest,
+        );
+        self.round_trip = self.own_round_trip.max(Duration::from_millis(reported_ms.unwrap_or(0).into()));
+    }
+}
