@@ -1,11 +1,16 @@
 //! The replica server: configuration, the event loop that drives the protocol, storage threads and the API.
 
 mod config;
+mod driver;
 mod handle;
+mod history_server;
 mod identity;
+mod node;
 mod setup;
+mod status_log;
 
 pub use config::*;
 pub use handle::*;
 pub use identity::*;
+pub use node::*;
 pub use setup::*;

@@ -1,11 +1,13 @@
 //! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
 
 mod client;
+mod dev;
 mod group_update;
 mod load;
 mod messages;
 mod options;
 mod output;
+mod run;
 mod setup;
 mod status;
 mod verify;
@@ -25,6 +27,12 @@ struct CommandLine {
 
 #[derive(Subcommand)]
 enum Command {
+    Dev(dev::DevArguments),
+    /// Internal to `dev`: deletes its directory once standard input closes
+    #[command(hide = true)]
+    DevCleanup {
+        directory: std::path::PathBuf,
+    },
     Init(setup::InitArguments),
     Keygen(setup::KeygenArguments),
     /// Create or update a group file
@@ -33,6 +41,7 @@ enum Command {
     /// Set up a replica on its own host
     #[command(subcommand, after_help = setup::REPLICA_INIT_EXAMPLE)]
     Replica(ReplicaCommand),
+    Run(run::RunArguments),
     Submit(messages::SubmitArguments),
     Subscribe(messages::SubscribeArguments),
     Status(status::StatusArguments),
@@ -53,6 +62,9 @@ enum ReplicaCommand {
 
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
+        Command::Dev(arguments) => block_on(dev::run_dev(arguments)),
+        Command::DevCleanup { directory } => dev::run_cleanup(&directory),
+        Command::Run(arguments) => run::run_replica(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),

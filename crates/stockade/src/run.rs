@@ -32,7 +32,11 @@ pub fn run_replica(arguments: RunArguments) -> anyhow::Result<()> {
         .log_internal_errors(false)
         .with_max_level(arguments.log_level)
         .with_target(false);
-    if arguments.log_json { subscriber.json().flatten_event(true).init() } else { subscriber.init() }
+    if arguments.log_json {
+        subscriber.json().flatten_event(true).init()
+    } else {
+        subscriber.init()
+    }
     if arguments.stop_on_stdin_close {
         std::thread::spawn(|| {
             wait_for_stdin_close();

@@ -76,7 +76,8 @@ pub async fn audit_logs(client: &Client, receipts: Receipts) -> (u64, Vec<String
         let status = client.get_status(member.replica).await.unwrap_or_default();
         message_count = message_count.max(status["message_count"].as_u64().unwrap_or(0));
     }
-    let mut failures = Vec::from_iter(receipts.conflicting_index.map(|index| format!("two receipts have index {index}")));
+    let mut failures =
+        Vec::from_iter(receipts.conflicting_index.map(|index| format!("two receipts have index {index}")));
     let receipts = Arc::new(receipts);
     let reads = members.iter().cloned().map(|member| {
         let (epochs, receipts) = (epochs.clone(), receipts.clone());

@@ -94,7 +94,11 @@ struct Usage {
 }
 
 impl Usage {
-    fn measure_since(processes: &ReplicaProcesses, started_at: Instant, start_times: &[Option<Duration>]) -> Self {
+    fn measure_since(
+        processes: &ReplicaProcesses,
+        started_at: Instant,
+        start_times: &[Option<Duration>],
+    ) -> Self {
         let pairs = processes.read_cpu_times().into_iter().zip(start_times);
         let used_times = pairs.filter_map(|(end, &start)| end?.checked_sub(start?));
         let cores: Vec<_> = used_times.map(|used| used.div_duration_f64(started_at.elapsed())).collect();
@@ -107,14 +111,20 @@ impl Usage {
 }
 
 /// Writes the group's files. The ports stay reserved until they are written.
-fn create_group(arguments: &DevArguments, processes: &ReplicaProcesses) -> anyhow::Result<(LocalGroup, Vec<PathBuf>)> {
+fn create_group(
+    arguments: &DevArguments,
+    processes: &ReplicaProcesses,
+) -> anyhow::Result<(LocalGroup, Vec<PathBuf>)> {
     arguments.base_port.map(|base_port| check_base_port(base_port, arguments.replicas)).transpose()?;
-    let get_address = |offset| (Ipv4Addr::LOCALHOST, arguments.base_port.map_or(0, |port| port + offset as u16));
+    let get_address =
+        |offset| (Ipv4Addr::LOCALHOST, arguments.base_port.map_or(0, |port| port + offset as u16));
     let (mut specs, mut sockets) = (Vec::new(), Vec::new());
     for index in 0..arguments.replicas {
         let (api_address, peer_address) = (get_address(index), get_address(arguments.replicas + index));
-        let api = TcpListener::bind(api_address).with_context(|| format!("cannot use TCP port {}", api_address.1))?;
-        let peer = UdpSocket::bind(peer_address).with_context(|| format!("cannot use UDP port {}", peer_address.1))?;
+        let api = TcpListener::bind(api_address)
+            .with_context(|| format!("cannot use TCP port {}", api_address.1))?;
+        let peer = UdpSocket::bind(peer_address)
+            .with_context(|| format!("cannot use UDP port {}", peer_address.1))?;
         specs.push(LocalReplicaSpec {
             key: SecretKey::from_seed(generate_seed()),
             peer_listen_address: peer.local_addr()?,
@@ -154,7 +164,10 @@ async fn wait_until_ready(client: &Client, processes: &mut ReplicaProcesses) -> 
             if let Some(exit) = processes.take_exits().into_iter().next() {
                 bail!(exit);
             }
-            ensure!(Instant::now() < deadline, "replica {replica} is not ready after {START_TIMEOUT:?}: {detail}");
+            ensure!(
+                Instant::now() < deadline,
+                "replica {replica} is not ready after {START_TIMEOUT:?}: {detail}"
+            );
             tokio::time::sleep(READY_POLL_INTERVAL).await;
         }
     }
@@ -167,7 +180,10 @@ async fn start_group(arguments: &DevArguments, processes: &mut ReplicaProcesses)
     let mut text = format!("Started {} replicas in {}", arguments.replicas, processes.directory.display());
     for (config, path) in group.configs.iter().zip(&config_paths) {
         let process_id = processes.start_replica(path)?;
-        text += &format!("\n  replica {:<3} http://{}  pid {process_id}", config.replica, config.api_listen_address);
+        text += &format!(
+            "\n  replica {:<3} http://{}  pid {process_id}",
+            config.replica, config.api_listen_address
+        );
     }
     let client = Client::new(group.group_file.epochs, ClientConfig::default());
     client.open_connections();
@@ -191,7 +207,8 @@ pub async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
     let mut signals = StopSignals::install()?;
     // Unlike /tmp, /var/tmp is conventionally on a disk, so syncs are real.
     let default_directory = || std::env::var_os("TMPDIR").unwrap_or("/var/tmp".into()).into();
-    let mut processes = ReplicaProcesses::create_in(&arguments.data_directory.clone().unwrap_or_else(default_directory))?;
+    let mut processes =
+        ReplicaProcesses::create_in(&arguments.data_directory.clone().unwrap_or_else(default_directory))?;
     let client = tokio::select! {
         client = start_group(&arguments, &mut processes) => client?,
         () = signals.wait_for_signal() => bail!("interrupted while the replicas were starting"),
@@ -210,10 +227,16 @@ pub async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
         let receipts = receipts.clone();
         let record_outcome = move |MessageOutcome { outcome, .. }: &MessageOutcome| {
             if let Ok(saved) = &outcome.result {
-                receipts.lock().expect("recording does not panic").record_receipt(saved.index, saved.message_id);
+                receipts
+                    .lock()
+                    .expect("recording does not panic")
+                    .record_receipt(saved.index, saved.message_id);
             }
         };
-        Some(measure_load(&client, rate, &arguments.workload, &mut signals, record_outcome, handle_progress).await?)
+        Some(
+            measure_load(&client, rate, &arguments.workload, &mut signals, record_outcome, handle_progress)
+                .await?,
+        )
     } else {
         let end = tokio::time::sleep(arguments.workload.duration_s.unwrap_or(Duration::MAX));
         tokio::pin!(end);
@@ -240,9 +263,23 @@ pub async fn run_dev(arguments: DevArguments) -> anyhow::Result<()> {
         result = audit_logs(&client, receipts) => result,
         () = signals.wait_for_signal() => bail!("interrupted before the logs were compared"),
     };
-    failed_checks.extend(audit_failures.into_iter().chain(processes.take_exits()).chain(processes.stop_replicas()));
-    let DevArguments { replicas: replica_count, rate: rate_per_s, workload: Workload { payload_bytes, .. }, .. } = arguments;
-    let report = DevReport { replica_count, rate_per_s, payload_bytes, load, usage, checked_message_count, failed_checks };
+    failed_checks
+        .extend(audit_failures.into_iter().chain(processes.take_exits()).chain(processes.stop_replicas()));
+    let DevArguments {
+        replicas: replica_count,
+        rate: rate_per_s,
+        workload: Workload { payload_bytes, .. },
+        ..
+    } = arguments;
+    let report = DevReport {
+        replica_count,
+        rate_per_s,
+        payload_bytes,
+        load,
+        usage,
+        checked_message_count,
+        failed_checks,
+    };
     arguments.format.print_result(&report, report.format_text())?;
     ensure!(report.failed_checks.is_empty(), "checks failed:\n{}", report.failed_checks.join("\n"));
     Ok(())

@@ -56,9 +56,15 @@ impl ReplicaProcesses {
     pub fn create_in(parent_directory: &Path) -> anyhow::Result<Self> {
         let directory = fs::create_dir_all(parent_directory)
             .and_then(|()| tempfile::Builder::new().prefix(DIRECTORY_PREFIX).tempdir_in(parent_directory))
-            .with_context(|| format!("cannot create a directory in --data-directory {}", parent_directory.display()))?;
+            .with_context(|| {
+                format!("cannot create a directory in --data-directory {}", parent_directory.display())
+            })?;
         let (reader, writer) = io::pipe()?;
-        let cleanup = create_command("dev-cleanup")?.arg(directory.path()).stdin(reader).stdout(Stdio::null()).spawn()?;
+        let cleanup = create_command("dev-cleanup")?
+            .arg(directory.path())
+            .stdin(reader)
+            .stdout(Stdio::null())
+            .spawn()?;
         Ok(Self { directory: directory.keep(), replicas: Vec::new(), cleanup, cleanup_pipe: Some(writer) })
     }
 
@@ -144,7 +150,10 @@ impl Drop for ReplicaProcesses {
         self.stop_replicas();
         self.cleanup_pipe = None;
         if let Err(error) = self.cleanup.wait() {
-            print_progress(format_args!("cannot wait for the deletion of {}: {error}", self.directory.display()));
+            print_progress(format_args!(
+                "cannot wait for the deletion of {}: {error}",
+                self.directory.display()
+            ));
         }
     }
 }

@@ -1,0 +1,248 @@
+//! The event loop: one thread that connects a [`Protocol`] to the transport, storage and the API.
+//!
+//! Invariant: the loop never waits for a disk or a client. When storage or the API falls behind, it refuses
+//! submissions and takes no other input, which peers cannot distinguish from a paused process.
+//! Memory: the bounds of the storage and API queues, plus the output of one iteration.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock, mpsc},
+    time::{self, Duration, SystemTime},
+};
+
+use stockade_replica::{Admission, Input, Output, Protocol};
+use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
+use stockade_transport::{Event, PeerConfig, Transport, Waker};
+use stockade_types::{EpochChain, Instant, Member, Now, ReplicaId};
+
+use crate::{
+    DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
+    history_server::{HistoryResponse, HistoryServer},
+    status_log::StatusLog,
+};
+
+const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
+const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A peer is read at the base quota for this long after its last offence.
+const THROTTLE_DURATION: Duration = Duration::from_secs(600);
+
+/// Input from other threads. Each source has a bounded number outstanding.
+pub(crate) enum Notification {
+    Storage(StorageEvent),
+    History(HistoryResponse),
+    Stop(Result<(), NodeError>),
+}
+
+#[derive(Clone)]
+pub(crate) struct Notifier {
+    pub sender: mpsc::Sender<Notification>,
+    /// Set once the transport exists; the loop reads earlier notifications in its first iteration.
+    pub waker: Arc<OnceLock<Waker>>,
+}
+
+impl Notifier {
+    pub fn send_notification(&self, notification: Notification) {
+        if self.sender.send(notification).is_ok()
+            && let Some(waker) = self.waker.get()
+        {
+            waker.wake();
+        }
+    }
+}
+
+/// Maps the operating system's clocks to the protocol's.
+#[derive(Clone, Copy)]
+pub(crate) struct Clock {
+    pub origin: time::Instant,
+}
+
+impl Clock {
+    pub fn get_now(self) -> Now {
+        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        Now { instant: Instant(0) + self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+    }
+
+    fn to_system_instant(self, instant: Instant) -> time::Instant {
+        self.origin + (instant - Instant(0))
+    }
+}
+
+pub(crate) struct Driver<P> {
+    pub protocol: P,
+    pub clock: Clock,
+    pub transport: Transport,
+    pub writer: Writer,
+    pub history: HistoryServer,
+    pub api: DriverHandle,
+    pub notifications: mpsc::Receiver<Notification>,
+    pub epochs: EpochChain,
+    pub state: DriverState,
+}
+
+#[derive(Default)]
+pub(crate) struct DriverState {
+    peers: Vec<Member>,
+    throttle_expiries: BTreeMap<ReplicaId, Instant>,
+    is_space_low: bool,
+    snapshot_deadline: Instant,
+    status_log: StatusLog,
+}
+
+impl<P: Protocol> Driver<P> {
+    /// Runs until a stop request or a failure of storage or the API.
+    pub fn run_event_loop(mut self) -> Result<(), NodeError> {
+        loop {
+            let now = self.clock.get_now();
+            // Link changes come first, so that no frame meant for one link is sent on the next.
+            while let Some(event) = self.transport.poll_event() {
+                self.handle_transport_event(now, event);
+            }
+            while let Ok(notification) = self.notifications.try_recv() {
+                match notification {
+                    Notification::Storage(event) => self.handle_storage_event(now, event)?,
+                    Notification::History(response) => {
+                        self.history.send_response(&mut self.transport, response)
+                    }
+                    Notification::Stop(result) => return result,
+                }
+            }
+            if self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full() {
+                self.wait_for_queues(now);
+                continue;
+            }
+            self.handle_submissions(now, true);
+            self.protocol.make_progress(now);
+            while let Some(output) = self.protocol.poll_output() {
+                self.execute_output(now, output);
+            }
+            let history_deadline = self.history.start_reads(now.instant, &self.transport);
+            self.transport.flush(time::Instant::now());
+            if now.instant >= self.state.snapshot_deadline {
+                self.publish_snapshot(now);
+                self.release_throttled_peers(now);
+            }
+            let deadline = self.protocol.get_deadline().min(self.state.snapshot_deadline);
+            let deadline = history_deadline.map_or(deadline, |history| history.min(deadline));
+            self.transport.wait(self.clock.to_system_instant(deadline));
+        }
+    }
+
+    fn wait_for_queues(&mut self, now: Now) {
+        // A refusal is itself an event, so submissions stay in their own bounded queue while that one is full.
+        if !self.api.is_event_queue_full() {
+            self.handle_submissions(now, false);
+        }
+        self.state.status_log.log_back_pressure(now, self.writer.get_queued_bytes());
+        self.transport.flush(time::Instant::now());
+        std::thread::sleep(BACK_PRESSURE_POLL_INTERVAL);
+    }
+
+    fn handle_storage_event(&mut self, now: Now, event: StorageEvent) -> Result<(), NodeError> {
+        match event {
+            StorageEvent::Synced { token } => self.protocol.handle_input(now, Input::Synced { token }),
+            StorageEvent::SpaceLow(is_space_low) => {
+                self.state.is_space_low = is_space_low;
+                self.protocol.handle_input(now, Input::SpaceLow(is_space_low));
+            }
+            StorageEvent::Failed(error) => return Err(NodeError::StorageFailed(error)),
+        }
+        Ok(())
+    }
+
+    fn handle_transport_event(&mut self, now: Now, event: Event) {
+        if let Event::Connected { peer, .. } | Event::Disconnected { peer } = event {
+            self.history.reset_link(peer);
+        }
+        let input = match event {
+            Event::Connected { peer, link_key } => Input::Connected { peer, link_key },
+            Event::Disconnected { peer } => Input::Disconnected { peer },
+            Event::RoundTrip { peer, rtt } => Input::RoundTrip { peer, round_trip: rtt },
+            Event::Frame { peer, bytes, .. } => Input::Frame { peer, frame: bytes },
+        };
+        self.protocol.handle_input(now, input);
+    }
+
+    fn handle_submissions(&mut self, now: Now, has_capacity: bool) {
+        for submission in self.api.take_submissions() {
+            match submission {
+                Submission::Messages { token, messages } => {
+                    let admissions = messages.into_iter().map(|message| match has_capacity {
+                        true => (message.get_id(), self.protocol.submit_message(now, message)),
+                        false => {
+                            (message.get_id(), Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER })
+                        }
+                    });
+                    self.api.push_event(NodeEvent::Admissions { token, admissions: admissions.collect() });
+                }
+                Submission::Record { record, reply } => {
+                    // The send fails if the client has disconnected, which does not retract the record.
+                    reply.send(self.protocol.submit_record(now, record)).ok();
+                }
+            }
+        }
+    }
+
+    fn execute_output(&mut self, now: Now, output: Output) {
+        match output {
+            Output::Send { peer, channel, frame } => {
+                self.transport.send_frame(peer, channel, frame);
+            }
+            Output::Append(record) => self.writer.append(record),
+            Output::Sync { token, signing_state } => self.writer.sync(token, signing_state),
+            Output::ServeHistory { peer, request_id, request } => {
+                self.history.queue_request(peer, request_id, request)
+            }
+            Output::Deliver(block) => self.api.push_event(NodeEvent::Delivered(block)),
+            Output::SetEpochs(epochs) => {
+                self.epochs = epochs;
+                self.publish_snapshot(now);
+            }
+            Output::SetPeers(peers) => self.set_peers(peers),
+            Output::Throttle { peer } => {
+                if self.state.throttle_expiries.insert(peer, now.instant + THROTTLE_DURATION).is_none() {
+                    tracing::warn!(%peer, "peer violated the protocol and is read at the base quota");
+                    self.transport.set_throttled(peer, true);
+                }
+            }
+        }
+    }
+
+    fn set_peers(&mut self, peers: Vec<Member>) {
+        let configs = peers.iter().map(|member| PeerConfig {
+            id: member.replica,
+            public_key: member.public_key.0,
+            address: member.peer_address.clone(),
+        });
+        self.transport.set_peers(&configs.collect::<Vec<_>>());
+        // A member that replaces another does not inherit its throttle.
+        for previous in &self.state.peers {
+            if !peers.iter().any(|member| member.public_key == previous.public_key)
+                && self.state.throttle_expiries.remove(&previous.replica).is_some()
+            {
+                self.transport.set_throttled(previous.replica, false);
+            }
+        }
+        self.state.peers = peers;
+    }
+
+    fn release_throttled_peers(&mut self, now: Now) {
+        for (peer, _) in self.state.throttle_expiries.extract_if(.., |_, expiry| *expiry <= now.instant) {
+            self.transport.set_throttled(peer, false);
+        }
+    }
+
+    fn publish_snapshot(&mut self, now: Now) {
+        let get_link = |peer: &Member| Some((peer.replica, self.transport.get_peer_stats(peer.replica)?));
+        let snapshot = NodeSnapshot {
+            status: self.protocol.get_status(now),
+            epochs: self.epochs.clone(),
+            governance: self.protocol.get_governance().clone(),
+            links: self.state.peers.iter().filter_map(get_link).collect(),
+            is_space_low: self.state.is_space_low,
+        };
+        self.state.status_log.log_changes(now, &snapshot);
+        self.api.set_snapshot(snapshot);
+        self.state.snapshot_deadline = now.instant + SNAPSHOT_INTERVAL;
+    }
+}

@@ -1,0 +1,169 @@
+//! Starts and stops one replica process: storage, transport, the API runtime and the event loop.
+//!
+//! Invariant: every check of configuration, identity, directory and ports precedes the first signature.
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    path::PathBuf,
+    sync::{Arc, mpsc},
+    time,
+};
+
+use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
+use stockade_storage::{Reader, Storage, StorageError};
+use stockade_transport::{Transport, TransportConfig, TransportError};
+use stockade_types::{EpochChainError, FORMAT_VERSION};
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::{
+    ConfigError, EventReceiver, IdentityError, NodeConfig, NodeHandle, NodeSnapshot, create_handles,
+    driver::{Clock, Driver, DriverState, Notification, Notifier},
+    generate_seed,
+    history_server::HistoryServer,
+    identity::{check_member_key, read_key_and_group},
+};
+
+/// Threads for the API's reads of stored history.
+const MAX_READ_THREADS: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+pub enum NodeError {
+    #[error(transparent)]
+    Config(#[from] ConfigError),
+    #[error(transparent)]
+    Identity(#[from] IdentityError),
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Transport(#[from] TransportError),
+    #[error(transparent)]
+    Start(#[from] StartError),
+    #[error("the log in {data_directory} contradicts group file {group_file}: {cause}")]
+    EpochConflict { data_directory: PathBuf, group_file: PathBuf, cause: EpochChainError },
+    #[error("cannot listen on api_listen_address {address}: {cause}")]
+    ApiListen { address: SocketAddr, cause: io::Error },
+    #[error("cannot start a thread or a signal handler: {0}")]
+    Thread(#[from] io::Error),
+    #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
+    StorageFailed(StorageError),
+    #[error("the API server failed: {0}")]
+    Api(String),
+}
+
+/// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails.
+///
+/// `wrap_replica` lets a program put its own [`Protocol`] around the started replica.
+pub fn run_node<P: Protocol>(
+    config: &NodeConfig,
+    wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
+) -> Result<(), NodeError> {
+    config.validate()?;
+    let (key, mut epochs) = read_key_and_group(config)?;
+    // Opening creates a missing directory and binds it to the key, so a wrong key must be refused first.
+    let key_check = check_member_key(config, &key, &epochs);
+    if !config.data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+        key_check?;
+    }
+
+    let (sender, notifications) = mpsc::channel();
+    let notifier = Notifier { sender, waker: Arc::default() };
+    let storage_config = config.to_storage_config(key.get_public_key());
+    let Storage { recovered, replay, writer, reader } = stockade_storage::open(&storage_config, {
+        let notifier = notifier.clone();
+        move |event| notifier.send_notification(Notification::Storage(event))
+    })?;
+    for proof in &recovered.epoch_proofs {
+        epochs.append_proof(proof.clone()).map_err(|cause| NodeError::EpochConflict {
+            data_directory: config.data_directory.clone(),
+            group_file: config.group_file.clone(),
+            cause,
+        })?;
+    }
+    check_member_key(config, &key, &epochs)?;
+
+    let address = config.api_listen_address;
+    let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
+    let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
+    let history = HistoryServer::start(reader.clone(), &limits, notifier.clone())?;
+    let transport = Transport::bind(TransportConfig {
+        local_id: config.replica,
+        secret_key: key.to_seed(),
+        group_id: config.group_id.0,
+        protocol_version: FORMAT_VERSION.into(),
+        listen_address: config.peer_listen_address,
+        limits,
+    })?;
+    let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
+
+    let replica_config = ReplicaConfig {
+        replica: config.replica,
+        key,
+        epochs: epochs.clone(),
+        seed: generate_seed(),
+        uplink_bytes_per_s: config.uplink_bytes_per_s,
+    };
+    let clock = Clock { origin: time::Instant::now() };
+    let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, replay)?;
+    let protocol = wrap_replica(replica, &replica_config);
+
+    let snapshot = NodeSnapshot {
+        status: protocol.get_status(clock.get_now()),
+        epochs: epochs.clone(),
+        governance: protocol.get_governance().clone(),
+        links: Vec::new(),
+        is_space_low: false,
+    };
+    let height = snapshot.status.height;
+    let (node, events, api) = create_handles(snapshot, Some(waker));
+    let runtime = start_api(config, listener, node, events, reader, notifier)?;
+    tracing::info!(
+        replica = %config.replica,
+        group_id = %config.group_id,
+        peer_listen_address = %config.peer_listen_address,
+        api_listen_address = %config.api_listen_address,
+        height,
+        "started"
+    );
+    let state = DriverState::default();
+    let result = Driver { protocol, clock, transport, writer, history, api, notifications, epochs, state }
+        .run_event_loop();
+    runtime.shutdown_background();
+    result.inspect(|()| tracing::info!("stopped"))
+}
+
+/// Starts the API server and the signal handlers. Both end the event loop through `notifier`.
+fn start_api(
+    config: &NodeConfig,
+    listener: TcpListener,
+    node: NodeHandle,
+    events: EventReceiver,
+    reader: Reader,
+    notifier: Notifier,
+) -> io::Result<tokio::runtime::Runtime> {
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(config.api_thread_count.get())
+        .max_blocking_threads(MAX_READ_THREADS)
+        .thread_name("api")
+        .enable_all()
+        .build()?;
+    let _context = runtime.enter();
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let server = runtime.spawn(async move {
+        let (_resources, mut events) = ((listener, node, reader), events);
+        while events.receive_events().await.is_some() {}
+        io::Result::Ok(())
+    });
+    runtime.spawn(async move {
+        let result = tokio::select! {
+            _ = terminate.recv() => Ok(()),
+            _ = interrupt.recv() => Ok(()),
+            exit = server => match exit {
+                Ok(result) => result.map_err(|error| NodeError::Api(error.to_string())),
+                Err(error) => Err(NodeError::Api(error.to_string())),
+            },
+        };
+        notifier.send_notification(Notification::Stop(result));
+    });
+    Ok(runtime)
+}

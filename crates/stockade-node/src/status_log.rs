@@ -1,0 +1,87 @@
+//! Logs changes of the replica's status.
+//!
+//! Invariant: whatever peers do, the status is compared at most once per [`COMPARE_INTERVAL`] and each comparison
+//! writes a bounded number of lines. A replica in a steady state writes none.
+
+use std::time::Duration;
+
+use stockade_replica::ReplicaStatus;
+use stockade_types::{Instant, Now};
+
+use crate::NodeSnapshot;
+
+const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
+/// For conditions that persist or can alternate: catch-up, links, suspicion and back pressure.
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// A smaller distance from the certified height is normal pipelining.
+const CATCH_UP_LAG_BLOCKS: u64 = 100;
+
+#[derive(Default)]
+pub(crate) struct StatusLog {
+    compared: Option<ReplicaStatus>,
+    is_space_low: bool,
+    next_comparison: Instant,
+    /// The time and the delivered height of the last progress check.
+    progress: Option<(Instant, u64)>,
+    disconnected: Vec<usize>,
+    next_back_pressure_line: Instant,
+}
+
+impl StatusLog {
+    pub fn log_changes(&mut self, now: Now, snapshot: &NodeSnapshot) {
+        if now.instant < self.next_comparison {
+            return;
+        }
+        self.next_comparison = now.instant + COMPARE_INTERVAL;
+        let status = &snapshot.status;
+        let &ReplicaStatus { role, is_ready, epoch, view, leader, height, .. } = status;
+        let previous = self.compared.replace(status.clone());
+        if previous.as_ref().is_none_or(|previous| (previous.role, previous.is_ready) != (role, is_ready)) {
+            tracing::info!(?role, is_ready, height, "role changed");
+        }
+        if previous.is_none_or(|previous| (previous.epoch, previous.view) != (epoch, view)) {
+            let member_count = snapshot.epochs.get_newest().members.len();
+            tracing::info!(epoch, view, %leader, member_count, height, "entered view");
+        }
+        match (std::mem::replace(&mut self.is_space_low, snapshot.is_space_low), snapshot.is_space_low) {
+            (false, true) => tracing::warn!("disk space is low or max_disk_bytes is reached; replying busy"),
+            (true, false) => tracing::info!("disk space is available again"),
+            _ => {}
+        }
+        self.log_progress(now, status);
+    }
+
+    fn log_progress(&mut self, now: Now, status: &ReplicaStatus) {
+        let &ReplicaStatus { height, certified_height, .. } = status;
+        let (previous_instant, previous_height) = *self.progress.get_or_insert((now.instant, height));
+        let elapsed = now.instant - previous_instant;
+        if elapsed < PROGRESS_INTERVAL {
+            return;
+        }
+        self.progress = Some((now.instant, height));
+        if certified_height.saturating_sub(height) > CATCH_UP_LAG_BLOCKS {
+            let blocks_per_s = (height.saturating_sub(previous_height) as f64 / elapsed.as_secs_f64()) as u64;
+            tracing::info!(height, certified_height, blocks_per_s, "catching up");
+        }
+        if let Some(reason) = &status.suspicion {
+            tracing::warn!(leader = %status.leader, reason, "suspecting the leader");
+        }
+        let disconnected: Vec<_> = status
+            .peers
+            .iter()
+            .filter(|peer| !peer.is_connected)
+            .map(|peer| peer.replica.to_index())
+            .collect();
+        if disconnected != self.disconnected {
+            tracing::info!(?disconnected, peer_count = status.peers.len(), "links changed");
+            self.disconnected = disconnected;
+        }
+    }
+
+    pub fn log_back_pressure(&mut self, now: Now, storage_queue_bytes: usize) {
+        if now.instant >= self.next_back_pressure_line {
+            self.next_back_pressure_line = now.instant + PROGRESS_INTERVAL;
+            tracing::warn!(storage_queue_bytes, "storage or the API is behind; input is paused");
+        }
+    }
+}
