@@ -78,7 +78,8 @@ pub struct Limits {
     pub max_udp_payload_bytes: u16,
     /// Under load, sockets are polled once per `tick` instead of once per packet.
     pub tick: Duration,
-    /// Stream senders slow down when the round trip exceeds its minimum by more than this.
+    /// Repair, bulk and sync streams slow down when the round trip exceeds its minimum by more than this;
+    /// control and batch streams at four times this.
     pub max_queue_delay: Duration,
     /// A link ends when the peer acknowledges nothing for this long.
     pub idle_timeout: Duration,

@@ -304,7 +304,6 @@ impl Link {
         if self.monitor.record_rtt(sample, now) {
             let stats = connection.stats();
             let totals = PathTotals {
-                sent_bytes: stats.udp_tx.bytes,
                 acknowledged_bytes: self.session.acknowledged_bytes.load(Relaxed),
                 lost_bytes: stats.path.lost_bytes,
                 lost_packets: stats.path.lost_packets,
@@ -435,7 +434,7 @@ impl Link {
         stats.lost_packets += path.lost_packets - self.reported_lost_packets;
         self.reported_lost_packets = path.lost_packets;
         stats.udp_payload_bytes = path.current_mtu;
-        stats.pacing_bytes_per_s = self.pacer.get_bytes_per_s();
+        stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
         let acknowledged_bytes = self.session.acknowledged_bytes.load(Relaxed);
         if acknowledged_bytes > self.progress.0 {

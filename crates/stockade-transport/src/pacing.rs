@@ -1,18 +1,23 @@
 //! Delay-based congestion control of stream writes, for one link or for the whole uplink.
 //!
 //! Invariant: datagrams never wait for it. The rate falls when the lowest round trip of a whole round exceeds the
-//! path's minimum by `max_queue_delay`, or when loss is far above random loss. Control and batch frames may use
-//! [`URGENT_RATE_FACTOR`] times the rate, so the other streams yield first and one noisy round costs them nothing.
+//! path's minimum by `max_queue_delay`, or when loss is far above random loss. Control and batch frames have
+//! their own rate, with a higher threshold, so the background streams yield first and keep a minimum rate.
+//! Measurements: `journal/transport-congestion.md`.
 
 use std::time::{Duration, Instant};
 
 use crate::{Limits, token_bucket::TokenBucket};
 
 pub(crate) const MIN_ROUND: Duration = Duration::from_millis(25);
-const URGENT_RATE_FACTOR: f64 = 3.0;
+/// Scales the delay threshold and the minimum rate of the urgent streams.
+const URGENT_FACTOR: u32 = 4;
+const BASE_GAIN_PER_RTT: f64 = 0.01;
+/// Long enough to pass the previous congested rate at the base gain.
+const SLOW_PROBE_RTT_COUNT: f64 = 20.0;
 const URGENT_BURST: Duration = Duration::from_millis(25);
 const MIN_URGENT_BURST_BYTES: f64 = 256.0 * 1024.0;
-const MIN_PACED_BURST_BYTES: f64 = 8.0 * 1024.0;
+const MIN_BACKGROUND_BURST_BYTES: f64 = 8.0 * 1024.0;
 /// Unlimited configurations start here, so that a few decreases reach any real capacity.
 const MAX_BYTES_PER_S: f64 = 2.5e9;
 /// The minimum round trip covers this many periods, so it follows a longer route within 8 s.
@@ -25,12 +30,69 @@ pub(crate) struct Round {
     pub duration: Duration,
     pub base_rtt: Duration,
     pub queue_delay: Duration,
-    pub sent_bytes_per_s: f64,
+
     pub delivered_bytes_per_s: f64,
     pub has_heavy_loss: bool,
 }
 
 pub(crate) struct Pacer {
+    urgent: RateController,
+    background: RateController,
+}
+
+impl Pacer {
+    /// Starts at `max_bytes_per_s`: the configured rate is trusted until the path contradicts it.
+    pub fn new(min_bytes_per_s: f64, max_bytes_per_s: u64, limits: &Limits, now: Instant) -> Self {
+        let max_bytes_per_s = (max_bytes_per_s as f64).min(MAX_BYTES_PER_S);
+        let create_controller = |factor: u32, burst_duration, min_burst_bytes| RateController {
+            bytes_per_s: max_bytes_per_s,
+            min_bytes_per_s: (f64::from(factor) * min_bytes_per_s).min(max_bytes_per_s / 4.0),
+            max_bytes_per_s,
+            congested_bytes_per_s: max_bytes_per_s,
+            max_queue_delay: factor * limits.max_queue_delay,
+            previous_queue_delay: Duration::ZERO,
+            hold_until: now,
+            probe_rtt_count: 0.0,
+            round_bytes: 0,
+            is_limiting: false,
+            burst_duration,
+            min_burst_bytes,
+            bucket: TokenBucket::new(max_bytes_per_s, burst_duration, min_burst_bytes, now),
+        };
+        let background_burst = (2 * limits.tick).max(Duration::from_millis(4));
+        Self {
+            urgent: create_controller(URGENT_FACTOR, URGENT_BURST, MIN_URGENT_BURST_BYTES),
+            background: create_controller(1, background_burst, MIN_BACKGROUND_BURST_BYTES),
+        }
+    }
+
+    pub fn get_background_bytes_per_s(&self) -> u64 {
+        self.background.bytes_per_s as u64
+    }
+
+    fn select_controller(&mut self, is_urgent: bool) -> &mut RateController {
+        if is_urgent { &mut self.urgent } else { &mut self.background }
+    }
+
+    pub fn get_available_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
+        self.select_controller(is_urgent).bucket.get_tokens(now)
+    }
+
+    pub fn charge_bytes(&mut self, size_bytes: usize, is_urgent: bool, now: Instant) {
+        let controller = self.select_controller(is_urgent);
+        controller.bucket.charge(size_bytes as f64);
+        controller.round_bytes += size_bytes;
+        controller.is_limiting |= controller.bucket.get_tokens(now) < controller.bucket.get_burst() / 4.0;
+    }
+
+    pub fn handle_round(&mut self, round: &Round, now: Instant) {
+        let urgent_bytes_per_s = self.urgent.round_bytes as f64 / round.duration.as_secs_f64();
+        self.urgent.handle_round(round, round.delivered_bytes_per_s, now);
+        self.background.handle_round(round, round.delivered_bytes_per_s - urgent_bytes_per_s, now);
+    }
+}
+
+struct RateController {
     bytes_per_s: f64,
     min_bytes_per_s: f64,
     max_bytes_per_s: f64,
@@ -40,57 +102,20 @@ pub(crate) struct Pacer {
     previous_queue_delay: Duration,
     /// Until then, measurements still reflect the rate before the last decrease.
     hold_until: Instant,
-    /// Round trips spent probing above `congested_bytes_per_s`.
+    /// Round trips spent probing since the last decrease.
     probe_rtt_count: f64,
+    round_bytes: usize,
+    /// The rate, not the application, limited the writes of this round.
     is_limiting: bool,
-    paced_burst: Duration,
-    paced: TokenBucket,
-    urgent: TokenBucket,
+    burst_duration: Duration,
+    min_burst_bytes: f64,
+    bucket: TokenBucket,
 }
 
-impl Pacer {
-    /// Starts at `max_bytes_per_s`: the configured rate is trusted until the path contradicts it.
-    pub fn new(min_bytes_per_s: f64, max_bytes_per_s: u64, limits: &Limits, now: Instant) -> Self {
-        let rate = (max_bytes_per_s as f64).min(MAX_BYTES_PER_S);
-        let paced_burst = (2 * limits.tick).max(Duration::from_millis(4));
-        Self {
-            bytes_per_s: rate,
-            min_bytes_per_s: min_bytes_per_s.min(rate / 4.0),
-            max_bytes_per_s: rate,
-            congested_bytes_per_s: rate,
-            max_queue_delay: limits.max_queue_delay,
-            previous_queue_delay: Duration::ZERO,
-            hold_until: now,
-            probe_rtt_count: 0.0,
-            is_limiting: false,
-            paced_burst,
-            paced: TokenBucket::new(rate, paced_burst, MIN_PACED_BURST_BYTES, now),
-            urgent: TokenBucket::new(URGENT_RATE_FACTOR * rate, URGENT_BURST, MIN_URGENT_BURST_BYTES, now),
-        }
-    }
-
-    pub fn get_bytes_per_s(&self) -> u64 {
-        self.bytes_per_s as u64
-    }
-
-    pub fn get_available_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
-        let paced_bytes = self.paced.get_tokens(now);
-        let urgent_bytes = self.urgent.get_tokens(now);
-        if is_urgent { urgent_bytes } else { paced_bytes }
-    }
-
-    pub fn charge_bytes(&mut self, size_bytes: usize, is_urgent: bool, now: Instant) {
-        let mut paced_cost = size_bytes as f64;
-        if is_urgent {
-            self.urgent.charge(paced_cost);
-            // The debt is bounded, so that the other streams resume soon after an urgent burst.
-            paced_cost = paced_cost.min(self.paced.get_tokens(now) + self.urgent.get_burst()).max(0.0);
-        }
-        self.paced.charge(paced_cost);
-        self.is_limiting |= self.paced.get_tokens(now) < self.paced.get_burst() / 4.0;
-    }
-
-    pub fn handle_round(&mut self, round: &Round, now: Instant) {
+impl RateController {
+    /// `capacity_bytes_per_s` is what the path delivered, less the traffic of higher priority.
+    fn handle_round(&mut self, round: &Round, capacity_bytes_per_s: f64, now: Instant) {
+        let written_bytes_per_s = std::mem::take(&mut self.round_bytes) as f64 / round.duration.as_secs_f64();
         let is_limiting = std::mem::take(&mut self.is_limiting);
         let previous_queue_delay = std::mem::replace(&mut self.previous_queue_delay, round.queue_delay);
         if now < self.hold_until {
@@ -99,47 +124,44 @@ impl Pacer {
         let feedback_delay = round.base_rtt + round.queue_delay + MIN_ROUND;
         if round.queue_delay > self.max_queue_delay || round.has_heavy_loss {
             let is_draining = round.queue_delay < previous_queue_delay.mul_f64(0.9) && !round.has_heavy_loss;
-            if !is_draining && round.sent_bytes_per_s > self.min_bytes_per_s / 2.0 {
-                self.decrease_rate(round, feedback_delay);
-                self.hold_until = now + feedback_delay.min(Duration::from_secs(1));
+            if is_draining || written_bytes_per_s < self.min_bytes_per_s / 2.0 {
+                return;
             }
+            // The delivery rate measures the path only if this sender offered a substantial load.
+            if 8.0 * written_bytes_per_s >= self.bytes_per_s {
+                self.bytes_per_s = self.bytes_per_s.min(capacity_bytes_per_s.max(self.bytes_per_s / 8.0));
+            }
+            self.congested_bytes_per_s = self.bytes_per_s;
+            self.probe_rtt_count = 0.0;
+            self.bytes_per_s *= (1.0 - round.queue_delay.div_duration_f64(feedback_delay)).clamp(0.5, 0.85);
+            self.hold_until = now + feedback_delay.min(Duration::from_secs(1));
         } else {
             let rtt_count = round.duration.div_duration_f64(feedback_delay).min(1.0);
-            self.increase_rate(rtt_count, is_limiting);
+            self.increase_rate(rtt_count, is_limiting && round.queue_delay < self.max_queue_delay / 2);
         }
         self.bytes_per_s = self.bytes_per_s.clamp(self.min_bytes_per_s, self.max_bytes_per_s);
-        self.paced.set_rate(self.bytes_per_s, self.paced_burst, MIN_PACED_BURST_BYTES);
-        self.urgent.set_rate(URGENT_RATE_FACTOR * self.bytes_per_s, URGENT_BURST, MIN_URGENT_BURST_BYTES);
+        self.bucket.set_rate(self.bytes_per_s, self.burst_duration, self.min_burst_bytes);
     }
 
-    fn decrease_rate(&mut self, round: &Round, feedback_delay: Duration) {
-        // The delivery rate measures the path only if this sender offered a substantial load.
-        if 8.0 * round.sent_bytes_per_s >= self.bytes_per_s {
-            self.bytes_per_s = self.bytes_per_s.min(round.delivered_bytes_per_s);
-        }
-        self.congested_bytes_per_s = self.bytes_per_s;
-        self.probe_rtt_count = 0.0;
-        self.bytes_per_s *= (1.0 - round.queue_delay.div_duration_f64(feedback_delay)).clamp(0.5, 0.85);
-    }
-
-    /// Returns quickly to just below the congested rate, then probes with a gain that grows while it succeeds.
-    fn increase_rate(&mut self, rtt_count: f64, is_limiting: bool) {
+    /// Returns quickly to just below the congested rate, crosses it slowly, and accelerates if no queue forms.
+    fn increase_rate(&mut self, rtt_count: f64, is_probing: bool) {
         let recovery_bytes_per_s = 0.9 * self.congested_bytes_per_s;
         if self.bytes_per_s < recovery_bytes_per_s {
             self.bytes_per_s = (self.bytes_per_s * (1.0 + rtt_count)).min(recovery_bytes_per_s);
-        } else if is_limiting {
-            self.probe_rtt_count += rtt_count;
-            self.bytes_per_s *= 1.0 + rtt_count * (0.01 * self.probe_rtt_count).min(0.5);
-        } else {
-            self.bytes_per_s *= 1.0 + rtt_count * 0.01;
+            return;
         }
+        let mut gain_per_rtt = BASE_GAIN_PER_RTT;
+        if is_probing {
+            self.probe_rtt_count += rtt_count;
+            gain_per_rtt += (0.02 * (self.probe_rtt_count - SLOW_PROBE_RTT_COUNT)).clamp(0.0, 0.5);
+        }
+        self.bytes_per_s *= 1.0 + rtt_count * gain_per_rtt;
     }
 }
 
 /// Cumulative counters of a link.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PathTotals {
-    pub sent_bytes: u64,
     pub acknowledged_bytes: u64,
     pub lost_bytes: u64,
     pub lost_packets: u64,
@@ -195,13 +217,13 @@ impl PathMonitor {
         let start = std::mem::replace(&mut self.round_start_totals, totals);
         let base_rtt = self.period_rtts.into_iter().fold(Duration::MAX, Duration::min);
         let delivered_bytes = totals.acknowledged_bytes - start.acknowledged_bytes;
-        let get_rate = |size_bytes: u64| size_bytes as f64 / duration.as_secs_f64();
+
         self.last_round = Round {
             duration,
             base_rtt,
             queue_delay: std::mem::replace(&mut self.round_rtt, Duration::MAX).saturating_sub(base_rtt),
-            sent_bytes_per_s: get_rate(totals.sent_bytes - start.sent_bytes),
-            delivered_bytes_per_s: get_rate(delivered_bytes),
+
+            delivered_bytes_per_s: delivered_bytes as f64 / duration.as_secs_f64(),
             has_heavy_loss: totals.lost_packets - start.lost_packets >= 8
                 && 8 * (totals.lost_bytes - start.lost_bytes) > delivered_bytes,
         };

@@ -15,6 +15,8 @@ const PACKET_COST: f64 = 512.0;
 const FRAME_COST: f64 = 64.0;
 /// The debt that one read of coalesced packets can cause.
 const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
+/// A flood is then read in batches, which costs less per packet.
+const MIN_READ_PAUSE: Duration = Duration::from_millis(25);
 const READ_BURST: Duration = Duration::from_secs(2);
 const READ_BYTES_BURST: Duration = Duration::from_millis(200);
 const SEND_BURST: Duration = Duration::from_millis(50);
@@ -62,8 +64,7 @@ impl ReadQuota {
 
     /// Returns when an exhausted quota admits several packets again.
     pub fn get_resume_time(&mut self, now: Instant) -> Instant {
-        let bytes_delay = self.bytes.get_refill_delay(FULL_PACKET_BYTES, now);
-        now + bytes_delay.max(self.work.get_refill_delay(4.0 * PACKET_COST, now))
+        now + MIN_READ_PAUSE + self.bytes.get_refill_delay(0.0, now).max(self.work.get_refill_delay(0.0, now))
     }
 
     pub fn charge_packets(&mut self, packet_count: usize, size_bytes: usize) {

@@ -145,7 +145,7 @@ impl Scheduler {
         if link_count >= MIN_LINKS_FOR_MEDIAN && rounds.len() > link_count / 2 {
             rounds.sort_unstable_by_key(|round| std::cmp::Reverse(round.queue_delay));
             uplink_round.queue_delay = rounds[link_count / 2].queue_delay;
-            uplink_round.sent_bytes_per_s = rounds.iter().map(|round| round.sent_bytes_per_s).sum();
+
             uplink_round.delivered_bytes_per_s = rounds.iter().map(|round| round.delivered_bytes_per_s).sum();
             rounds.sort_unstable_by_key(|round| round.base_rtt);
             uplink_round.base_rtt = rounds[rounds.len() / 2].base_rtt;

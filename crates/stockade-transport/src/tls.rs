@@ -43,6 +43,7 @@ impl Identity {
         #[allow(deprecated)]
         let provider = CryptoProvider {
             cipher_suites: vec![ring::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            kx_groups: vec![ring::kx_group::X25519],
             ..ring::default_provider()
         };
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, &config.secret_key].concat());
