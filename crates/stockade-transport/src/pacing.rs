@@ -128,12 +128,14 @@ impl RateController {
                 return;
             }
             // The delivery rate measures the path only if this sender offered a substantial load.
-            if 8.0 * written_bytes_per_s >= self.bytes_per_s {
-                self.bytes_per_s = self.bytes_per_s.min(capacity_bytes_per_s.max(self.bytes_per_s / 8.0));
-            }
-            self.congested_bytes_per_s = self.bytes_per_s;
+            self.congested_bytes_per_s = if 8.0 * written_bytes_per_s >= self.bytes_per_s {
+                capacity_bytes_per_s.max(self.bytes_per_s / 8.0)
+            } else {
+                self.bytes_per_s
+            };
             self.probe_rtt_count = 0.0;
-            self.bytes_per_s *= (1.0 - round.queue_delay.div_duration_f64(feedback_delay)).clamp(0.5, 0.85);
+            let drain_factor = (1.0 - round.queue_delay.div_duration_f64(feedback_delay)).clamp(0.5, 0.85);
+            self.bytes_per_s = self.bytes_per_s.min(drain_factor * self.congested_bytes_per_s);
             self.hold_until = now + feedback_delay.min(Duration::from_secs(1));
         } else {
             let rtt_count = round.duration.div_duration_f64(feedback_delay).min(1.0);
