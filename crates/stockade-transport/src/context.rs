@@ -1,6 +1,6 @@
 //! State that all members' links share.
 
-use std::{collections::VecDeque, net::SocketAddr};
+use std::{collections::VecDeque, net::SocketAddr, time::Instant};
 
 use stockade_types::ReplicaId;
 
@@ -21,6 +21,8 @@ pub(crate) struct Context {
     pub packet_buffer: Vec<u8>,
     pub uplink: TokenBucket,
     pub unadvertised_handshakes: TokenBucket,
+    /// Pays for replies to unadvertised addresses, so that an impostor cannot spend a member's quota.
+    pub unadvertised_sends: SendQuota,
 }
 
 /// The resources of one member that outlive its links.
@@ -35,6 +37,24 @@ pub(crate) struct Account {
 impl Account {
     pub fn get_socket_to(&self, address: SocketAddr) -> Option<&Socket> {
         self.socket.as_ref().filter(|socket| socket.is_connected_to(address))
+    }
+
+    /// Returns whether a packet outside the link may be sent to `destination`.
+    pub fn can_send_to(&mut self, destination: SocketAddr, context: &mut Context, now: Instant) -> bool {
+        match self.get_socket_to(destination) {
+            Some(_) => self.send_quota.is_available(now),
+            None => context.unadvertised_sends.is_available(now),
+        }
+    }
+
+    /// Sends a handshake or closing packet from `context.packet_buffer`.
+    pub fn send_setup_packet(&mut self, destination: SocketAddr, context: &mut Context) {
+        if self.get_socket_to(destination).is_some() {
+            self.send_packets(destination, None, context);
+        } else if !context.packet_buffer.is_empty() {
+            context.listen_socket.send(destination, &context.packet_buffer, None);
+            context.unadvertised_sends.charge_send(context.packet_buffer.len());
+        }
     }
 
     /// Sends `context.packet_buffer` and charges it to the member and the uplink.

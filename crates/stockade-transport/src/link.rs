@@ -5,6 +5,7 @@
 
 use std::{
     collections::VecDeque,
+    net::SocketAddr,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -281,7 +282,10 @@ impl Link {
     }
 
     /// Counts an arriving packet, and returns whether it must be acknowledged at once.
-    pub fn count_input(&mut self, size_bytes: usize) -> bool {
+    pub fn count_input(&mut self, source: SocketAddr, size_bytes: usize) -> bool {
+        if source != self.session.connection.remote_address() {
+            return false;
+        }
         self.unacknowledged_input_bytes += size_bytes;
         let is_ack_due = self.unacknowledged_input_bytes >= ACK_INTERVAL_BYTES;
         if is_ack_due {

@@ -30,7 +30,7 @@ impl MemoryBound {
         let reordered_bytes = limits.window_bytes * 5 / 2;
         // Parity shards add at most half to the data shards of incomplete frames.
         let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
-        let connection_bytes = CONNECTION_STATE_BYTES + CRYPTO_BUFFER_BYTES + DATAGRAM_BUFFER_BYTES;
+        let connection_bytes = CONNECTION_STATE_BYTES + CRYPTO_BUFFER_BYTES;
         let queue_bytes: usize = (STREAM_CHANNELS.into_iter().chain([Channel::Protected]))
             .map(|channel| limits.queue_bytes + limits.get_max_frame_bytes(channel))
             .sum();
@@ -38,6 +38,7 @@ impl MemoryBound {
             receive_bytes_per_peer: get_max_partial_bytes(limits)
                 + reordered_bytes
                 + shard_bytes
+                + DATAGRAM_BUFFER_BYTES
                 + (1 + HANDSHAKE_SLOT_COUNT) * connection_bytes,
             send_bytes_per_peer: queue_bytes + limits.window_bytes + DATAGRAM_BUFFER_BYTES,
         }

@@ -152,7 +152,7 @@ impl Peer {
             // Without a response, the packet was only a late one of a closed connection.
             Err(_) if context.packet_buffer.is_empty() => {}
             Err(error) => {
-                self.account.send_packets(source, None, context);
+                self.account.send_setup_packet(source, context);
                 self.log_failure(HANDSHAKE_FAILURE, &error, now);
             }
         }
@@ -164,7 +164,7 @@ impl Peer {
     }
 
     pub fn handle_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
-        let is_ack_due = self.link.as_mut().is_some_and(|link| link.count_input(packet.len()));
+        let is_ack_due = self.link.as_mut().is_some_and(|link| link.count_input(source, packet.len()));
         match self.endpoint.route_packet(source, packet, is_ack_due, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
@@ -203,7 +203,11 @@ impl Peer {
                 _ => {}
             }
         }
-        let connection = &handshake.session.connection;
+        let connection = &mut handshake.session.connection;
+        if !is_adopted {
+            // Each buffered datagram would keep its whole packet allocated.
+            while connection.datagrams().recv().is_some() {}
+        }
         let mut link_key = [0; 16];
         if is_adopted
             && !connection.is_handshaking()
@@ -265,12 +269,12 @@ impl Peer {
         }
         let connection = &mut handshake.session.connection;
         connection.handle_timeout(now);
-        while self.account.send_quota.is_available(now) {
+        while self.account.can_send_to(connection.remote_address(), context, now) {
             context.packet_buffer.clear();
             let Some(transmit) = connection.poll_transmit(now, 1, &mut context.packet_buffer) else {
                 return Some(connection.poll_timeout().map_or(expiry, |timeout| timeout.min(expiry)));
             };
-            self.account.send_packets(transmit.destination, None, context);
+            self.account.send_setup_packet(transmit.destination, context);
         }
         Some(now)
     }
@@ -301,7 +305,7 @@ impl Peer {
     fn close_session(&mut self, session: Session, context: &mut Context, now: Instant) {
         let destination = session.connection.remote_address();
         self.endpoint.close_session(session, now, &mut context.packet_buffer);
-        self.account.send_packets(destination, None, context);
+        self.account.send_setup_packet(destination, context);
     }
 
     /// Logs at most one line per member and [`MIN_LOG_INTERVAL`]. The cause may hold a peer's text, so it is escaped.

@@ -21,7 +21,7 @@ use crate::{
     peer::Peer,
     poller::Poller,
     quic::parse_sender,
-    quota::{ReadQuota, create_handshake_quota},
+    quota::{ReadQuota, SendQuota, create_handshake_quota},
     scheduler::{Scheduler, create_budget},
     socket::Socket,
     tls::Identity,
@@ -38,6 +38,8 @@ const READ_COST_BYTES: usize = 1024;
 const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
 /// Reads per socket double in each turn of a pass, up to this count.
 const MAX_READS_PER_TURN: usize = 32;
+/// A socket's turn also ends after this much input.
+const MAX_TURN_BYTES: usize = 96 * 1024;
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
 /// The links of one replica to all other members.
@@ -100,6 +102,7 @@ impl Transport {
                 events: VecDeque::new(),
                 packet_buffer: Vec::new(),
                 uplink: create_budget(limits.uplink_bytes_per_s, now),
+                unadvertised_sends: SendQuota::new(&limits, now),
                 unadvertised_handshakes: create_handshake_quota(handshakes_per_s, now),
                 limits,
             },
@@ -214,9 +217,13 @@ impl Transport {
         let mut read_count = 1;
         while !ready_tokens.is_empty() {
             for token in &ready_tokens {
+                let max_pass_bytes = self.last_pass_bytes + MAX_TURN_BYTES;
                 for _ in 0..read_count {
                     let Some(size_bytes) = self.read_socket(*token, now) else { break };
                     self.last_pass_bytes += size_bytes + READ_COST_BYTES;
+                    if self.last_pass_bytes >= max_pass_bytes {
+                        break;
+                    }
                 }
             }
             if self.last_pass_bytes >= MAX_PASS_BYTES || read_count == MAX_READS_PER_TURN {

@@ -7,7 +7,7 @@ use stockade_transport::{Limits, MemoryBound};
 use stockade_types::{Channel, ReplicaId};
 
 use crate::{
-    group::{Group, create_frame},
+    group::{Group, Replica, create_config, create_frame},
     relay::Conditions,
 };
 
@@ -168,5 +168,25 @@ fn malformed_packets_from_a_stranger_leave_the_link_intact() {
 #[test]
 fn default_receive_memory_of_forty_members_is_bounded() {
     let size_bytes = MemoryBound::get_group_receive_bytes(&Limits::default(), 40, 13);
-    assert!(size_bytes < 132 << 20, "{size_bytes}");
+    assert!(size_bytes < 125 << 20, "{size_bytes}");
+}
+
+#[test]
+fn impostor_handshakes_do_not_spend_the_members_quota_or_end_its_link() {
+    let limits = Limits { max_udp_payload_bytes: 1200, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], None);
+    group.run_for(Duration::from_millis(100), |_| {});
+    let (link_key, before) = (group.replicas[0].link_keys[1], group.get_stats(0, 1));
+    let mut config = create_config(1, &create_unlimited());
+    config.secret_key = [99; 32];
+    group.replicas.push(Replica::bind(config));
+    for _ in 0..40 {
+        group.replicas[2].transport.set_peers(&[]);
+        group.replicas[2].transport.set_peers(&group.members);
+        group.run_for(Duration::from_millis(5), |_| {});
+    }
+    let after = group.get_stats(0, 1);
+    // The replies to 20 accepted handshakes are at least 24,000 bytes.
+    assert!(after.sent_bytes - before.sent_bytes < 10_000 && after.quota_drops == 0, "{after:?}");
+    assert_eq!(group.replicas[0].link_keys[1], link_key);
 }
