@@ -1,0 +1,56 @@
+//! Tells a changing subset of the members false heights, views, suspicions, round trips and late lanes.
+
+use std::time::Duration;
+
+use stockade_replica::wire::{Control, Frame};
+use stockade_types::{Instant, MemberSet};
+
+use super::{Context, Outgoing, Strategy, edit_frame};
+
+#[derive(Default)]
+pub(super) struct MisstatePosition {
+    victims: MemberSet,
+    /// One bit per field.
+    false_fields: u8,
+    excess: u64,
+    next_change: Instant,
+}
+
+impl Strategy for MisstatePosition {
+    fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
+        let frame = edit_frame(outgoing.frame, |frame| {
+            let Frame::Control { body: Control::Status(status), .. } = frame else { return };
+            let position = &mut status.position;
+            let (view, excess) = (position.view, self.excess);
+            for field in (0..8)
+                .filter(|field| self.victims.contains(outgoing.peer) && self.false_fields >> field & 1 == 1)
+            {
+                match field {
+                    0 => position.height = position.height.saturating_add(excess),
+                    1 => position.next_view = view.saturating_add(excess),
+                    2 => {
+                        (position.suspected_until, position.is_accusing) = (view.saturating_add(excess), true)
+                    }
+                    3 => position.quorum_round_trip_ms = u16::MAX,
+                    4 => position.late_lanes = context.get_honest_members(),
+                    5 => status.votes.clear(),
+                    6 => status.lane_credits.clear(),
+                    _ => status
+                        .adverts
+                        .iter_mut()
+                        .for_each(|advert| advert.sequence = advert.sequence.wrapping_add(excess as u32)),
+                }
+            }
+        });
+        context.send_frame(Outgoing { frame, ..outgoing });
+    }
+
+    fn make_progress(&mut self, context: &mut Context) {
+        if context.now.instant >= self.next_change {
+            self.victims = context.draw_victims() | context.draw_victims();
+            let rng = &mut context.identity.rng;
+            (self.false_fields, self.excess) = (rng.u8(..), [1, 1, 2, 1000, u64::MAX][rng.usize(..5)]);
+            self.next_change = context.now.instant + Duration::from_millis(100 << rng.u8(..10));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Invariants over the outputs of honest hosts, one file each. Liveness is in `recovery.rs`.
+
+mod accountability;
+mod agreement;
+mod delivery;
+mod durability;
+mod signing;
+
+use std::{collections::BTreeSet, fmt};
+
+pub(crate) use durability::check_receipts;
+use stockade_replica::Output;
+use stockade_types::{EpochChain, Instant, LogRecord};
+
+use crate::{HostId, driver::Host};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Invariant {
+    /// Honest replicas deliver one certified chain of blocks.
+    Agreement,
+    /// Receipts verify, and the data of a final block is synced on two honest disks.
+    Durability,
+    /// Each valid, ordered message has exactly one index, and indexes are dense.
+    ExactlyOnce,
+    /// Each signature is covered by synced state before it is sent, and no honest key equivocates.
+    Signing,
+    /// No honest replica blames, throttles, disconnects or removes an honest one.
+    Accountability,
+    /// The group recovers within 30 s of a heal.
+    Liveness,
+    /// A seed determines its execution.
+    Determinism,
+    /// A replica respects the contract with its driver, and does not panic.
+    Contract,
+}
+
+#[derive(Clone, thiserror::Error)]
+#[error("{invariant:?} violated: {message}{context}")]
+pub struct Violation {
+    pub invariant: Invariant,
+    pub message: String,
+    /// The seed, the simulated time and the state of each host.
+    pub context: String,
+}
+
+impl Violation {
+    pub(crate) fn new(invariant: Invariant, message: String) -> Self {
+        Self { invariant, message, context: String::new() }
+    }
+}
+
+impl fmt::Debug for Violation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}
+
+/// Returns a violation of the named invariant unless the condition holds.
+macro_rules! require {
+    ($condition:expr, $invariant:ident, $($message:tt)+) => {
+        if !$condition {
+            return Err($crate::Violation::new($crate::Invariant::$invariant, format!($($message)+)));
+        }
+    };
+}
+pub(crate) use require;
+
+pub(crate) struct Checkers {
+    pub history: agreement::History,
+    pub delivery: delivery::DeliveryChecker,
+    pub accountability: accountability::AccountabilityChecker,
+    signing: signing::SigningChecker,
+    /// Hosts whose disk was erased or restored.
+    pub hosts_with_lost_data: BTreeSet<HostId>,
+}
+
+impl Checkers {
+    pub fn new(epochs: EpochChain) -> Self {
+        Self {
+            history: agreement::History::new(epochs),
+            delivery: Default::default(),
+            accountability: Default::default(),
+            signing: Default::default(),
+            hosts_with_lost_data: BTreeSet::new(),
+        }
+    }
+
+    pub fn check_output(
+        &mut self,
+        hosts: &[Host],
+        host: HostId,
+        time: Instant,
+        output: &Output,
+    ) -> Result<(), Violation> {
+        let disk = &hosts[host].disk;
+        match output {
+            Output::Append(LogRecord::Final(block)) => {
+                durability::check_final_append(host, disk, block)?;
+                if self.history.record_block(host, time, block)? {
+                    let membership = self.history.get_membership(block)?;
+                    self.delivery.record_block(membership, disk, block)?;
+                    durability::check_replication(hosts, &self.hosts_with_lost_data, block)?;
+                }
+            }
+            Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,
+            Output::Send { frame, .. } => {
+                self.signing.check_frame(host, &hosts[host], &self.history.epochs, frame)?
+            }
+            _ => {}
+        }
+        self.accountability.check_output(hosts, host, &self.history.epochs, output)
+    }
+}

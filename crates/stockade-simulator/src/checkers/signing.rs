@@ -1,0 +1,191 @@
+//! Reads the signed statements out of every frame that an honest host sends.
+//!
+//! Invariants: the synced signing state covers a statement when it is first sent; a key signs one digest per slot,
+//! also across crashes and lost disks; and a report covers the key's earlier commit votes and ends its old views.
+
+use std::collections::HashMap;
+
+use bytes::Bytes;
+use stockade_consensus::{Phase, Report};
+use stockade_replica::wire::{Control, Frame, Status};
+use stockade_types::{Batch, BlockRef, Digest, EpochChain, LaneId, Proposal, PublicKey, SigningState};
+
+use super::require;
+use crate::{HostId, Invariant, Violation, driver::Host};
+
+/// What a key may sign only one digest for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Slot {
+    Vote { is_commit: bool, epoch: u64, view: u64, height: u64 },
+    Batch { lane: LaneId, incarnation: u64, sequence: u64 },
+}
+
+/// What one key has sent.
+#[derive(Default)]
+struct Signer {
+    digests: HashMap<Slot, Digest>,
+    highest_commit: Option<BlockRef>,
+    /// Epoch and view of the newest report.
+    reported_view: (u64, u64),
+    /// Most frames are sent to every peer in a row, and need to be checked only once.
+    last_frame: Bytes,
+}
+
+#[derive(Default)]
+pub(crate) struct SigningChecker {
+    signers: HashMap<PublicKey, Signer>,
+}
+
+impl SigningChecker {
+    pub fn check_frame(
+        &mut self,
+        host_id: HostId,
+        host: &Host,
+        epochs: &EpochChain,
+        frame: &Bytes,
+    ) -> Result<(), Violation> {
+        let signer = self.signers.entry(host.public_key).or_default();
+        if signer.last_frame.as_ptr_range() == frame.as_ptr_range() {
+            return Ok(());
+        }
+        signer.last_frame = frame.clone();
+        let synced = &host.disk.signing_state.clone().unwrap_or_default();
+        let frame = Frame::decode(frame.clone()).map_err(|_| {
+            Violation::new(Invariant::Contract, format!("host {host_id} sent a malformed frame"))
+        })?;
+        let mut check = FrameCheck { host, epochs, signer, synced };
+        check.check_frame(frame).map_err(|violation| Violation {
+            message: format!("host {host_id} {}; its synced state is {synced:?}", violation.message),
+            ..violation
+        })
+    }
+}
+
+struct FrameCheck<'a> {
+    host: &'a Host,
+    epochs: &'a EpochChain,
+    signer: &'a mut Signer,
+    synced: &'a SigningState,
+}
+
+impl FrameCheck<'_> {
+    fn check_frame(&mut self, frame: Frame) -> Result<(), Violation> {
+        match frame {
+            Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
+            Frame::Control { body: Control::Report(report), .. } => self.check_report(&report),
+            Frame::Proposal(proposal) => self.check_proposal(&proposal),
+            Frame::Batch(encoding) => self.check_batch(encoding),
+            // A response does not name its kind, and history holds only statements that were sent before.
+            Frame::Response { body: Some(body), .. } => match borsh::from_slice::<Vec<Proposal>>(&body) {
+                Ok(proposals) => proposals.iter().try_for_each(|proposal| self.check_proposal(proposal)),
+                Err(_) => {
+                    let encodings = borsh::from_slice::<Vec<Bytes>>(&body).unwrap_or_default();
+                    encodings.into_iter().try_for_each(|encoding| self.check_batch(encoding))
+                }
+            },
+            Frame::Control { .. } | Frame::Response { .. } | Frame::Credit(_) => Ok(()),
+        }
+    }
+
+    /// Returns whether the statement is new.
+    fn record_statement(&mut self, slot: Slot, digest: Digest) -> Result<bool, Violation> {
+        let previous = self.signer.digests.insert(slot, digest);
+        require!(
+            previous.is_none_or(|previous| previous == digest),
+            Signing,
+            "signed {previous:?} and {digest:?} for {slot:?}"
+        );
+        Ok(previous.is_none())
+    }
+
+    fn check_status(&mut self, Status { position, votes, .. }: &Status) -> Result<(), Violation> {
+        let next_view = self.synced.leave_view.map_or(0, |view| view + 1).max(self.synced.view);
+        require!(
+            position.next_view == 0 || (position.epoch, position.next_view) <= (self.synced.epoch, next_view),
+            Signing,
+            "sent an unsynced leave vote in {position:?}"
+        );
+        votes.iter().try_for_each(|vote| {
+            self.check_vote(vote.phase, vote.to_block_ref(position.epoch, position.view))
+        })
+    }
+
+    fn check_vote(&mut self, phase: Phase, block: BlockRef) -> Result<(), Violation> {
+        let (BlockRef { epoch, view, height, digest }, is_commit) = (block, phase == Phase::Commit);
+        if !self.record_statement(Slot::Vote { is_commit, epoch, view, height }, digest)? {
+            return Ok(());
+        }
+        let prepared = self.synced.prepared.as_ref().map(|certificate| certificate.block);
+        let covered = if is_commit { prepared } else { self.synced.last_prepare };
+        require!(
+            epoch < self.synced.epoch || Some(block) <= covered,
+            Signing,
+            "sent an unsynced {phase:?} of {block:?}"
+        );
+        if is_commit {
+            let reported_view = self.signer.reported_view;
+            require!(
+                (epoch, view) >= reported_view,
+                Signing,
+                "committed {block:?} after its report for {reported_view:?}"
+            );
+            self.signer.highest_commit = self.signer.highest_commit.max(Some(block));
+        }
+        Ok(())
+    }
+
+    fn check_report(&mut self, report: &Report) -> Result<(), Violation> {
+        let statement = report.to_statement();
+        let view = (statement.epoch, statement.view);
+        require!(view <= (self.synced.epoch, self.synced.view), Signing, "sent the unsynced {statement:?}");
+        let commit = self
+            .signer
+            .highest_commit
+            .filter(|block| block.epoch == statement.epoch && block.view < statement.view);
+        require!(commit <= statement.prepared, Signing, "sent {statement:?} after committing {commit:?}");
+        self.signer.reported_view = self.signer.reported_view.max(view);
+        Ok(())
+    }
+
+    fn is_own_key(&self, epoch: u64) -> bool {
+        let member = self
+            .epochs
+            .get_membership(epoch)
+            .and_then(|membership| membership.epoch.get_member(self.host.replica));
+        member.is_some_and(|member| member.public_key == self.host.public_key)
+    }
+
+    fn check_proposal(&mut self, proposal: &Proposal) -> Result<(), Violation> {
+        let block = proposal.to_block_ref();
+        let leader =
+            self.epochs.get_membership(block.epoch).map(|membership| membership.get_leader(block.view));
+        if leader == Some(self.host.replica) && self.is_own_key(block.epoch) {
+            self.check_vote(Phase::Prepare, block)
+        } else {
+            Ok(())
+        }
+    }
+
+    fn check_batch(&mut self, encoding: Bytes) -> Result<(), Violation> {
+        let is_own = Batch::decode_header(&encoding).is_ok_and(|header| {
+            header.lane.get_owner() == self.host.replica && self.is_own_key(header.incarnation)
+        });
+        let Some(batch) = is_own.then(|| Batch::decode(self.epochs.get_group_id(), encoding).ok()).flatten()
+        else {
+            return Ok(());
+        };
+        let (lane, incarnation, sequence) =
+            (batch.header.lane, batch.header.incarnation, batch.header.sequence);
+        if self.record_statement(Slot::Batch { lane, incarnation, sequence }, batch.digest)? {
+            let is_covered = self.synced.incarnation == Some(incarnation)
+                && self.synced.lane_tips.iter().any(|tip| tip.lane == lane && tip.sequence >= sequence);
+            require!(
+                is_covered && self.host.disk.is_batch_synced(batch.digest),
+                Signing,
+                "sent the unsynced {:?}",
+                batch.header
+            );
+        }
+        Ok(())
+    }
+}

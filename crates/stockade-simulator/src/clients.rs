@@ -1,0 +1,233 @@
+//! Clients that submit, retry and collect receipts.
+//!
+//! Invariant: a request ends only with a verified receipt from an honest host, with an index that the agreed log
+//! confirms, or by expiring.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::Arc,
+    time::Duration,
+};
+
+use stockade_replica::Admission;
+use stockade_types::{DeliveredBlock, Digest, Instant, MAX_PAYLOAD_BYTES, Message, Now};
+
+use crate::{
+    HostId, Simulation, Violation,
+    checkers::{check_receipts, require},
+    driver::Work,
+    event::Event,
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_LARGE_PAYLOAD_BYTES: usize = 16 << 10;
+
+/// The acknowledgement of a request.
+#[derive(Clone, Copy, Debug)]
+pub struct Completion {
+    pub submitted_at: Instant,
+    pub latency: Duration,
+    /// The host of the first submission.
+    pub entry: HostId,
+    pub index: u64,
+}
+
+pub(crate) struct Request {
+    pub message: Message,
+    pub submitted_at: Instant,
+    pub entry: HostId,
+    /// Retries go to `entry` only.
+    pub is_pinned: bool,
+}
+
+pub(crate) struct Clients {
+    rng: fastrand::Rng,
+    request_count: usize,
+    pub pending: BTreeMap<usize, Request>,
+    pub completions: BTreeMap<usize, Completion>,
+    pub refusal_count: u64,
+    /// The requests that wait at a host for a message id. Never iterated in order.
+    waiting: HashMap<(HostId, Digest), BTreeSet<usize>>,
+    /// The blocks that each host has delivered since its last certified block.
+    uncertified_blocks: BTreeMap<HostId, Vec<Arc<DeliveredBlock>>>,
+}
+
+impl Clients {
+    pub fn new(rng: fastrand::Rng) -> Self {
+        Self {
+            rng,
+            request_count: 0,
+            pending: BTreeMap::new(),
+            completions: BTreeMap::new(),
+            refusal_count: 0,
+            waiting: HashMap::new(),
+            uncertified_blocks: BTreeMap::new(),
+        }
+    }
+
+    pub fn disconnect_host(&mut self, host: HostId) {
+        self.waiting.retain(|&(waiting_host, _), _| waiting_host != host);
+        self.uncertified_blocks.remove(&host);
+    }
+
+    fn complete_request(&mut self, now: Instant, request_index: usize, index: u64) {
+        if let Some(Request { submitted_at, entry, .. }) = self.pending.remove(&request_index) {
+            let completion = Completion { submitted_at, latency: now - submitted_at, entry, index };
+            self.completions.insert(request_index, completion);
+        }
+    }
+}
+
+impl Simulation {
+    /// Returns a unique message that expires after `lifetime`.
+    pub fn create_message(&mut self, payload_bytes: usize, lifetime: Duration) -> Message {
+        let nonce = self.clients.rng.u128(..).to_le_bytes();
+        let expires_at_ms = self.get_unix_ms() + lifetime.as_millis() as u64;
+        Message::new(self.get_epochs().get_group_id(), &nonce, expires_at_ms, &vec![nonce[0]; payload_bytes])
+            .expect("payload_bytes is at most MAX_PAYLOAD_BYTES")
+    }
+
+    /// Submits `message` to `entry`, and retries there until it is acknowledged or expires. Returns the index of
+    /// the request.
+    pub fn submit_message(&mut self, entry: HostId, message: Message) -> usize {
+        self.start_request(Request { message, submitted_at: self.events.now, entry, is_pinned: true })
+    }
+
+    pub fn get_completion(&self, request_index: usize) -> Option<Completion> {
+        self.clients.completions.get(&request_index).copied()
+    }
+
+    pub fn get_completion_count(&self) -> usize {
+        self.clients.completions.len()
+    }
+
+    pub fn set_message_rate(&mut self, messages_per_s: f64) {
+        self.config.load.messages_per_s = messages_per_s;
+    }
+
+    /// Returns two thirds of the longest lifetime that the group accepts.
+    pub(crate) fn get_default_lifetime(&self) -> Duration {
+        Duration::from_millis(self.config.parameters.max_lifetime_ms / 3 * 2)
+    }
+
+    fn start_request(&mut self, request: Request) -> usize {
+        let request_index = self.clients.request_count;
+        self.clients.request_count += 1;
+        self.push_work(request.entry, Work::Submission { request_index });
+        self.clients.pending.insert(request_index, request);
+        self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::Retry { request_index });
+        request_index
+    }
+
+    pub(crate) fn generate_message(&mut self) {
+        let load = self.config.load.clone();
+        let rng = &mut self.clients.rng;
+        if load.messages_per_s <= 0.0 {
+            return self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::NewMessage);
+        }
+        let gap = Duration::from_secs_f64(-(1.0 - rng.f64()).ln() / load.messages_per_s);
+        self.events.schedule_event(self.events.now + gap, Event::NewMessage);
+        let payload_bytes = if rng.f64() < load.large_probability {
+            // The exponent exceeds 7 for some draws, so that the maximum size is exercised.
+            ((MIN_LARGE_PAYLOAD_BYTES as f64 * (rng.f64() * 7.3).exp2()) as usize).min(MAX_PAYLOAD_BYTES)
+        } else {
+            load.payload_bytes
+        };
+        let is_duplicated = rng.f64() < load.duplicate_probability;
+        let short_lifetime =
+            (rng.f64() < load.short_lifetime_probability).then(|| Duration::from_millis(rng.u64(..1000)));
+        let message =
+            self.create_message(payload_bytes, short_lifetime.unwrap_or(self.get_default_lifetime()));
+        for _ in 0..=usize::from(is_duplicated) {
+            let entry = self.choose_entry(load.zipf_exponent);
+            let submitted_at = self.events.now;
+            self.start_request(Request { message: message.clone(), submitted_at, entry, is_pinned: false });
+        }
+    }
+
+    fn choose_entry(&mut self, zipf_exponent: f64) -> HostId {
+        let uses_hostile_entries = self.config.load.uses_hostile_entries;
+        let candidates: Vec<_> = (self.hosts.iter().enumerate().rev())
+            .filter(|(_, host)| uses_hostile_entries || (host.is_honest && !host.is_destroyed))
+            .zip(1..)
+            .map(|((host, _), rank)| (host, f64::from(rank).powf(-zipf_exponent)))
+            .collect();
+        let mut remainder = self.clients.rng.f64() * candidates.iter().map(|(_, weight)| weight).sum::<f64>();
+        let chosen = candidates.iter().find(|(_, weight)| {
+            remainder -= weight;
+            remainder <= 0.0
+        });
+        chosen.unwrap_or(&candidates[0]).0
+    }
+
+    pub(crate) fn retry_request(&mut self, request_index: usize) {
+        let Some(request) = self.clients.pending.get(&request_index) else { return };
+        if request.message.get_expiry_ms() < self.get_unix_ms() {
+            self.clients.pending.remove(&request_index);
+            return;
+        }
+        // Unpinned retries visit the hosts in turn, so that they reach an honest one in bounded time.
+        let rotation = request_index + self.get_elapsed().as_secs() as usize;
+        let host = if request.is_pinned { request.entry } else { rotation % self.hosts.len() };
+        self.push_work(host, Work::Submission { request_index });
+        self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::Retry { request_index });
+    }
+
+    pub(crate) fn submit_request(
+        &mut self,
+        host: HostId,
+        now: Now,
+        request_index: usize,
+    ) -> Result<(), Violation> {
+        let Some(request) = self.clients.pending.get(&request_index) else { return Ok(()) };
+        let (message, message_id) = (request.message.clone(), request.message.get_id());
+        let admission = self.get_protocol_mut(host).submit_message(now, message);
+        tracing::trace!(?message_id, ?admission, "submitted");
+        match admission {
+            _ if !self.hosts[host].is_honest => {}
+            Admission::Admitted => {
+                self.clients.waiting.entry((host, message_id)).or_default().insert(request_index);
+            }
+            Admission::Duplicate { index } => {
+                let agreed_index = self.checkers.delivery.get_index(message_id);
+                require!(
+                    agreed_index == Some(index),
+                    ExactlyOnce,
+                    "host {host} reported message {message_id:?} at index {index}, but the log has {agreed_index:?}"
+                );
+                self.clients.complete_request(self.events.now, request_index, index);
+            }
+            Admission::Busy { .. }
+            | Admission::Unavailable
+            | Admission::PastExpiry
+            | Admission::ExpiryTooFar { .. } => self.clients.refusal_count += 1,
+        }
+        Ok(())
+    }
+
+    /// Acknowledges the requests that wait at `host`, once a certificate covers their block.
+    pub(crate) fn issue_receipts(
+        &mut self,
+        host: HostId,
+        delivered: Arc<DeliveredBlock>,
+    ) -> Result<(), Violation> {
+        let is_certified = delivered.block.certificate.is_some();
+        let uncertified_blocks = self.clients.uncertified_blocks.entry(host).or_default();
+        uncertified_blocks.push(delivered);
+        let blocks = if is_certified { std::mem::take(uncertified_blocks) } else { return Ok(()) };
+        for (block_index, delivered) in blocks.iter().enumerate() {
+            let mut leaf_indexes = Vec::new();
+            for (leaf_index, message) in delivered.messages.iter().enumerate() {
+                for request_index in
+                    self.clients.waiting.remove(&(host, message.get_id())).unwrap_or_default()
+                {
+                    let index = delivered.block.summary.first_index + leaf_index as u64;
+                    self.clients.complete_request(self.events.now, request_index, index);
+                    leaf_indexes.push(leaf_index);
+                }
+            }
+            check_receipts(host, &blocks[block_index..], &leaf_indexes)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,103 @@
+//! Everything that determines an execution, apart from the faults applied to it.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+
+use stockade_types::Parameters;
+
+use crate::adversaries::StrategyFactory;
+
+/// Index of a simulated machine. Host `i` runs replica `i`, except for twins and hosts that are added later.
+pub type HostId = usize;
+
+#[derive(Clone)]
+pub struct Config {
+    pub seed: u64,
+    pub member_count: usize,
+    pub parameters: Parameters,
+    pub network: NetworkConfig,
+    pub disk: DiskConfig,
+    pub load: LoadConfig,
+    /// A replica runs at most once per `tick`, as under the server's polling loop.
+    pub tick: Duration,
+    /// Hostile members: each runs a correct replica behind its strategy.
+    pub adversaries: BTreeMap<HostId, StrategyFactory>,
+    /// Each of these members gets a second host with the same key.
+    pub twins: Vec<HostId>,
+}
+
+impl Config {
+    /// Returns a cheap configuration: 20 ms round trips, no loss, a block every 100 ms and 10 messages/s.
+    pub fn new(member_count: usize, seed: u64) -> Self {
+        Self {
+            seed,
+            member_count,
+            parameters: Parameters { block_interval_ms: 100, ..Parameters::default() },
+            network: NetworkConfig {
+                round_trip: Duration::from_millis(20)..=Duration::from_millis(20),
+                jitter: Duration::from_millis(1),
+                loss_probability: 0.0,
+                uplink_bytes_per_s: None,
+            },
+            disk: DiskConfig {
+                sync_latency: Duration::from_micros(500)..=Duration::from_micros(1500),
+                stall_probability: 0.0,
+                stall: Duration::ZERO,
+                acknowledges_without_sync: false,
+            },
+            load: LoadConfig {
+                messages_per_s: 10.0,
+                payload_bytes: 256,
+                zipf_exponent: 0.0,
+                large_probability: 0.0,
+                duplicate_probability: 0.0,
+                short_lifetime_probability: 0.0,
+                uses_hostile_entries: true,
+            },
+            tick: Duration::from_micros(2500),
+            adversaries: BTreeMap::new(),
+            twins: Vec::new(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct NetworkConfig {
+    /// Each pair of hosts draws its round-trip time from this range once.
+    pub round_trip: RangeInclusive<Duration>,
+    /// Each frame is delayed by up to this much more, which reorders datagrams.
+    pub jitter: Duration,
+    /// Per packet, in each direction. Below 1.
+    pub loss_probability: f64,
+    /// `None` is unlimited.
+    pub uplink_bytes_per_s: Option<u64>,
+}
+
+#[derive(Clone, Debug)]
+pub struct DiskConfig {
+    pub sync_latency: RangeInclusive<Duration>,
+    /// Probability that a sync takes up to `stall` longer.
+    pub stall_probability: f64,
+    pub stall: Duration,
+    /// A planted driver bug that tests the checkers: syncs are acknowledged but make nothing durable.
+    pub acknowledges_without_sync: bool,
+}
+
+/// An open-loop Poisson load.
+#[derive(Clone, Debug)]
+pub struct LoadConfig {
+    pub messages_per_s: f64,
+    pub payload_bytes: usize,
+    /// The entry replica of rank `k` is chosen with weight `k^-zipf_exponent`. The last host has rank 1.
+    pub zipf_exponent: f64,
+    /// Probability of a payload between 16 KiB and 2 MiB, log-uniformly distributed.
+    pub large_probability: f64,
+    /// Probability that a message is submitted to a second replica at the same time.
+    pub duplicate_probability: f64,
+    /// Probability that a message expires within a second.
+    pub short_lifetime_probability: f64,
+    pub uses_hostile_entries: bool,
+}
+
+pub(crate) fn draw_duration(rng: &mut fastrand::Rng, range: &RangeInclusive<Duration>) -> Duration {
+    Duration::from_micros(rng.u64(range.start().as_micros() as u64..=range.end().as_micros() as u64))
+}

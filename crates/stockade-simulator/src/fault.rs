@@ -1,0 +1,171 @@
+//! Faults and operator actions. Each is a no-op where it does not apply, so any sequence of them is valid.
+
+use std::time::Duration;
+
+use stockade_replica::Input;
+use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
+
+use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
+
+#[derive(Clone, Debug)]
+pub enum Fault {
+    /// Stops the host without closing its links, and loses unsynced writes.
+    Crash(HostId),
+    Restart(HostId),
+    /// Crashes the host for good.
+    Destroy(HostId),
+    /// The host reads nothing until it resumes, and then reads everything at once.
+    Pause(HostId),
+    Resume(HostId),
+    /// Crashes the host and replaces its disk with an empty, uninitialized one.
+    EraseDisk(HostId),
+    /// Copies the host's disk, as a snapshot of a running machine would.
+    BackUpDisk(HostId),
+    /// Crashes the host and restores its backup. It may then contradict what it forgot unless `is_exposed`, which
+    /// asserts that enough peers remember its newer signatures.
+    RestoreDisk {
+        host: HostId,
+        is_exposed: bool,
+    },
+    SetSpaceLow {
+        host: HostId,
+        is_low: bool,
+    },
+    SetClockOffset {
+        host: HostId,
+        offset_ms: i64,
+    },
+    /// Drops all packets between these hosts and the others.
+    Partition(Vec<HostId>),
+    /// Drops all packets from `senders` to `receivers`.
+    BlockPaths {
+        senders: Vec<HostId>,
+        receivers: Vec<HostId>,
+    },
+    UnblockPaths,
+    /// Closes a link at one end.
+    ResetLink {
+        host: HostId,
+        peer: HostId,
+    },
+    Degrade {
+        loss_probability: f64,
+        jitter: Duration,
+    },
+    /// Links the second twin of `host` to `second_peers`, and `host` to all other members.
+    SplitTwins {
+        host: HostId,
+        second_peers: MemberSet,
+    },
+    /// The operators of all honest members approve `change`, and retry until it takes effect.
+    ChangeMembership(MembershipChange),
+    /// Ends every partition, pause, crash, degradation, low disk space and clock offset above 2 s.
+    Heal,
+}
+
+/// Clock offsets up to this size must cost nothing, so a heal keeps them.
+pub(crate) const BENIGN_CLOCK_OFFSET_MS: i64 = 2000;
+
+impl Simulation {
+    pub fn apply_fault(&mut self, fault: Fault) -> Result<(), Violation> {
+        tracing::info!("{}: {fault:?}", self.get_time_label());
+        match fault {
+            Fault::Crash(host) => self.crash_host(host),
+            Fault::Restart(host) => self.restart_host(host)?,
+            Fault::Destroy(host) => {
+                self.crash_host(host);
+                self.hosts[host].is_destroyed = true;
+            }
+            Fault::Pause(host) => self.set_paused(host, true),
+            Fault::Resume(host) => self.set_paused(host, false),
+            Fault::EraseDisk(host) => self.replace_disk(host, Disk::default()),
+            Fault::BackUpDisk(host) => {
+                let mut backup = self.hosts[host].disk.clone();
+                backup.lose_power(&mut self.rng);
+                self.hosts[host].backup = Some(backup);
+            }
+            Fault::RestoreDisk { host, is_exposed } => {
+                if let Some(backup) = self.hosts[host].backup.clone() {
+                    self.replace_disk(host, backup);
+                    self.hosts[host].is_honest &= is_exposed;
+                }
+            }
+            Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
+            Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,
+            Fault::Partition(side) => {
+                let others: Vec<_> = (0..self.hosts.len()).filter(|host| !side.contains(host)).collect();
+                self.block_paths(&side, &others);
+                self.block_paths(&others, &side);
+            }
+            Fault::BlockPaths { senders, receivers } => self.block_paths(&senders, &receivers),
+            Fault::UnblockPaths => self.unblock_paths(),
+            Fault::ResetLink { host, peer } => self.close_link(host, peer),
+            Fault::Degrade { loss_probability, jitter } => {
+                self.network.config.loss_probability = loss_probability;
+                self.network.config.jitter = jitter;
+            }
+            Fault::SplitTwins { host, second_peers } => {
+                let twin_index = self.config.twins.iter().position(|&twin| twin == host);
+                if let Some(second) = twin_index.map(|index| self.config.member_count + index) {
+                    let all_replicas: MemberSet = (0..MAX_MEMBERS).map(ReplicaId::from_index).collect();
+                    self.hosts[host].excluded_peers = second_peers;
+                    self.hosts[second].excluded_peers = all_replicas - second_peers;
+                }
+            }
+            Fault::ChangeMembership(change) => self.change_membership(change)?,
+            Fault::Heal => self.heal_faults()?,
+        }
+        Ok(())
+    }
+
+    fn crash_host(&mut self, host: HostId) {
+        self.hosts[host].process = None;
+        self.hosts[host].disk.lose_power(&mut self.rng);
+        self.network.paths[host].iter_mut().for_each(|path| _ = path.replace_link(None));
+        self.clients.disconnect_host(host);
+    }
+
+    fn restart_host(&mut self, host: HostId) -> Result<(), Violation> {
+        if self.hosts[host].process.is_none() && !self.hosts[host].is_destroyed {
+            self.start_process(host)?;
+        }
+        Ok(())
+    }
+
+    fn replace_disk(&mut self, host: HostId, disk: Disk) {
+        self.crash_host(host);
+        self.hosts[host].disk = disk;
+        self.checkers.hosts_with_lost_data.insert(host);
+    }
+
+    fn set_paused(&mut self, host: HostId, is_paused: bool) {
+        if let Some(process) = &mut self.hosts[host].process {
+            process.is_paused = is_paused;
+            self.schedule_wake(host, self.events.now);
+        }
+    }
+
+    fn block_paths(&mut self, senders: &[HostId], receivers: &[HostId]) {
+        for &sender in senders {
+            receivers.iter().for_each(|&receiver| self.network.paths[sender][receiver].is_blocked = true);
+        }
+    }
+
+    fn unblock_paths(&mut self) {
+        self.network.paths.iter_mut().flatten().for_each(|path| path.is_blocked = false);
+    }
+
+    fn heal_faults(&mut self) -> Result<(), Violation> {
+        self.unblock_paths();
+        self.network.config = self.config.network.clone();
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].clock_offset_ms.abs() > BENIGN_CLOCK_OFFSET_MS {
+                self.hosts[host].clock_offset_ms = 0;
+            }
+            self.set_paused(host, false);
+            self.push_input(host, Input::SpaceLow(false));
+            self.restart_host(host)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,34 @@
+//! A seeded, deterministic simulator that drives the production replica, and a model checker for its voting rules.
+//!
+//! [`Simulation`] runs a scripted execution, [`Scenario`] derives a random one from a seed, and
+//! [`measure_latency`] measures a fixed setting. Every invariant is checked after every step.
+
+pub mod adversaries;
+mod checkers;
+mod clients;
+mod config;
+mod disk;
+mod driver;
+mod event;
+mod fault;
+mod latency;
+mod links;
+pub mod model;
+mod network;
+mod operator;
+mod recovery;
+mod scenario;
+mod simulation;
+mod sweep;
+
+pub use checkers::{Invariant, Violation};
+pub use clients::Completion;
+pub use config::*;
+pub use disk::Disk;
+pub use fault::*;
+pub use latency::*;
+pub use network::Envelope;
+pub use operator::MembershipChange;
+pub use scenario::*;
+pub use simulation::*;
+pub use sweep::*;

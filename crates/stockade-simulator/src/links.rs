@@ -1,0 +1,112 @@
+//! Connection setup, idle timeouts and the arrival of frames.
+//!
+//! Invariant: a host has at most one link per peer key, and its `Connected` and `Disconnected` inputs alternate.
+//! Each end of a link times out by itself, so the two ends can disagree for seconds.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_replica::Input;
+use stockade_types::{Channel, Digest};
+
+use crate::{HostId, Simulation, event::Event, network::CHANNELS};
+
+const LINK_TICK: Duration = Duration::from_millis(250);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+impl Simulation {
+    pub(crate) fn handle_link_tick(&mut self) {
+        let now = self.events.now;
+        self.events.schedule_event(now + LINK_TICK, Event::LinkTick);
+        for host in 0..self.hosts.len() {
+            for peer in 0..self.hosts.len() {
+                if host != peer && self.hosts[host].is_running() {
+                    self.maintain_link(host, peer);
+                }
+            }
+        }
+    }
+
+    fn maintain_link(&mut self, host: HostId, peer: HostId) {
+        let now = self.events.now;
+        let is_reachable = self.is_reachable(host, peer);
+        let peer_link = self.network.paths[peer][host].link;
+        let path = &mut self.network.paths[host][peer];
+        if path.link.is_some() && path.link == peer_link && is_reachable {
+            path.last_acknowledgement = now;
+            let input = Input::RoundTrip { peer: self.hosts[peer].replica, round_trip: path.round_trip };
+            self.push_input(host, input);
+            // Retransmits what a partition held back.
+            CHANNELS.into_iter().for_each(|channel| self.deliver_stream(peer, host, channel));
+            return;
+        }
+        if now - path.last_acknowledgement > IDLE_TIMEOUT {
+            self.close_link(host, peer);
+        }
+        if is_reachable && host < peer && !self.network.paths[host][peer].is_connecting {
+            self.network.paths[host][peer].is_connecting = true;
+            let duration = self.network.draw_handshake_duration(host, peer);
+            self.events.schedule_event(now + duration, Event::HandshakeDone { first: host, second: peer });
+        }
+    }
+
+    /// Returns whether both hosts run, accept each other's key, and can exchange packets in both directions.
+    fn is_reachable(&self, first: HostId, second: HostId) -> bool {
+        [(first, second), (second, first)].into_iter().all(|(host, peer)| {
+            self.hosts[host].is_running()
+                && self.hosts[host].accepts_peer(&self.hosts[peer])
+                && !self.hosts[host].excluded_peers.contains(self.hosts[peer].replica)
+                && !self.network.paths[host][peer].is_blocked
+        })
+    }
+
+    pub(crate) fn complete_handshake(&mut self, first: HostId, second: HostId) {
+        self.network.paths[first][second].is_connecting = false;
+        if !self.is_reachable(first, second) {
+            return;
+        }
+        self.network.link_count += 1;
+        let link = self.network.link_count;
+        let digest = Digest::of_value("stockade/simulated-link", &(self.config.seed, link));
+        let link_key = *digest.0.first_chunk().expect("a digest is longer than a link key");
+        tracing::debug!("{}: hosts {first} and {second} are connected", self.get_time_label());
+        for (host, peer_host) in [(first, second), (second, first)] {
+            let peer = self.hosts[peer_host].replica;
+            if let Some(previous_host) = self.find_linked_host(host, peer) {
+                self.close_link(host, previous_host);
+            }
+            let path = &mut self.network.paths[host][peer_host];
+            path.replace_link(Some(link));
+            path.last_acknowledgement = self.events.now;
+            let round_trip = path.round_trip;
+            self.push_input(host, Input::Connected { peer, link_key });
+            self.push_input(host, Input::RoundTrip { peer, round_trip });
+        }
+    }
+
+    pub(crate) fn find_linked_host(&self, host: HostId, peer: stockade_types::ReplicaId) -> Option<HostId> {
+        let paths = &self.network.paths[host];
+        (0..paths.len()).find(|&other| self.hosts[other].replica == peer && paths[other].link.is_some())
+    }
+
+    /// Ends the link at `host` only.
+    pub(crate) fn close_link(&mut self, host: HostId, peer: HostId) {
+        if self.network.paths[host][peer].replace_link(None).is_some() {
+            tracing::debug!("{}: host {host} lost its link to host {peer}", self.get_time_label());
+            self.push_input(host, Input::Disconnected { peer: self.hosts[peer].replica });
+        }
+    }
+
+    pub(crate) fn deliver_frame(&mut self, sender: HostId, receiver: HostId, link: u64, frame: Bytes) {
+        if self.network.paths[receiver][sender].link == Some(link) {
+            self.push_input(receiver, Input::Frame { peer: self.hosts[sender].replica, frame });
+        }
+    }
+
+    pub(crate) fn deliver_stream(&mut self, sender: HostId, receiver: HostId, channel: Channel) {
+        let Some(link) = self.network.paths[sender][receiver].link else { return };
+        while let Some(frame) = self.network.paths[sender][receiver].pop_frame(self.events.now, channel) {
+            self.deliver_frame(sender, receiver, link, frame);
+        }
+    }
+}

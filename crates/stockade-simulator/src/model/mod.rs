@@ -1,0 +1,107 @@
+//! Exhaustive search of the voting, view-change and epoch rules for four members, one of them Byzantine.
+//!
+//! The Byzantine member leads every view, signs everything and controls the network, so a certificate exists as
+//! soon as two honest members have voted. Two reductions keep the search small:
+//! - A step in view `v` depends only on statements of views up to `v`, so every execution has an equivalent one
+//!   that runs the views in order. The search runs them in order and forgets the votes of finished views.
+//! - An epoch depends on earlier ones only through its base block. The search covers one epoch and checks that each
+//!   possible base of the next extends every final block, which gives agreement over any number of epochs.
+//!
+//! A member that lost its disk takes no further step in the epoch, like a slow member.
+//! Memory: one 64-bit fingerprint per state, up to permutation of the honest members.
+
+mod block;
+mod state;
+
+use std::collections::HashSet;
+
+use state::{Action, State};
+
+/// Upper bound on [`Bounds::view_count`].
+pub const MAX_VIEW_COUNT: u8 = 5;
+/// Upper bound on [`Bounds::max_height`].
+pub const MAX_HEIGHT: u8 = 4;
+
+/// In each view, each block can get two new ordinary children and one closing child.
+#[derive(Clone, Copy, Debug)]
+pub struct Bounds {
+    pub view_count: u8,
+    /// Counted from the epoch's base.
+    pub max_height: u8,
+}
+
+/// The removal of one rule. Each must produce a counterexample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Weakening {
+    /// Two votes make a certificate.
+    SmallQuorum,
+    /// Two reports start a view.
+    FewReports,
+    /// A voter accepts any anchor from the leader.
+    UncheckedViewChange,
+    /// Reports rank by height before view.
+    RankByHeight,
+    /// A voter commits without recording the prepare certificate, or after it has reported.
+    UnrecordedCommit,
+    /// A prepare does not become the anchor.
+    FixedAnchor,
+    /// A certificate below the anchor replaces it.
+    LowerCertificate,
+    /// A closing block may have a child in its epoch.
+    ChildOfClosingBlock,
+    /// The next epoch starts on a closing block that is only prepared.
+    EarlyEpochStart,
+    /// One member loses its disk and keeps signing in the same epoch.
+    VoteAfterDiskLoss,
+}
+
+#[derive(Debug)]
+pub struct ModelReport {
+    pub state_count: usize,
+    /// The steps to a violation of agreement, if there is one.
+    pub counterexample: Option<Vec<String>>,
+}
+
+struct Search {
+    bounds: Bounds,
+    weakening: Option<Weakening>,
+    fingerprints: HashSet<u64>,
+    path: Vec<Action>,
+}
+
+impl Search {
+    /// Returns the violation that `self.path` leads to, if one is reachable from `state`.
+    fn find_violation(&mut self, state: &State) -> Option<String> {
+        if !self.fingerprints.insert(state.compute_fingerprint()) {
+            return None;
+        }
+        for action in state.list_actions(self.bounds, self.weakening) {
+            self.path.push(action);
+            let violation = match state.apply_action(action, self.weakening) {
+                Ok(successor) => self.find_violation(&successor),
+                Err(violation) => Some(violation),
+            };
+            if violation.is_some() {
+                return violation;
+            }
+            self.path.pop();
+        }
+        None
+    }
+}
+
+/// Explores every state within `bounds`, or stops at the first violation.
+///
+/// # Panics
+/// If `bounds` exceeds [`MAX_VIEW_COUNT`] or [`MAX_HEIGHT`].
+pub fn check_model(bounds: Bounds, weakening: Option<Weakening>) -> ModelReport {
+    assert!(
+        bounds.view_count <= MAX_VIEW_COUNT && bounds.max_height <= MAX_HEIGHT,
+        "{bounds:?} is too large"
+    );
+    let mut search = Search { bounds, weakening, fingerprints: HashSet::new(), path: Vec::new() };
+    let violation = search.find_violation(&State::new());
+    let counterexample = violation
+        .map(|violation| search.path.iter().map(|action| format!("{action:?}")).chain([violation]).collect());
+    ModelReport { state_count: search.fingerprints.len(), counterexample }
+}

@@ -1,0 +1,270 @@
+//! Derives a configuration and a fault schedule from a seed.
+//!
+//! Invariant: at most `f` members, of every membership that the schedule can reach, are hostile, twinned, destroyed
+//! or lose a disk. Faults that end at the heal have no budget: any number of members may crash, pause or be cut off.
+
+use std::{fmt, time::Duration};
+
+use fastrand::Rng;
+use stockade_types::{ReplicaId, Thresholds};
+
+use crate::{
+    Config, Fault, HostId, MembershipChange, Simulation, Violation, adversaries::STRATEGIES,
+    fault::BENIGN_CLOCK_OFFSET_MS,
+};
+
+pub struct Scenario {
+    pub config: Config,
+    /// What each member within the fault budget does.
+    pub faulty_members: Vec<(HostId, &'static str)>,
+    /// In order of time.
+    pub faults: Vec<(Duration, Fault)>,
+    pub heal_time: Duration,
+}
+
+#[derive(Clone, Debug)]
+pub struct Outcome {
+    pub trace_digest: u64,
+    pub simulated_time: Duration,
+    pub recovery_time: Duration,
+    pub block_count: u64,
+    pub receipt_count: u64,
+    pub max_view: u64,
+    pub epoch: u64,
+}
+
+fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
+    values[rng.usize(..values.len())]
+}
+
+fn choose_millis(rng: &mut Rng, values: &[u64]) -> Duration {
+    Duration::from_millis(choose_value(rng, values))
+}
+
+/// Draws log-uniformly from 10 ms to 10 s, so that faults fall on both sides of every timeout.
+fn draw_fault_duration(rng: &mut Rng) -> Duration {
+    Duration::from_millis((10.0 * 1000f64.powf(rng.f64())) as u64)
+}
+
+fn generate_config(seed: u64, rng: &mut Rng) -> Config {
+    let member_count = choose_value(rng, &[4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 8]);
+    let mut config = Config::new(if rng.u8(..100) == 0 { rng.usize(9..=15) } else { member_count }, seed);
+    config.parameters.block_interval_ms = choose_value(rng, &[25, 50, 100, 100, 200, 200, 200, 200]);
+    config.parameters.max_lifetime_ms = choose_value(rng, &[120_000, 180_000]);
+    let max_round_trip = choose_millis(rng, &[1, 20, 100, 100, 300]);
+    config.network.round_trip = max_round_trip / choose_value(rng, &[1, 2, 10])..=max_round_trip;
+    config.network.jitter = choose_millis(rng, &[0, 1, 5, 30]);
+    config.network.loss_probability = choose_value(rng, &[0.0, 0.0, 0.01, 0.05]);
+    config.network.uplink_bytes_per_s = choose_value(rng, &[None, None, Some(37_500_000)]);
+    config.disk.sync_latency = Duration::from_micros(100)..=choose_millis(rng, &[1, 1, 10, 40]);
+    config.disk.stall_probability = choose_value(rng, &[0.0, 0.01]);
+    config.disk.stall = Duration::from_millis(300);
+    config.load.messages_per_s = choose_value(rng, &[0.5, 3.0, 3.0, 10.0, 10.0, 30.0]);
+    config.load.payload_bytes = choose_value(rng, &[0, 256, 256, 3000]);
+    config.load.zipf_exponent = choose_value(rng, &[0.0, 1.0, 3.0]);
+    config.load.large_probability = choose_value(rng, &[0.0, 0.0, 0.0, 0.3]) / config.load.messages_per_s;
+    config.load.duplicate_probability = 0.1;
+    config.load.short_lifetime_probability = 0.05;
+    config.tick = Duration::from_micros(choose_value(rng, &[500, 2500, 2500, 10_000]));
+    config
+}
+
+impl Scenario {
+    pub fn generate(seed: u64) -> Self {
+        // Offset, so that the schedule and the simulation draw different numbers.
+        let rng = &mut Rng::with_seed(seed).fork();
+        let config = generate_config(seed, rng);
+        let heal_time = choose_millis(rng, &[4000, 8000, 8000, 12_000, 12_000, 20_000, 40_000]);
+        let mut scenario = Self { config, faulty_members: Vec::new(), faults: Vec::new(), heal_time };
+        scenario.add_faulty_members(rng);
+        if rng.u8(..4) == 0 {
+            scenario.add_membership_change(rng);
+        }
+        if rng.bool() {
+            scenario.add_clock_offsets(rng);
+        }
+        // Each seed enables a random subset of the kinds, which reaches deeper states than mixing all of them.
+        let kinds: Vec<u8> = (0..rng.usize(1..=4)).map(|_| rng.u8(..11)).collect();
+        for _ in 0..rng.usize(..=2 + heal_time.as_secs() as usize / 2) {
+            scenario.add_transient_fault(choose_value(rng, &kinds), rng);
+        }
+        scenario.faults.retain(|(time, _)| *time < heal_time);
+        scenario.faults.sort_by_key(|(time, _)| *time);
+        scenario
+    }
+
+    /// Applies the schedule, heals, and checks recovery.
+    pub fn run_to_recovery(self) -> Result<Outcome, Violation> {
+        let mut simulation = Simulation::start(self.config)?;
+        self.faults.into_iter().for_each(|(time, fault)| simulation.schedule_fault(time, fault));
+        simulation.run_for(self.heal_time)?;
+        let recovery_time = simulation.verify_recovery()?;
+        let blocks = simulation.get_blocks();
+        Ok(Outcome {
+            trace_digest: simulation.get_trace_digest(),
+            simulated_time: simulation.get_elapsed(),
+            recovery_time,
+            block_count: blocks.len() as u64,
+            receipt_count: simulation.get_completion_count() as u64,
+            max_view: blocks.iter().map(|block| block.header.view).max().unwrap_or(0),
+            epoch: simulation.get_epochs().get_newest().epoch.number,
+        })
+    }
+
+    fn draw_time(&self, rng: &mut Rng) -> Duration {
+        Duration::from_millis(rng.u64(..self.heal_time.as_millis() as u64))
+    }
+
+    fn add_interval(&mut self, start: Duration, duration: Duration, fault: Fault, undo: Fault) {
+        self.faults.extend([(start, fault), (start + duration, undo)]);
+    }
+
+    fn add_faulty_members(&mut self, rng: &mut Rng) {
+        let member_count = self.config.member_count;
+        let max_faulty = Thresholds::from_member_count(member_count).max_faulty;
+        let mut hosts: Vec<_> = (0..member_count).collect();
+        // Otherwise the faulty members are the first leaders.
+        if rng.bool() {
+            rng.shuffle(&mut hosts);
+        }
+        for &host in &hosts[..if rng.u8(..4) == 0 { rng.usize(..max_faulty) } else { max_faulty }] {
+            let (time, downtime) = (self.draw_time(rng), draw_fault_duration(rng));
+            let behavior = match rng.u8(..10) {
+                0 => {
+                    self.faults.push((time, Fault::Destroy(host)));
+                    "destroyed"
+                }
+                1 | 2 => {
+                    self.add_interval(time, downtime, Fault::EraseDisk(host), Fault::Restart(host));
+                    if rng.bool() {
+                        self.add_interval(
+                            self.draw_time(rng),
+                            downtime,
+                            Fault::EraseDisk(host),
+                            Fault::Restart(host),
+                        );
+                    }
+                    "empty disk"
+                }
+                3 => {
+                    self.faults.push((time.mul_f64(rng.f64()), Fault::BackUpDisk(host)));
+                    let fault = Fault::RestoreDisk { host, is_exposed: false };
+                    self.add_interval(time, downtime, fault, Fault::Restart(host));
+                    "stale disk"
+                }
+                4 | 5 => {
+                    self.config.twins.push(host);
+                    for _ in 0..rng.u64(..=self.heal_time.as_secs()) {
+                        let second_peers =
+                            (0..member_count).filter(|_| rng.bool()).map(ReplicaId::from_index).collect();
+                        self.faults.push((self.draw_time(rng), Fault::SplitTwins { host, second_peers }));
+                    }
+                    "twins"
+                }
+                _ => {
+                    let (name, create_strategy) = choose_value(rng, STRATEGIES);
+                    self.config.adversaries.insert(host, std::rc::Rc::new(create_strategy));
+                    name
+                }
+            };
+            self.faulty_members.push((host, behavior));
+        }
+    }
+
+    fn add_membership_change(&mut self, rng: &mut Rng) {
+        let member_count = self.config.member_count;
+        let replica = ReplicaId::from_index(rng.usize(..member_count));
+        let is_faulty = self.faulty_members.iter().any(|&(host, _)| host == replica.to_index());
+        let is_removable = member_count > 4
+            && (is_faulty
+                || Thresholds::from_member_count(member_count - 1).max_faulty >= self.faulty_members.len());
+        let change = match rng.u8(..3) {
+            0 if is_removable => MembershipChange::Remove(vec![replica]),
+            1 => MembershipChange::Replace(replica),
+            _ => MembershipChange::Add(ReplicaId::from_index(member_count)),
+        };
+        self.faults.push((self.draw_time(rng), Fault::ChangeMembership(change)));
+    }
+
+    fn add_clock_offsets(&mut self, rng: &mut Rng) {
+        for host in 0..self.config.member_count {
+            let offset_ms = rng.i64(-BENIGN_CLOCK_OFFSET_MS..=BENIGN_CLOCK_OFFSET_MS);
+            self.faults.push((Duration::ZERO, Fault::SetClockOffset { host, offset_ms }));
+        }
+        if rng.u8(..3) == 0 {
+            let (host, offset_ms) = (rng.usize(..self.config.member_count), rng.i64(-120_000..=120_000));
+            self.faults.push((self.draw_time(rng), Fault::SetClockOffset { host, offset_ms }));
+        }
+    }
+
+    fn add_transient_fault(&mut self, kind: u8, rng: &mut Rng) {
+        let all_hosts: Vec<_> = (0..self.config.member_count + self.config.twins.len()).collect();
+        let (time, duration) = (self.draw_time(rng), draw_fault_duration(rng));
+        // The minimum of two draws favors the first leaders.
+        let host = choose_value(rng, &all_hosts).min(choose_value(rng, &all_hosts));
+        let mut draw_subset = || -> Vec<_> { all_hosts.iter().copied().filter(|_| rng.bool()).collect() };
+        let (side, other_side) = (draw_subset(), draw_subset());
+        match kind {
+            0 | 1 => self.add_interval(time, duration, Fault::Crash(host), Fault::Restart(host)),
+            2 => self.add_interval(time, duration, Fault::Pause(host), Fault::Resume(host)),
+            3 => {
+                for host in if rng.bool() { all_hosts } else { side } {
+                    self.add_interval(
+                        time,
+                        draw_fault_duration(rng) / 4,
+                        Fault::Crash(host),
+                        Fault::Restart(host),
+                    );
+                }
+            }
+            4 => self.add_interval(time, duration, Fault::Partition(side), Fault::UnblockPaths),
+            5 => self.add_interval(time, duration, Fault::Partition(vec![host]), Fault::UnblockPaths),
+            6 => {
+                let fault = Fault::BlockPaths { senders: side, receivers: other_side };
+                self.add_interval(time, duration, fault, Fault::UnblockPaths);
+            }
+            7 => {
+                for cycle in 0..rng.u32(2..10) {
+                    let start = time + duration / 2 * cycle;
+                    self.add_interval(
+                        start,
+                        duration / 4,
+                        Fault::Partition(side.clone()),
+                        Fault::UnblockPaths,
+                    );
+                }
+            }
+            8 => {
+                let fault = Fault::Degrade {
+                    loss_probability: rng.f64() * 0.5,
+                    jitter: draw_fault_duration(rng) / 4,
+                };
+                let network = &self.config.network;
+                let undo =
+                    Fault::Degrade { loss_probability: network.loss_probability, jitter: network.jitter };
+                self.add_interval(time, duration, fault, undo);
+            }
+            9 => self.faults.extend(side.into_iter().map(|peer| (time, Fault::ResetLink { host, peer }))),
+            _ => {
+                let [fault, undo] = [true, false].map(|is_low| Fault::SetSpaceLow { host, is_low });
+                self.add_interval(time, duration, fault, undo);
+            }
+        }
+    }
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Config { seed, member_count, parameters, network, disk, load, tick, .. } = &self.config;
+        writeln!(
+            formatter,
+            "seed {seed}: {member_count} members, faulty {:?}, tick {tick:?}",
+            self.faulty_members
+        )?;
+        writeln!(formatter, "{parameters:?}\n{network:?}\n{disk:?}\n{load:?}")?;
+        self.faults
+            .iter()
+            .try_for_each(|(time, fault)| writeln!(formatter, "{:7.3}s {fault:?}", time.as_secs_f64()))?;
+        write!(formatter, "{:7.3}s Heal", self.heal_time.as_secs_f64())
+    }
+}

@@ -1,0 +1,246 @@
+//! The event loop, and the interface for scripted executions.
+//!
+//! Invariant: the same [`Config`] and the same calls give the same execution and the same trace digest.
+
+use std::{
+    fmt::Write,
+    hash::{DefaultHasher, Hasher},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use stockade_replica::{Input, Protocol, ReplicaStatus};
+use stockade_types::{
+    ChangeProposal, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId, SecretKey, testing::TestGroup,
+};
+
+use crate::{
+    Config, Disk, Envelope, Fault, HostId, Invariant, Violation,
+    checkers::Checkers,
+    clients::Clients,
+    driver::{Counters, Host, START_UNIX_MS},
+    event::{Event, EventQueue},
+    network::Network,
+};
+
+/// Interval at which [`Simulation::run_until`] evaluates its condition.
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+type FrameFilter = Box<dyn FnMut(&Envelope) -> bool>;
+
+pub struct Simulation {
+    pub(crate) config: Config,
+    pub(crate) rng: fastrand::Rng,
+    pub(crate) events: EventQueue,
+    pub(crate) hosts: Vec<Host>,
+    pub(crate) network: Network,
+    pub(crate) clients: Clients,
+    pub(crate) checkers: Checkers,
+    pub(crate) frame_filter: Option<FrameFilter>,
+    pub(crate) pending_proposal: Option<ChangeProposal>,
+    pub(crate) throttled: MemberSet,
+    pub(crate) trace_hasher: DefaultHasher,
+}
+
+impl Simulation {
+    /// Starts every member on an initialized disk, with the keys of [`TestGroup`].
+    pub fn start(config: Config) -> Result<Self, Violation> {
+        let group = TestGroup::with_parameters(config.member_count, config.parameters.clone());
+        let mut rng = fastrand::Rng::with_seed(config.seed);
+        let mut simulation = Self {
+            events: EventQueue::default(),
+            hosts: Vec::new(),
+            network: Network::new(config.network.clone(), rng.fork()),
+            clients: Clients::new(rng.fork()),
+            checkers: Checkers::new(group.epochs),
+            frame_filter: None,
+            pending_proposal: None,
+            throttled: MemberSet::EMPTY,
+            trace_hasher: DefaultHasher::new(),
+            rng,
+            config: config.clone(),
+        };
+        for index in (0..config.member_count).chain(config.twins.iter().copied()) {
+            let host = simulation.add_host(ReplicaId::from_index(index), group.keys[index].clone())?;
+            simulation.hosts[host].is_honest =
+                !config.adversaries.contains_key(&index) && !config.twins.contains(&index);
+        }
+        for &host in &config.twins {
+            let second_peers = (0..config.member_count).filter(|_| simulation.rng.bool());
+            let second_peers = second_peers.map(ReplicaId::from_index).collect();
+            simulation.apply_fault(Fault::SplitTwins { host, second_peers })?;
+        }
+        simulation.events.schedule_event(Instant(1), Event::LinkTick);
+        simulation.events.schedule_event(Instant(1), Event::NewMessage);
+        Ok(simulation)
+    }
+
+    /// Starts an honest host on an initialized disk, with a group file that has every epoch so far.
+    pub fn add_host(&mut self, replica: ReplicaId, key: SecretKey) -> Result<HostId, Violation> {
+        self.network.add_host();
+        self.hosts.push(Host {
+            replica,
+            public_key: key.get_public_key(),
+            key,
+            epochs: self.get_epochs().clone(),
+            is_honest: true,
+            is_destroyed: false,
+            excluded_peers: MemberSet::EMPTY,
+            clock_offset_ms: 0,
+            disk: Disk::create_initialized(),
+            backup: None,
+            process: None,
+            start_count: 0,
+            counters: Counters::default(),
+        });
+        let host = self.hosts.len() - 1;
+        self.start_process(host)?;
+        Ok(host)
+    }
+
+    pub fn run_for(&mut self, duration: Duration) -> Result<(), Violation> {
+        let limit = self.events.now + duration;
+        while let Some(event) = self.events.pop_event(limit) {
+            self.handle_event(event).map_err(|violation| self.add_context(violation))?;
+        }
+        Ok(())
+    }
+
+    /// Runs until `condition` holds. Exceeding `timeout` violates liveness.
+    pub fn run_until(
+        &mut self,
+        timeout: Duration,
+        mut condition: impl FnMut(&Self) -> bool,
+    ) -> Result<(), Violation> {
+        let deadline = self.events.now + timeout;
+        while !condition(self) {
+            if self.events.now >= deadline {
+                let message = format!("the condition did not hold within the timeout of {timeout:?}");
+                return Err(self.add_context(Violation::new(Invariant::Liveness, message)));
+            }
+            self.run_for(POLL_INTERVAL)?;
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), Violation> {
+        match event {
+            Event::Wake { host } => self.wake_host(host)?,
+            Event::SyncDone { host, start_count } => self.complete_sync(host, start_count),
+            Event::Datagram { sender, receiver, link, frame } => {
+                self.deliver_frame(sender, receiver, link, frame)
+            }
+            Event::StreamReady { sender, receiver, channel } => {
+                self.deliver_stream(sender, receiver, channel)
+            }
+            Event::HandshakeDone { first, second } => self.complete_handshake(first, second),
+            Event::LinkTick => self.handle_link_tick(),
+            Event::NewMessage => self.generate_message(),
+            Event::OperatorRetry => self.submit_approvals(),
+            Event::Retry { request_index } => self.retry_request(request_index),
+            Event::Fault(fault) => self.apply_fault(*fault)?,
+        }
+        Ok(())
+    }
+
+    pub fn schedule_fault(&mut self, delay: Duration, fault: Fault) {
+        self.events.schedule_event(self.events.now + delay, Event::Fault(Box::new(fault)));
+    }
+
+    /// Shows every frame to `filter` as it is sent, and drops those for which it returns `false`.
+    pub fn set_frame_filter(&mut self, filter: impl FnMut(&Envelope) -> bool + 'static) {
+        self.frame_filter = Some(Box::new(filter));
+    }
+
+    /// Makes `receiver` read `frame` on its link to `sender` at once. `sender` no longer counts as honest.
+    pub fn inject_frame(&mut self, sender: HostId, receiver: HostId, frame: Bytes) {
+        self.mark_hostile(sender);
+        if self.network.paths[receiver][sender].link.is_some() {
+            self.push_input(receiver, Input::Frame { peer: self.hosts[sender].replica, frame });
+        }
+    }
+
+    /// Exempts `host` from the checkers, because the script uses its key.
+    pub fn mark_hostile(&mut self, host: HostId) {
+        self.hosts[host].is_honest = false;
+    }
+
+    pub fn get_elapsed(&self) -> Duration {
+        self.events.now - Instant(0)
+    }
+
+    /// Returns the wall-clock time of a host without a clock offset.
+    pub fn get_unix_ms(&self) -> u64 {
+        START_UNIX_MS + self.events.now.0 / 1000
+    }
+
+    pub(crate) fn get_time_label(&self) -> String {
+        format!("{:.4}s", self.get_elapsed().as_secs_f64())
+    }
+
+    /// Returns the epochs that any honest host has delivered.
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.checkers.history.epochs
+    }
+
+    /// Returns the blocks that any honest host has delivered, from height 1.
+    pub fn get_blocks(&self) -> &[Arc<FinalBlock>] {
+        &self.checkers.history.blocks
+    }
+
+    pub fn get_key(&self, host: HostId) -> &SecretKey {
+        &self.hosts[host].key
+    }
+
+    pub fn get_disk(&self, host: HostId) -> &Disk {
+        &self.hosts[host].disk
+    }
+
+    /// Returns the members that some host has throttled.
+    pub fn get_throttled(&self) -> MemberSet {
+        self.throttled
+    }
+
+    /// Returns `None` while `host` is down.
+    pub fn get_protocol(&self, host: HostId) -> Option<&dyn Protocol> {
+        self.hosts[host].process.as_ref().map(|process| process.protocol.as_ref())
+    }
+
+    /// Returns `None` while `host` is down.
+    pub fn get_status(&self, host: HostId) -> Option<ReplicaStatus> {
+        Some(self.get_protocol(host)?.get_status(self.hosts[host].read_clocks(self.events.now)))
+    }
+
+    /// Returns a hash of every frame sent and block delivered so far, with their times.
+    pub fn get_trace_digest(&self) -> u64 {
+        self.trace_hasher.finish()
+    }
+
+    /// Returns one line of state per host.
+    pub fn describe_hosts(&self) -> String {
+        let mut text = String::new();
+        for (index, host) in self.hosts.iter().enumerate() {
+            let state = self.get_status(index).map_or("down".into(), |status| {
+                let links: MemberSet =
+                    status.peers.iter().filter(|peer| peer.is_connected).map(|peer| peer.replica).collect();
+                let ReplicaStatus { role, is_ready, epoch, view, leader, height, certified_height, .. } =
+                    status;
+                format!(
+                    "{role:?} is_ready={is_ready} epoch={epoch} view={view} leader={leader} height={height} \
+                     certified_height={certified_height} unordered_bytes={} links={links:?} suspicion={:?}",
+                    status.unordered_bytes, status.suspicion
+                )
+            });
+            let honesty = if host.is_honest { "" } else { ", hostile" };
+            let _ = writeln!(text, "  host {index} (replica {}{honesty}): {state}", host.replica);
+        }
+        text
+    }
+
+    pub(crate) fn add_context(&self, violation: Violation) -> Violation {
+        let context =
+            format!(" (seed {}, at {})\n{}", self.config.seed, self.get_time_label(), self.describe_hosts());
+        Violation { context, ..violation }
+    }
+}
