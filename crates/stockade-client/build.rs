@@ -8,6 +8,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     println!("cargo::rerun-if-changed=proto/stockade/v1/stockade.proto");
     let descriptors = protox::compile(["stockade/v1/stockade.proto"], ["proto"])?;
     fs::write(Path::new(&env::var("OUT_DIR")?).join("descriptors.bin"), descriptors.encode_to_vec())?;
-    tonic_prost_build::configure().bytes(".").build_transport(false).compile_fds(descriptors)?;
+    tonic_prost_build::configure()
+        .bytes(".")
+        .extern_path(".stockade.v1.SubmissionBatch", "crate::proto::SubmissionBatch")
+        .build_transport(false)
+        .compile_fds(descriptors)?;
     Ok(())
 }

@@ -14,7 +14,7 @@ use crate::{
     ClientError, ClientTlsConfig, SavedMessage, SubmitOptions, SubmitOutcome,
     dispatcher::{Command, run_dispatcher},
     error::Failure,
-    group::Group,
+    group::{Group, Stub},
     proto,
     submission::Submission,
 };
@@ -133,16 +133,32 @@ impl Client {
 
     /// Returns the document of `GET /v1/status`, which is the replica's own unverified claim.
     pub async fn get_status(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
-        let call =
-            |mut stub: crate::group::Stub| async move { stub.get_status(proto::StatusRequest {}).await };
+        let call = |mut stub: Stub| async move { stub.get_status(proto::StatusRequest {}).await };
         parse_document(replica, &self.group.call_replica(replica, call).await?.json)
     }
 
     /// Returns the document of `GET /v1/evidence`. The client does not verify its proofs.
     pub async fn get_evidence(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
-        let call =
-            |mut stub: crate::group::Stub| async move { stub.get_evidence(proto::EvidenceRequest {}).await };
+        let call = |mut stub: Stub| async move { stub.get_evidence(proto::EvidenceRequest {}).await };
         parse_document(replica, &self.group.call_replica(replica, call).await?.json)
+    }
+
+    /// Returns the document of `GET /v1/proposals`, which is the replica's own unverified claim.
+    pub async fn get_proposals(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
+        let call = |mut stub: Stub| async move { stub.get_proposals(proto::ProposalsRequest {}).await };
+        parse_document(replica, &self.group.call_replica(replica, call).await?.json)
+    }
+
+    /// Returns a page of the ids that `replica` claims to hold from `from_index`, for comparing replicas. It is
+    /// not verified, and is empty at the end of the log.
+    pub async fn read_message_ids(
+        &self,
+        replica: ReplicaId,
+        from_index: u64,
+    ) -> Result<Vec<Digest>, ClientError> {
+        let call =
+            |mut stub: Stub| async move { stub.read_ids(proto::ReadRequest { from_index, limit: 0 }).await };
+        Ok(proto::decode_digests(&self.group.call_replica(replica, call).await?.message_ids).collect())
     }
 
     /// Asks `replica` to order an encoded governance record. Success does not mean that the record is final.

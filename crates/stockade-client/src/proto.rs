@@ -1,6 +1,7 @@
 //! The code generated from `proto/stockade/v1/stockade.proto`, and the limits that both ends share.
 
-use bytes::Bytes;
+use bytes::{Buf, BufMut, Bytes};
+use prost::encoding::{self, DecodeContext, WireType};
 use stockade_types::{Digest, MAX_PAYLOAD_BYTES};
 
 tonic::include_proto!("stockade.v1");
@@ -15,6 +16,41 @@ pub const MAX_REQUEST_BYTES: usize = MAX_PAYLOAD_BYTES + (64 << 10);
 /// The default limit of gRPC libraries.
 pub const MAX_RESPONSE_BYTES: usize = 4 << 20;
 pub const MAX_BATCH_SUBMISSIONS: usize = 4096;
+
+/// Not generated, because 2 MiB of empty submissions would decode to about 100 MB.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct SubmissionBatch {
+    /// Decoding stops at [`MAX_BATCH_SUBMISSIONS`] + 1 entries.
+    pub submissions: Vec<Submission>,
+}
+
+impl prost::Message for SubmissionBatch {
+    fn encode_raw(&self, buffer: &mut impl BufMut) {
+        encoding::message::encode_repeated(1, &self.submissions, buffer);
+    }
+
+    fn merge_field(
+        &mut self,
+        tag: u32,
+        wire_type: WireType,
+        buffer: &mut impl Buf,
+        context: DecodeContext,
+    ) -> Result<(), prost::DecodeError> {
+        if tag == 1 && self.submissions.len() <= MAX_BATCH_SUBMISSIONS {
+            encoding::message::merge_repeated(wire_type, &mut self.submissions, buffer, context)
+        } else {
+            encoding::skip_field(wire_type, tag, buffer, context)
+        }
+    }
+
+    fn encoded_len(&self) -> usize {
+        encoding::message::encoded_len_repeated(1, &self.submissions)
+    }
+
+    fn clear(&mut self) {
+        self.submissions.clear();
+    }
+}
 
 impl ErrorCode {
     /// Returns the name used in JSON and in [`ERROR_CODE_HEADER`].
