@@ -50,7 +50,14 @@ impl Simulation {
     }
 
     pub(crate) fn submit_approvals(&mut self) {
-        let Some(proposal) = self.get_pending_proposal().cloned() else { return };
+        let Some(mut proposal) = self.get_pending_proposal().cloned() else { return };
+        // Only the proposer's own approval opens a proposal, so another operator takes over if its host is gone.
+        let operators: Vec<_> =
+            self.get_honest_members().iter().map(|&host| self.hosts[host].replica).collect();
+        if !operators.contains(&proposal.proposer) {
+            proposal.proposer = operators[0];
+            self.pending_proposal = Some(proposal.clone());
+        }
         self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::OperatorRetry);
         let group_id = self.get_epochs().get_group_id();
         for host in self.get_honest_members() {

@@ -149,6 +149,7 @@ impl Replica {
     }
 
     fn discard_signing_state(&mut self) {
+        tracing::warn!("the signing state is lost or stale; the replica stops signing until it has rejoined");
         self.voter.record_lanes(LOST_INCARNATION, LaneId::both_of(self.id).map(LaneTip::empty));
         self.run_after_sync(Effect::SigningState);
         self.rejoin.nonce = Digest::of_value("stockade/start-nonce", &self.rejoin.nonce);
@@ -225,6 +226,7 @@ impl Replica {
     }
 
     fn become_voter(&mut self, member: &Member, tips: [LaneTip; 2]) {
+        tracing::debug!(incarnation = member.incarnation, "became a voter");
         self.role = Role::Voter;
         self.own_lanes.writer = Some(LaneWriter::new(
             self.membership.group_id,

@@ -6,8 +6,8 @@ use stockade_accountability::{Governance, Reporter};
 use stockade_consensus::{BlockStore, Lane, Ledger, LedgerState, VoteTable, Voter};
 use stockade_gossip::Fetcher;
 use stockade_types::{
-    Checkpoint, Digest, EpochChain, EpochChainError, FinalBlock, MAX_MEMBERS, MemberSet, Now, RecoveredState,
-    encode,
+    Batch, Checkpoint, Digest, EpochChain, EpochChainError, FinalBlock, MAX_MEMBERS, MemberSet, Now,
+    Proposal, RecoveredState, encode,
 };
 
 use super::{Replica, admission::OwnLanes, rejoin::RejoinState, views::ViewState};
@@ -121,14 +121,35 @@ impl Replica {
         if let Some(certificate) = newest_certificate {
             replica.record_certificate_statements(&certificate);
         }
-        for batch in recovered.batches {
-            replica.restore_batch(batch);
-        }
-        let epoch = replica.membership.epoch.number;
-        for proposal in recovered.proposals.into_iter().filter(|proposal| proposal.header.epoch == epoch) {
-            replica.blocks.insert_proposal(proposal, |_| false);
-        }
+        replica.restore_batches(recovered.batches);
+        replica.restore_proposals(recovered.proposals);
         Ok(replica)
+    }
+
+    /// A crash can leave an own batch in the log that the signing state does not cover. It was never sent, and its
+    /// sequence is signed again, so only the ancestors of the signed tips are restored to the own lanes.
+    fn restore_batches(&mut self, batches: Vec<Arc<Batch>>) {
+        let (own_batches, other_batches): (Vec<_>, Vec<_>) =
+            batches.into_iter().partition(|batch| batch.header.lane.get_owner() == self.id);
+        let own_batches: BTreeMap<_, _> =
+            own_batches.into_iter().map(|batch| (batch.digest, batch)).collect();
+        let signed_batches = self.voter.get_state().lane_tips.clone().into_iter().flat_map(|tip| {
+            std::iter::successors(own_batches.get(&tip.digest), |child| own_batches.get(&child.header.parent))
+        });
+        for batch in signed_batches.cloned().chain(other_batches) {
+            self.restore_batch(batch);
+        }
+    }
+
+    /// Skips an own proposal that the signing state does not cover, for the same reason.
+    fn restore_proposals(&mut self, proposals: Vec<Arc<Proposal>>) {
+        for proposal in proposals {
+            let is_uncovered = self.membership.get_leader(proposal.view) == self.id
+                && Some(proposal.to_block_ref()) > self.voter.get_state().last_prepare;
+            if proposal.header.epoch == self.membership.epoch.number && !is_uncovered {
+                self.blocks.insert_proposal(proposal, |_| false);
+            }
+        }
     }
 
     pub(super) fn create_checkpoint(&self) -> Checkpoint {
