@@ -15,6 +15,8 @@ use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
 use stockade_types::{Digest, Parameters, PublicKey, ReplicaId};
 
+use crate::{ApiConfig, ServeError};
+
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = 512 << 20;
 const MAX_API_THREADS: usize = 256;
@@ -46,6 +48,8 @@ pub struct NodeConfig {
     pub uplink_bytes_per_s: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportOverrides,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub api: ApiConfig,
 }
 
 fn get_default_api_thread_count() -> NonZeroUsize {
@@ -99,6 +103,8 @@ pub enum ConfigError {
     Unrepresentable(#[from] toml::ser::Error),
     #[error(transparent)]
     Transport(#[from] TransportError),
+    #[error(transparent)]
+    Api(#[from] ServeError),
     #[error("max_disk_bytes {0} is below the minimum {MIN_DISK_BYTES}")]
     DiskLimitTooLow(u64),
     #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
@@ -127,6 +133,7 @@ impl NodeConfig {
             peer_bytes_per_s: get_default_peer_bytes_per_s(),
             uplink_bytes_per_s: get_default_uplink_bytes_per_s(),
             transport: TransportOverrides::default(),
+            api: ApiConfig::default(),
         }
     }
 
@@ -157,6 +164,7 @@ impl NodeConfig {
         for path in [&mut self.group_file, &mut self.key_file, &mut self.data_directory] {
             *path = directory.join(&*path);
         }
+        self.api.resolve_paths(directory);
         self
     }
 
@@ -167,6 +175,7 @@ impl NodeConfig {
         if self.api_thread_count.get() > MAX_API_THREADS {
             return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
         }
+        self.api.validate()?;
         Ok(self.to_transport_limits(&Parameters::default()).validate()?)
     }
 
@@ -181,6 +190,8 @@ impl NodeConfig {
         self.transport.queue_bytes = Some(32 << 20);
         self.transport.window_bytes = Some(16 << 20);
         self.transport.socket_buffer_bytes = Some(16 << 20);
+        self.api.max_in_flight_bytes = 1 << 30;
+        self.api.client_max_in_flight_bytes = 1 << 30;
     }
 
     pub fn to_storage_config(&self, public_key: PublicKey) -> StorageConfig {

@@ -1,5 +1,6 @@
 //! The replica server: configuration, the event loop that drives the protocol, storage threads and the API.
 
+mod api;
 mod config;
 mod driver;
 mod handle;
@@ -9,6 +10,7 @@ mod node;
 mod setup;
 mod status_log;
 
+pub use api::*;
 pub use config::*;
 pub use handle::*;
 pub use identity::*;

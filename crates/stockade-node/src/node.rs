@@ -149,11 +149,7 @@ fn start_api(
         .build()?;
     let _context = runtime.enter();
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let server = runtime.spawn(async move {
-        let (_resources, mut events) = ((listener, node, reader), events);
-        while events.receive_events().await.is_some() {}
-        io::Result::Ok(())
-    });
+    let server = runtime.spawn(crate::serve_api(listener, config.api.clone(), node, events, reader));
     runtime.spawn(async move {
         let result = tokio::select! {
             _ = terminate.recv() => Ok(()),

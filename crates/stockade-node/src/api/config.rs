@@ -1,0 +1,108 @@
+//! The `[api]` table of the configuration file.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+
+use super::ServeError;
+
+/// Each byte limit must admit the largest request or page.
+const MIN_LIMIT_BYTES: usize = 4 << 20;
+
+/// A client is a client certificate, or else an IPv4 address or an IPv6 /64 prefix. Every limit is answered
+/// with `busy`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ApiConfig {
+    /// The default leaves file descriptors for storage and peers under the common limit of 1024.
+    pub max_connections: usize,
+    pub client_max_connections: usize,
+    /// Request bodies being received, and messages waiting for a receipt.
+    pub max_in_flight_bytes: usize,
+    pub client_max_in_flight_bytes: usize,
+    /// Response bytes that clients have not taken yet. At the limit no read starts.
+    pub max_unsent_bytes: usize,
+    pub client_max_unsent_bytes: usize,
+    /// Storage reads that run at a time for one client; further ones wait.
+    pub client_max_reads: usize,
+    pub client_max_subscriptions: usize,
+    /// A submission without a receipt by then gets `outcome_unknown`.
+    pub submit_timeout_ms: u64,
+    /// For the handshakes and the first request's headers, and for each request body or streamed message.
+    pub request_timeout_ms: u64,
+    /// Closes a connection that has no request, or whose client takes no response data.
+    pub idle_timeout_ms: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub tls: Option<TlsConfig>,
+}
+
+/// PEM files. Relative paths are relative to the configuration file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct TlsConfig {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+    /// If set, every client must present a certificate that one of these authorities issued.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub client_ca_file: Option<PathBuf>,
+}
+
+impl Default for ApiConfig {
+    fn default() -> Self {
+        Self {
+            max_connections: 768,
+            client_max_connections: 512,
+            max_in_flight_bytes: 64 << 20,
+            client_max_in_flight_bytes: 32 << 20,
+            max_unsent_bytes: 48 << 20,
+            client_max_unsent_bytes: 24 << 20,
+            client_max_reads: 2,
+            client_max_subscriptions: 64,
+            submit_timeout_ms: 10_000,
+            request_timeout_ms: 10_000,
+            idle_timeout_ms: 60_000,
+            tls: None,
+        }
+    }
+}
+
+impl ApiConfig {
+    /// Checks the ranges of the values. It does not read the TLS files.
+    pub fn validate(&self) -> Result<(), ServeError> {
+        let (min_bytes, max_bytes) = (MIN_LIMIT_BYTES as u64, 1 << 40);
+        let ranges = [
+            ("max_connections", self.max_connections as u64, 1, 1 << 20),
+            ("client_max_connections", self.client_max_connections as u64, 1, 1 << 20),
+            ("max_in_flight_bytes", self.max_in_flight_bytes as u64, min_bytes, max_bytes),
+            ("client_max_in_flight_bytes", self.client_max_in_flight_bytes as u64, min_bytes, max_bytes),
+            ("max_unsent_bytes", self.max_unsent_bytes as u64, min_bytes, max_bytes),
+            ("client_max_unsent_bytes", self.client_max_unsent_bytes as u64, min_bytes, max_bytes),
+            ("client_max_reads", self.client_max_reads as u64, 1, 64),
+            ("client_max_subscriptions", self.client_max_subscriptions as u64, 0, 1 << 20),
+            ("submit_timeout_ms", self.submit_timeout_ms, 1, 50_000),
+            ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
+            ("idle_timeout_ms", self.idle_timeout_ms, 1, 86_400_000),
+        ];
+        match ranges.into_iter().find(|(_, value, minimum, maximum)| !(minimum..=maximum).contains(&value)) {
+            Some((name, value, minimum, maximum)) => {
+                Err(ServeError::OutOfRange { name, value, minimum, maximum })
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub fn resolve_paths(&mut self, directory: &Path) {
+        if let Some(TlsConfig { certificate_file, key_file, client_ca_file }) = &mut self.tls {
+            for path in [certificate_file, key_file].into_iter().chain(client_ca_file) {
+                *path = directory.join(&*path);
+            }
+        }
+    }
+
+    /// Returns the memory that clients can make the API hold.
+    pub fn get_memory_bound_bytes(&self) -> u64 {
+        let connection_bytes = self.max_connections.saturating_mul(super::connection::CONNECTION_BYTES);
+        (self.max_in_flight_bytes.saturating_add(self.max_unsent_bytes).saturating_add(connection_bytes))
+            as u64
+    }
+}

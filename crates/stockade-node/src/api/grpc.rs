@@ -1,0 +1,434 @@
+//! The gRPC services: Stockade, health and reflection.
+//!
+//! Invariant: both streams work only while the HTTP library polls them, so a client that stops reading stops
+//! its own stream and nothing queues for it.
+
+use std::{
+    pin::Pin,
+    sync::Arc,
+    task::{Context, Poll, ready},
+    time::Duration,
+};
+
+use futures_util::{Stream, StreamExt, stream};
+use stockade_client::proto::{
+    self, ErrorCode, MessageState,
+    stockade_server::{SERVICE_NAME, Stockade, StockadeServer},
+};
+use stockade_types::{Digest, Message, encode};
+use tokio::sync::mpsc;
+use tonic::{Code, Request, Response, Status, Streaming, body::Body, codegen::Service};
+use tonic_health::{
+    ServingStatus,
+    pb::health_server::HealthServer,
+    server::{HealthReporter, HealthService},
+};
+use tower::{ServiceExt, util::BoxCloneSyncService};
+
+use super::{
+    Api,
+    body::{BodyMeter, RequestBody},
+    error::ApiError,
+    history::{History, Section},
+    json::encode_json,
+    queries::Lookup,
+    quota::ClientQuota,
+    submit::SavedMessage,
+    waiters::{Refusals, Reply, Session},
+};
+
+const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
+/// Pause of a subscription whose client has too many unsent bytes.
+const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A result batch ends after the reply that reaches this size.
+const MAX_RESULT_BATCH_BYTES: usize = 256 << 10;
+
+type BoxedService =
+    BoxCloneSyncService<hyper::Request<RequestBody>, hyper::Response<Body>, std::convert::Infallible>;
+type GrpcResult<T> = Result<Response<T>, Status>;
+
+pub(super) struct GrpcRouter {
+    services: Vec<(&'static str, BoxedService)>,
+}
+
+fn box_service<S>(service: S) -> (&'static str, BoxedService)
+where
+    S: Service<
+            hyper::Request<RequestBody>,
+            Response = hyper::Response<Body>,
+            Error = std::convert::Infallible,
+        >,
+    S: tonic::server::NamedService + Clone + Send + Sync + 'static,
+    S::Future: Send,
+{
+    (S::NAME, BoxedService::new(service))
+}
+
+/// Reports readiness for the whole server and for the Stockade service.
+pub(super) async fn report_health(reporter: &HealthReporter, is_ready: bool) {
+    for name in ["", SERVICE_NAME] {
+        reporter
+            .set_service_status(
+                name,
+                if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing },
+            )
+            .await;
+    }
+}
+
+impl GrpcRouter {
+    pub fn new(api: Arc<Api>, health: HealthReporter) -> Self {
+        let configure_reflection = || {
+            tonic_reflection::server::Builder::configure()
+                .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
+                .register_encoded_file_descriptor_set(tonic_health::pb::FILE_DESCRIPTOR_SET)
+        };
+        let services = vec![
+            box_service(
+                StockadeServer::new(GrpcService(api)).max_decoding_message_size(proto::MAX_REQUEST_BYTES),
+            ),
+            box_service(HealthServer::new(HealthService::from_health_reporter(health))),
+            box_service(configure_reflection().build_v1().expect("the compiled descriptors are valid")),
+            box_service(configure_reflection().build_v1alpha().expect("the compiled descriptors are valid")),
+        ];
+        Self { services }
+    }
+
+    pub async fn handle_request(
+        &self,
+        client: Arc<ClientQuota>,
+        mut request: hyper::Request<RequestBody>,
+    ) -> hyper::Response<Body> {
+        let uri = request.uri().clone();
+        let create_unknown_method_response = || {
+            let status =
+                Status::from(ApiError::new(ErrorCode::NotFound, format!("no gRPC method {}", uri.path())));
+            Status::with_metadata(Code::Unimplemented, status.message(), status.metadata().clone())
+                .into_http()
+        };
+        let service_name = uri.path().split('/').nth(1);
+        let Some((name, service)) = self.services.iter().find(|(name, _)| Some(*name) == service_name) else {
+            return create_unknown_method_response();
+        };
+        let meter = request.body().meter.clone();
+        request.extensions_mut().insert(Caller { client, meter });
+        let Ok(response) = service.clone().oneshot(request).await;
+        // Failures of the gRPC library itself lack an error code.
+        let is_library_failure =
+            *name == SERVICE_NAME && !response.headers().contains_key(proto::ERROR_CODE_HEADER);
+        match is_library_failure.then(|| Status::from_header_map(response.headers())).flatten() {
+            Some(status) if status.code() == Code::Unimplemented && status.message().is_empty() => {
+                create_unknown_method_response()
+            }
+            Some(status) if status.code() != Code::Unimplemented => {
+                Status::from(ApiError::from_decoder_status(&status)).into_http()
+            }
+            _ => response,
+        }
+    }
+}
+
+#[derive(Clone)]
+struct Caller {
+    client: Arc<ClientQuota>,
+    meter: BodyMeter,
+}
+
+/// Also releases the charge and the timeout of what the request has received.
+fn split_request<T>(request: Request<T>) -> (Caller, T) {
+    let (_, mut extensions, message) = request.into_parts();
+    let caller: Caller = extensions.remove().expect("the router inserts the caller");
+    caller.meter.release_received();
+    (caller, message)
+}
+
+struct GrpcService(Arc<Api>);
+
+#[tonic::async_trait]
+impl Stockade for GrpcService {
+    type SubmitStreamStream = ResultStream;
+    type SubscribeStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
+
+    async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
+        let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
+        let SavedMessage { receipt, nonce, expires_at_ms } =
+            self.0.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
+        Ok(Response::new(proto::SubmitResponse {
+            message_id: proto::encode_digests(&[receipt.inclusion.message_id]),
+            index: receipt.inclusion.index,
+            height: receipt.proof.summaries[0].height,
+            receipt: encode(&receipt).into(),
+            nonce: nonce.into(),
+            expires_at_ms,
+        }))
+    }
+
+    async fn submit_stream(
+        &self,
+        request: Request<Streaming<proto::SubmissionBatch>>,
+    ) -> GrpcResult<ResultStream> {
+        let (Caller { client, meter }, batches) = split_request(request);
+        let (session, replies) = Session::new(client);
+        Ok(Response::new(ResultStream {
+            api: self.0.clone(),
+            meter,
+            input: Some((batches, session)),
+            replies,
+            failure: None,
+        }))
+    }
+
+    async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
+        let ((caller, request), readiness) = (split_request(request), self.0.check_ready());
+        let page = self.0.read_large(&caller.client, move |history| read_page(history, request)).await?;
+        if page.sections.is_empty() {
+            readiness?;
+        }
+        Ok(Response::new(page))
+    }
+
+    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
+        let (Caller { client, .. }, request) = split_request(request);
+        let charge = client.subscriptions.try_charge(1)?;
+        let pages = stream::try_unfold(
+            (self.0.clone(), client, request, charge),
+            async |(api, client, mut request, charge)| {
+                let page = wait_for_page(&api, &client, request).await?;
+                request.from_index +=
+                    page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
+                Ok(Some((page, (api, client, request, charge))))
+            },
+        );
+        Ok(Response::new(pages.boxed()))
+    }
+
+    async fn read_ids(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::IdPage> {
+        let ((caller, request), readiness) = (split_request(request), self.0.check_ready());
+        let read = move |history: &History| history.read_ids(request.from_index, request.limit as usize);
+        let ids = self.0.read_large(&caller.client, read).await?;
+        if ids.is_empty() {
+            readiness?;
+        }
+        Ok(Response::new(proto::IdPage { message_ids: proto::encode_digests(&ids) }))
+    }
+
+    async fn lookup(&self, request: Request<proto::LookupRequest>) -> GrpcResult<proto::LookupResponse> {
+        let (caller, request) = split_request(request);
+        let message_id = request.message_id[..].try_into().map(Digest).map_err(|_| {
+            ApiError::invalid(format!("message_id has {} bytes, but must have 32", request.message_id.len()))
+        })?;
+        let from_state =
+            |state: MessageState| proto::LookupResponse { state: state.into(), ..Default::default() };
+        Ok(Response::new(
+            match self.0.lookup_message(&caller.client, message_id, request.expires_at_ms).await? {
+                Lookup::Saved(receipt) => proto::LookupResponse {
+                    state: MessageState::Saved.into(),
+                    index: receipt.inclusion.index,
+                    height: receipt.proof.summaries[0].height,
+                    receipt: encode(&receipt).into(),
+                },
+                Lookup::Pending => from_state(MessageState::Pending),
+                Lookup::Unknown => from_state(MessageState::Unknown),
+                Lookup::Expired => from_state(MessageState::Expired),
+            },
+        ))
+    }
+
+    async fn get_status(&self, _: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
+        let document = self.0.build_status();
+        let status = &document.status;
+        Ok(Response::new(proto::StatusResponse {
+            replica: status.replica.to_index() as u32,
+            group_id: proto::encode_digests(&[document.group_id]),
+            epoch: status.epoch,
+            view: status.view,
+            leader: status.leader.to_index() as u32,
+            height: status.height,
+            message_count: status.message_count,
+            is_ready: status.is_ready,
+            json: encode_json(&document),
+        }))
+    }
+
+    async fn get_block(&self, request: Request<proto::BlockRequest>) -> GrpcResult<proto::BlockResponse> {
+        let (caller, request) = split_request(request);
+        let (header, proof) = self.0.read_block(&caller.client, request.height).await?;
+        Ok(Response::new(proto::BlockResponse {
+            header: encode(&header).into(),
+            block_proof: encode(&proof).into(),
+        }))
+    }
+
+    async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
+        let (caller, request) = split_request(request);
+        caller.client.unsent_bytes.check_room(0, 100)?;
+        let proofs =
+            self.0.list_epoch_proofs(request.from_epoch).into_iter().map(|(_, encoding)| encoding).collect();
+        let epochs = &self.0.node.get_snapshot().epochs;
+        let (genesis, newest_epoch) =
+            (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
+        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch }))
+    }
+
+    async fn get_evidence(
+        &self,
+        request: Request<proto::EvidenceRequest>,
+    ) -> GrpcResult<proto::EvidenceResponse> {
+        let (caller, _) = split_request(request);
+        Ok(Response::new(proto::EvidenceResponse { json: self.0.encode_evidence(&caller.client).await? }))
+    }
+
+    async fn get_proposals(
+        &self,
+        _: Request<proto::ProposalsRequest>,
+    ) -> GrpcResult<proto::ProposalsResponse> {
+        Ok(Response::new(proto::ProposalsResponse { json: encode_json(&self.0.build_proposals()) }))
+    }
+
+    async fn submit_record(
+        &self,
+        request: Request<proto::RecordRequest>,
+    ) -> GrpcResult<proto::RecordResponse> {
+        let (caller, request) = split_request(request);
+        self.0.submit_record(&caller.client, request.record).await?;
+        Ok(Response::new(proto::RecordResponse {}))
+    }
+}
+
+fn read_page(history: &History, request: proto::ReadRequest) -> Result<proto::Page, ApiError> {
+    let page = history.read_page(request.from_index, request.limit as usize)?;
+    let sections = page.sections.into_iter().map(|Section { block, first_leaf_index, messages }| {
+        let leaf_indexes = first_leaf_index as u32..(first_leaf_index + messages.len()) as u32;
+        let is_whole_block = messages.len() == block.messages.len();
+        let siblings =
+            if is_whole_block { Vec::new() } else { history.get_tree(&block).get_multiproof(leaf_indexes) };
+        let messages = messages.iter().map(|message| proto::StoredMessage {
+            payload: message.get_payload(),
+            nonce: message.get_encoding().slice_ref(message.get_nonce()),
+            expires_at_ms: message.get_expiry_ms(),
+        });
+        proto::PageSection {
+            height: block.summary.height,
+            messages: messages.collect(),
+            siblings: proto::encode_digests(&siblings),
+        }
+    });
+    let block_proof = page.proof.map(|proof| encode(&proof).into()).unwrap_or_default();
+    Ok(proto::Page { first_index: request.from_index, sections: sections.collect(), block_proof })
+}
+
+/// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL`.
+async fn wait_for_page(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    request: proto::ReadRequest,
+) -> Result<proto::Page, ApiError> {
+    let mut head = api.head.subscribe();
+    let _ = tokio::time::timeout(
+        HEARTBEAT_INTERVAL,
+        head.wait_for(|head| head.message_count > request.from_index),
+    )
+    .await;
+    loop {
+        match api.read_large(client, move |history| read_page(history, request)).await {
+            Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
+            result => return result,
+        }
+    }
+}
+
+/// The response of a submission stream. Polling it also reads and submits the request's batches.
+struct ResultStream {
+    api: Arc<Api>,
+    meter: BodyMeter,
+    /// `None` once the request has ended. The replies then end with the last waiter.
+    input: Option<(Streaming<proto::SubmissionBatch>, Arc<Session>)>,
+    replies: mpsc::UnboundedReceiver<Reply>,
+    /// Why the request ended early; reported after the results of the earlier batches.
+    failure: Option<ApiError>,
+}
+
+fn submit_batch(api: &Api, session: &Arc<Session>, batch: proto::SubmissionBatch) -> Result<(), ApiError> {
+    if batch.submissions.len() > proto::MAX_BATCH_SUBMISSIONS {
+        let message = format!("a batch has more than {} submissions", proto::MAX_BATCH_SUBMISSIONS);
+        return Err(ApiError::new(ErrorCode::TooLarge, message));
+    }
+    let (mut messages, mut refusals) = (Vec::with_capacity(batch.submissions.len()), Refusals::default());
+    for proto::Submission { payload, nonce, expires_at_ms, tag } in batch.submissions {
+        let message = match nonce.zip(expires_at_ms) {
+            Some((nonce, expiry_ms)) => {
+                Message::new(api.group_id, &nonce, expiry_ms, &payload).map_err(ApiError::from)
+            }
+            None => Err(ApiError::invalid("a streamed submission needs nonce and expires_at_ms")),
+        };
+        match message {
+            Ok(message) => messages.push((tag, message)),
+            Err(error) => refusals.add_refusal(session, tag, &error),
+        }
+    }
+    api.submit_messages(session, messages);
+    Ok(())
+}
+
+impl ResultStream {
+    fn collect_results(&mut self, first: Reply) -> proto::ResultBatch {
+        let (mut batch, mut size_bytes, mut next) = (proto::ResultBatch::default(), 0, Some(first));
+        while let Some(reply) = next {
+            match reply {
+                Reply::Saved { proof, leaves } => {
+                    size_bytes += proof.encoding.len() + 16 * leaves.tags.len() + 32 * leaves.siblings.len();
+                    batch.saved.push(proto::SavedGroup {
+                        height: proof.proof.summaries[0].height,
+                        block_proof: proof.encoding.clone(),
+                        tags: leaves.tags,
+                        leaf_indexes: leaves.leaf_indexes,
+                        siblings: proto::encode_digests(&leaves.siblings),
+                    });
+                }
+                Reply::Refused { tags, error } => {
+                    size_bytes += error.message.len() + 16 * tags.len();
+                    let (code, retry_after_ms) = (error.code.into(), error.get_retry_after_ms());
+                    batch.refusals.push(proto::Refusal {
+                        tags,
+                        code,
+                        message: error.message,
+                        retry_after_ms,
+                    });
+                }
+            }
+            next = if size_bytes < MAX_RESULT_BATCH_BYTES { self.replies.try_recv().ok() } else { None };
+        }
+        batch
+    }
+}
+
+impl Stream for ResultStream {
+    type Item = Result<proto::ResultBatch, Status>;
+
+    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        let this = self.get_mut();
+        loop {
+            match this.replies.poll_recv(context) {
+                Poll::Ready(Some(reply)) => return Poll::Ready(Some(Ok(this.collect_results(reply)))),
+                Poll::Ready(None) => return Poll::Ready(this.failure.take().map(|error| Err(error.into()))),
+                Poll::Pending => {}
+            }
+            let Some((batches, session)) = &mut this.input else { return Poll::Pending };
+            // A client that always has another batch ready must not keep the thread.
+            let turn = ready!(tokio::task::coop::poll_proceed(context));
+            let received = ready!(batches.poll_next_unpin(context));
+            turn.made_progress();
+            this.meter.release_received();
+            let result = received.map(|batch| {
+                submit_batch(
+                    &this.api,
+                    session,
+                    batch.map_err(|status| ApiError::from_decoder_status(&status))?,
+                )
+            });
+            if result != Some(Ok(())) {
+                (this.input, this.failure) = (None, result.and_then(Result::err));
+            }
+        }
+    }
+}

@@ -1,0 +1,380 @@
+//! The JSON mapping of the API. Bytes are base64 and digests are hex.
+//!
+//! Invariant: every failure, including an unknown route, has the documented error shape, and an unknown field or
+//! query parameter is an error, so a mistyped name never silently selects a default.
+
+use std::{borrow::Cow, fmt::Display, str::FromStr, sync::Arc, time::Duration};
+
+use base64::{
+    Engine,
+    engine::general_purpose::{STANDARD, STANDARD_PAD_INDIFFERENT},
+};
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{
+    Method, Request, Response, StatusCode,
+    body::Body as _,
+    header::{self, HeaderValue},
+};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use stockade_client::proto::ErrorCode;
+use stockade_types::{Digest, MAX_PAYLOAD_BYTES, Receipt, encode};
+use tonic::body::Body;
+
+use super::{
+    Api,
+    body::RequestBody,
+    error::ApiError,
+    history::{History, MAX_PAGE_BYTES, create_receipt},
+    queries::Lookup,
+    quota::ClientQuota,
+    submit::SavedMessage,
+};
+
+/// The base64 of the largest payload, with room for escapes.
+const MAX_BODY_BYTES: usize = 3 << 20;
+/// A client that is still sending cannot read a refusal, so the rest of its body is discarded for this long.
+const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
+const DEFAULT_LIMIT: usize = 1000;
+
+pub(super) fn encode_base64(bytes: &[u8]) -> String {
+    STANDARD.encode(bytes)
+}
+
+fn decode_base64(name: &str, text: &str) -> Result<Vec<u8>, ApiError> {
+    // The `base64` command wraps its output.
+    let text =
+        if text.contains('\n') { Cow::Owned(text.replace(['\r', '\n'], "")) } else { Cow::Borrowed(text) };
+    STANDARD_PAD_INDIFFERENT
+        .decode(&*text)
+        .map_err(|error| ApiError::invalid(format!("{name} is not base64: {error}")))
+}
+
+pub(super) fn encode_json(value: &impl Serialize) -> String {
+    serde_json::to_string(value).expect("API documents have string keys")
+}
+
+pub(super) fn parse_value<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, ApiError> {
+    text.parse().map_err(|error| ApiError::invalid(format!("{name} {text:?} is not valid: {error}")))
+}
+
+/// The query parameters of a request, checked against those that its route accepts.
+struct Query<'a>(Vec<(Cow<'a, str>, Cow<'a, str>)>);
+
+impl<'a> Query<'a> {
+    fn parse_query(query: &'a str, accepted_names: &[&str]) -> Result<Self, ApiError> {
+        let mut pairs: Vec<(Cow<str>, _)> = Vec::new();
+        for (name, value) in form_urlencoded::parse(query.as_bytes()) {
+            if !accepted_names.contains(&&*name) || pairs.iter().any(|pair| pair.0 == name) {
+                let message = format!(
+                    "query parameter {name:?} is unknown or repeated; this route accepts {accepted_names:?}"
+                );
+                return Err(ApiError::invalid(message));
+            }
+            pairs.push((name, value));
+        }
+        Ok(Self(pairs))
+    }
+
+    fn get_value<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>, ApiError> {
+        self.0.iter().find(|pair| pair.0 == name).map(|(_, text)| parse_value(name, text)).transpose()
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Route<'a> {
+    Liveness,
+    Readiness,
+    Submit,
+    Read,
+    Lookup(&'a str),
+    Block(&'a str),
+    Epochs,
+    Status,
+    Evidence,
+    Proposals,
+    Record,
+}
+
+/// Returns the routes of `path` for GET and for POST.
+fn find_routes(path: &str) -> [Option<Route<'_>>; 2] {
+    let get_route = match path {
+        "/v1/messages" => return [Some(Route::Read), Some(Route::Submit)],
+        "/v1/records" => return [None, Some(Route::Record)],
+        "/livez" => Some(Route::Liveness),
+        "/readyz" => Some(Route::Readiness),
+        "/v1/epochs" => Some(Route::Epochs),
+        "/v1/status" => Some(Route::Status),
+        "/v1/evidence" => Some(Route::Evidence),
+        "/v1/proposals" => Some(Route::Proposals),
+        _ => path
+            .strip_prefix("/v1/messages/")
+            .map(Route::Lookup)
+            .or(path.strip_prefix("/v1/blocks/").map(Route::Block)),
+    };
+    [get_route, None]
+}
+
+fn create_response(status: StatusCode, mut json: String) -> Response<Body> {
+    json.push('\n');
+    let mut response = Response::new(Body::new(Full::new(Bytes::from(json))));
+    *response.status_mut() = status;
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+    response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn create_error_response(error: &ApiError) -> Response<Body> {
+    let mut response = create_response(error.get_statuses().0, error.to_json().to_string());
+    if error.retry_after.is_some() {
+        response
+            .headers_mut()
+            .insert(header::RETRY_AFTER, error.get_retry_after_ms().div_ceil(1000).max(1).into());
+    }
+    response
+}
+
+/// `admission` is the verdict of the limits and of the group header. Probes are answered regardless.
+pub(super) async fn handle_request(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    request: Request<RequestBody>,
+    admission: Result<(), ApiError>,
+) -> Response<Body> {
+    let (head, mut body) = request.into_parts();
+    let (method, path) = (&head.method, head.uri.path());
+    let routes = find_routes(path);
+    let route = match *method {
+        Method::GET | Method::HEAD => routes[0],
+        Method::POST => routes[1],
+        _ => None,
+    };
+    let result = match (route, admission) {
+        (Some(route @ (Route::Liveness | Route::Readiness)), _) | (Some(route), Ok(())) => {
+            handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await
+        }
+        (Some(_), Err(error)) => Err(error),
+        (None, _) if routes.iter().all(Option::is_none) => {
+            Err(ApiError::new(ErrorCode::NotFound, format!("no route for path {path:?}")))
+        }
+        (None, _) => {
+            let allowed = match routes {
+                [Some(_), Some(_)] => "GET, HEAD, POST",
+                [Some(_), None] => "GET, HEAD",
+                [None, _] => "POST",
+            };
+            let error =
+                ApiError::invalid(format!("method {method} is not allowed for {path:?}; use {allowed}"));
+            let mut response = create_response(StatusCode::METHOD_NOT_ALLOWED, error.to_json().to_string());
+            response.headers_mut().insert(header::ALLOW, HeaderValue::from_static(allowed));
+            return response;
+        }
+    };
+    match result {
+        Ok(json) => create_response(StatusCode::OK, json),
+        Err(error) => {
+            body.meter.release_received();
+            if !head.headers.contains_key(header::EXPECT) {
+                let discard_body = async { while let Some(Ok(_)) = body.inner.frame().await {} };
+                let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
+            }
+            create_error_response(&error)
+        }
+    }
+}
+
+async fn read_body(body: &mut RequestBody) -> Result<Vec<u8>, ApiError> {
+    let mut bytes = Vec::new();
+    loop {
+        let size_bytes = body.inner.size_hint().lower().saturating_add(bytes.len() as u64);
+        if size_bytes > MAX_BODY_BYTES as u64 {
+            let message = format!(
+                "the request body of at least {size_bytes} bytes exceeds the limit of {MAX_BODY_BYTES} bytes; a payload \
+                 has at most {MAX_PAYLOAD_BYTES} bytes"
+            );
+            return Err(ApiError::new(ErrorCode::TooLarge, message));
+        }
+        let Some(frame) = body.frame().await else { return Ok(bytes) };
+        let frame = frame.map_err(|status| ApiError::from_decoder_status(&status))?;
+        bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
+    }
+}
+
+fn parse_body<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, ApiError> {
+    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
+    let describe = |cause: &dyn Display| ApiError::invalid(format!("the JSON body is not valid: {cause}"));
+    if body.trim_ascii_start().first() != Some(&b'{') {
+        return Err(describe(&"expected an object"));
+    }
+    let mut deserializer = serde_json::Deserializer::from_slice(body);
+    let value = serde_path_to_error::deserialize(&mut deserializer).map_err(|error| describe(&error))?;
+    deserializer.end().map(|()| value).map_err(|error| describe(&error))
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SubmitBody<'a> {
+    #[serde(borrow)]
+    payload: Cow<'a, str>,
+    nonce: Option<String>,
+    expires_at_ms: Option<u64>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RecordBody {
+    record: String,
+}
+
+fn describe_receipt(receipt: &Receipt) -> Value {
+    json!({
+        "message_id": receipt.inclusion.message_id,
+        "index": receipt.inclusion.index,
+        "height": receipt.proof.summaries[0].height,
+        "receipt": encode_base64(&encode(receipt)),
+    })
+}
+
+async fn handle_route(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    route: Route<'_>,
+    query: &str,
+    body: &mut RequestBody,
+) -> Result<String, ApiError> {
+    let accepted_names: &[&str] = match route {
+        Route::Read => &["from_index", "limit", "proofs"],
+        Route::Lookup(_) => &["expires_at_ms"],
+        Route::Epochs => &["from_epoch"],
+        _ => &[],
+    };
+    let query = Query::parse_query(query, accepted_names)?;
+    let document = match route {
+        Route::Liveness => json!({"status": "alive"}),
+        Route::Readiness => api.check_ready().map(|()| json!({"status": "ready"}))?,
+        Route::Submit => submit_message(api, client, body).await?,
+        Route::Read => return read_messages(api, client, &query).await,
+        Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,
+        Route::Block(height) => {
+            let height: u64 = parse_value("height", height)?;
+            let (header, proof) = api.read_block(client, height).await?;
+            json!({
+                "height": height,
+                "digest": proof.summaries[0].block,
+                "header": header,
+                "summaries": proof.summaries,
+                "certificate": proof.certificate,
+                "block_proof": encode_base64(&encode(&proof)),
+            })
+        }
+        Route::Epochs => {
+            client.unsent_bytes.check_room(0, 100)?;
+            let proofs = api.list_epoch_proofs(query.get_value("from_epoch")?.unwrap_or(0));
+            let epochs = &api.node.get_snapshot().epochs;
+            json!({
+                "group_id": api.group_id,
+                "newest_epoch": epochs.get_newest().epoch.number,
+                "genesis": epochs.get_genesis().epoch,
+                "proofs": proofs.iter().map(|(proof, _)| proof.as_ref()).collect::<Vec<_>>(),
+            })
+        }
+        Route::Status => return Ok(encode_json(&api.build_status())),
+        Route::Evidence => return api.encode_evidence(client).await,
+        Route::Proposals => return Ok(encode_json(&api.build_proposals())),
+        Route::Record => {
+            let record = decode_base64("record", &parse_body::<RecordBody>(&read_body(body).await?)?.record)?;
+            api.submit_record(client, record.into()).await?;
+            json!({"status": "queued"})
+        }
+    };
+    Ok(document.to_string())
+}
+
+async fn submit_message(
+    api: &Api,
+    client: &Arc<ClientQuota>,
+    body: &mut RequestBody,
+) -> Result<Value, ApiError> {
+    let (payload, nonce, expires_at_ms) = {
+        let bytes = read_body(body).await?;
+        let SubmitBody { payload, nonce, expires_at_ms } = parse_body(&bytes)?;
+        let nonce = nonce.map(|nonce| decode_base64("nonce", &nonce)).transpose()?;
+        (decode_base64("payload", &payload)?, nonce, expires_at_ms)
+    };
+    body.meter.release_received();
+    let SavedMessage { receipt, nonce, expires_at_ms } =
+        api.save_message(client, payload, nonce.as_deref(), expires_at_ms).await?;
+    let mut document = describe_receipt(&receipt);
+    document["nonce"] = encode_base64(&nonce).into();
+    document["expires_at_ms"] = expires_at_ms.into();
+    Ok(document)
+}
+
+async fn lookup_message(
+    api: &Api,
+    client: &ClientQuota,
+    message_id: Digest,
+    query: &Query<'_>,
+) -> Result<Value, ApiError> {
+    let (status, mut document) =
+        match api.lookup_message(client, message_id, query.get_value("expires_at_ms")?).await? {
+            Lookup::Saved(receipt) => ("saved", describe_receipt(&receipt)),
+            Lookup::Pending => ("pending", json!({"message_id": message_id})),
+            Lookup::Unknown => ("unknown", json!({"message_id": message_id})),
+            Lookup::Expired => ("expired", json!({"message_id": message_id})),
+        };
+    document["status"] = status.into();
+    Ok(document)
+}
+
+async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) -> Result<String, ApiError> {
+    let from_index = query.get_value("from_index")?.unwrap_or(0);
+    let limit = query.get_value::<std::num::NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
+    let (has_proofs, readiness) = (query.get_value("proofs")?.unwrap_or(false), api.check_ready());
+    let read = move |history: &History| {
+        let (json, next_index) = encode_page(history, from_index, limit, has_proofs)?;
+        if next_index == from_index { readiness.map(|()| json) } else { Ok(json) }
+    };
+    api.read_large(client, read).await
+}
+
+/// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.
+fn encode_page(
+    history: &History,
+    from_index: u64,
+    limit: usize,
+    has_proofs: bool,
+) -> Result<(String, u64), ApiError> {
+    use std::fmt::Write;
+    let (mut json, mut index) = (String::from(r#"{"messages":["#), from_index);
+    'sections: for section in history.read_page(from_index, limit)?.sections {
+        let height = section.block.summary.height;
+        let proven_tree = has_proofs.then(|| history.read_proven_tree(height)).transpose()?;
+        for message in &section.messages {
+            let (id, expiry_ms) = (message.get_id(), message.get_expiry_ms());
+            let separator = if index == from_index { "" } else { "," };
+            let _ = write!(
+                json,
+                r#"{separator}{{"index":{index},"height":{height},"message_id":"{id}","expires_at_ms":{expiry_ms}"#
+            );
+            let mut append_bytes = |name: &str, bytes: &[u8]| {
+                json.extend([",\"", name, "\":\""]);
+                STANDARD.encode_string(bytes, &mut json);
+                json.push('"');
+            };
+            append_bytes("nonce", message.get_nonce());
+            append_bytes("payload", &message.get_payload());
+            if let Some((proof, tree)) = &proven_tree {
+                append_bytes("receipt", &encode(&create_receipt(&proof.proof, tree, id, index)));
+            }
+            json.push('}');
+            index += 1;
+            if json.len() > 2 * MAX_PAGE_BYTES {
+                break 'sections;
+            }
+        }
+    }
+    let _ = write!(json, r#"],"next_index":{index}}}"#);
+    Ok((json, index))
+}

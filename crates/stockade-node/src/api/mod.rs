@@ -1,0 +1,100 @@
+//! The client API: gRPC and its JSON mapping on one port.
+//!
+//! Invariant: the only acknowledgement is a receipt, and every answer comes from verified history.
+//! Memory: [`ApiConfig::get_memory_bound_bytes`].
+
+mod body;
+mod config;
+mod connection;
+mod error;
+mod grpc;
+mod history;
+mod json;
+mod queries;
+mod quota;
+mod submit;
+mod tls;
+mod waiters;
+
+use std::{
+    io,
+    path::PathBuf,
+    sync::{Arc, Mutex, MutexGuard},
+};
+
+pub use config::{ApiConfig, TlsConfig};
+use stockade_storage::Reader;
+use stockade_types::Digest;
+use tokio::sync::watch;
+use tonic_health::server::HealthReporter;
+
+use crate::{EventReceiver, NodeHandle};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServeError {
+    #[error("api.{name} {value} is outside the range {minimum} to {maximum}")]
+    OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("api.tls.{name} {path} is not usable: {cause}")]
+    Tls { name: &'static str, path: PathBuf, cause: String },
+    #[error("cannot use the listening socket: {0}")]
+    Listener(#[from] io::Error),
+}
+
+/// The newest certified block.
+#[derive(Clone, Copy)]
+struct Head {
+    height: u64,
+    message_count: u64,
+}
+
+/// The state that all requests share.
+struct Api {
+    config: ApiConfig,
+    group_id: Digest,
+    node: NodeHandle,
+    quotas: quota::Quotas,
+    waiters: Mutex<waiters::Waiters>,
+    history: Arc<history::History>,
+    head: watch::Sender<Head>,
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no thread panics while it holds an API lock")
+}
+
+/// Serves clients until the event loop stops.
+pub async fn serve_api(
+    listener: std::net::TcpListener,
+    config: ApiConfig,
+    node: NodeHandle,
+    events: EventReceiver,
+    reader: Reader,
+) -> Result<(), ServeError> {
+    config.validate()?;
+    let tls = config.tls.as_ref().map(TlsConfig::create_acceptor).transpose()?;
+    listener.set_nonblocking(true)?;
+    let listener = tokio::net::TcpListener::from_std(listener)?;
+    let height = reader.get_certified_height();
+    let message_count = reader.read_block(height).map_or(0, |block| block.summary.get_end_index());
+    let head = Head { height, message_count };
+    let api = Arc::new(Api {
+        group_id: node.get_snapshot().epochs.get_group_id(),
+        quotas: quota::Quotas::new(&config),
+        waiters: Mutex::default(),
+        history: Arc::new(history::History::new(reader, node.clone())),
+        head: watch::Sender::new(head),
+        config,
+        node,
+    });
+    let health = HealthReporter::new();
+    grpc::report_health(&health, false).await;
+    let server = connection::Server {
+        api: api.clone(),
+        grpc: grpc::GrpcRouter::new(api.clone(), health.clone()),
+        tls,
+    };
+    tokio::select! {
+        () = api.handle_events(events, health) => Ok(()),
+        never = Arc::new(server).accept_connections(listener) => match never {},
+    }
+}

@@ -1,0 +1,192 @@
+//! The read-only calls that gRPC and JSON share.
+//!
+//! Invariant: a read sees every block that was delivered before it began. An answer that rests on the absence
+//! of data is given only by a ready replica, since one that is catching up may merely lack the data.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::Serialize;
+use stockade_accountability::{EvidenceReport, MemberStatus, ProposalReport};
+use stockade_client::proto::ErrorCode;
+use stockade_replica::ReplicaStatus;
+use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, Thresholds, encode};
+
+use super::{
+    Api,
+    error::ApiError,
+    history::{History, Location, MAX_PAGE_BYTES},
+    lock,
+    quota::ClientQuota,
+};
+
+/// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) enum Lookup {
+    Saved(Receipt),
+    Pending,
+    Unknown,
+    Expired,
+}
+
+#[derive(Serialize)]
+pub(super) struct StatusDocument {
+    #[serde(flatten)]
+    pub status: ReplicaStatus,
+    pub group_id: Digest,
+    group_name: String,
+    members: Vec<MemberStatus>,
+    thresholds: Thresholds,
+    /// The first index that is not pruned.
+    first_index: u64,
+    disk_used_bytes: u64,
+    disk_free_bytes: u64,
+    is_space_low: bool,
+    damaged_block_count: usize,
+    version: &'static str,
+}
+
+impl Api {
+    pub fn get_delivered_height(&self) -> u64 {
+        lock(&self.waiters).summary.map_or(0, |summary| summary.height)
+    }
+
+    pub fn check_ready(&self) -> Result<(), ApiError> {
+        if self.node.get_snapshot().status.is_ready { Ok(()) } else { Err(ApiError::not_ready()) }
+    }
+
+    /// Runs `read` on a blocking thread, within the client's limit on concurrent reads.
+    pub async fn read_history<T: Send + 'static>(
+        &self,
+        client: &ClientQuota,
+        read: impl FnOnce(&History) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (history, height) = (self.history.clone(), self.get_delivered_height());
+        let permit = client.reads.clone().acquire_owned().await;
+        let job = tokio::task::spawn_blocking(move || {
+            // The permit lives as long as the read, even if the client disconnects.
+            let _permit = permit;
+            if !history.reader.wait_for_height(height, STORAGE_TIMEOUT) {
+                return Err(ApiError::new(
+                    ErrorCode::Unavailable,
+                    format!("storage has not reached height {height}"),
+                ));
+            }
+            read(&history)
+        });
+        job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
+    }
+
+    /// Like [`Self::read_history`], for a large response: it needs room in the client's unsent bytes.
+    pub async fn read_large<T: Send + 'static>(
+        &self,
+        client: &Arc<ClientQuota>,
+        read: impl FnOnce(&History) -> Result<T, ApiError> + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let unsent_bytes = client.unsent_bytes.clone();
+        self.read_history(client, move |history| unsent_bytes.check_room(0, 100).and_then(|()| read(history)))
+            .await
+    }
+
+    pub async fn lookup_message(
+        &self,
+        client: &ClientQuota,
+        message_id: Digest,
+        expires_at_ms: Option<u64>,
+    ) -> Result<Lookup, ApiError> {
+        let (is_pending, readiness) = (lock(&self.waiters).is_pending(&message_id), self.check_ready());
+        let read = move |history: &History| match history.locate_message(message_id, expires_at_ms)? {
+            Location::Saved { height, .. } if height > history.reader.get_certified_height() => {
+                Ok(Lookup::Pending)
+            }
+            Location::Saved { height, index } => {
+                history.read_receipt(message_id, height, index).map(Lookup::Saved)
+            }
+            Location::Absent | Location::Expired { .. } if is_pending => Ok(Lookup::Pending),
+            Location::Expired { .. } => Ok(Lookup::Expired),
+            Location::Absent => readiness.map(|()| Lookup::Unknown),
+        };
+        self.read_history(client, read).await
+    }
+
+    pub async fn read_block(
+        &self,
+        client: &Arc<ClientQuota>,
+        height: u64,
+    ) -> Result<(BlockHeader, BlockProof), ApiError> {
+        if height == 0 {
+            return Err(ApiError::new(
+                ErrorCode::NotFound,
+                "height 0 has no block; the first block has height 1",
+            ));
+        }
+        let readiness = self.check_ready();
+        let read = move |history: &History| {
+            let newest_height = history.reader.get_certified_height();
+            if height > newest_height {
+                readiness?;
+                let message = format!("height {height} is above the newest certified height {newest_height}");
+                return Err(ApiError::new(ErrorCode::NotFound, message));
+            }
+            Ok((history.reader.read_block(height)?.header.clone(), history.reader.read_block_proof(height)?))
+        };
+        self.read_large(client, read).await
+    }
+
+    pub fn build_status(&self) -> StatusDocument {
+        let (snapshot, reader) = (self.node.get_snapshot(), &self.history.reader);
+        let (mut status, membership, disk) =
+            (snapshot.status.clone(), snapshot.epochs.get_newest(), reader.get_disk_usage());
+        // The snapshot is older than the receipts that clients may hold.
+        if let Some(summary) = lock(&self.waiters).summary.filter(|summary| summary.height > status.height) {
+            (status.height, status.message_count) = (summary.height, summary.get_end_index());
+            status.block_timestamp_ms = summary.timestamp_ms;
+            status.certified_height = status.certified_height.max(summary.height);
+        }
+        StatusDocument {
+            status,
+            group_id: self.group_id,
+            group_name: membership.epoch.name.clone(),
+            members: snapshot.governance.get_member_states(),
+            thresholds: membership.thresholds,
+            first_index: reader.get_first_index(),
+            disk_used_bytes: disk.used_bytes,
+            disk_free_bytes: disk.free_bytes,
+            is_space_low: snapshot.is_space_low,
+            damaged_block_count: reader.get_damaged_heights().len(),
+            version: env!("CARGO_PKG_VERSION"),
+        }
+    }
+
+    /// Returns the proofs from `from_epoch` that fit one page, each with its encoding.
+    pub fn list_epoch_proofs(&self, from_epoch: u64) -> Vec<(Arc<EpochProof>, Bytes)> {
+        let (snapshot, mut size_bytes) = (self.node.get_snapshot(), 0);
+        let skipped_count = usize::try_from(from_epoch.saturating_sub(1)).unwrap_or(usize::MAX);
+        (snapshot.epochs.get_proofs().iter().skip(skipped_count))
+            .map(|proof| (proof.clone(), Bytes::from(encode(proof))))
+            .take_while(|(_, encoding)| {
+                size_bytes += encoding.len();
+                size_bytes <= MAX_PAGE_BYTES
+            })
+            .collect()
+    }
+
+    /// The report can hold thousands of complaints, so it is built and encoded on a read thread.
+    pub async fn encode_evidence(&self, client: &Arc<ClientQuota>) -> Result<String, ApiError> {
+        let snapshot = self.node.get_snapshot();
+        let build_report =
+            move || -> EvidenceReport { snapshot.governance.build_evidence_report(&snapshot.epochs) };
+        self.read_large(client, move |_| Ok(super::json::encode_json(&build_report()))).await
+    }
+
+    pub fn build_proposals(&self) -> ProposalReport {
+        self.node.get_snapshot().governance.build_proposal_report()
+    }
+
+    pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {
+        // Each record costs signature checks on the event loop, so a client gets few at a time.
+        let _permit = client.reads.acquire().await;
+        self.node.submit_record(record).await?.map_err(ApiError::invalid)
+    }
+}

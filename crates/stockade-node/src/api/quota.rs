@@ -1,0 +1,164 @@
+//! Per-client and replica-wide limits.
+//!
+//! Invariant: buffered bytes are charged to their client and to the replica for as long as they exist, and a
+//! client's quota outlives its connections, so reconnecting resets nothing.
+//! Memory: one quota per client that has a connection or a charge.
+
+use std::{
+    collections::HashMap,
+    net::{IpAddr, Ipv6Addr},
+    sync::{
+        Arc, Mutex, Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
+
+use stockade_types::Digest;
+use tokio::sync::Semaphore;
+
+use super::{ApiConfig, error::ApiError, lock};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub(super) enum ClientKey {
+    Address(IpAddr),
+    Certificate(Digest),
+}
+
+impl ClientKey {
+    pub fn from_address(address: IpAddr) -> Self {
+        Self::Address(match address.to_canonical() {
+            IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+            address => address,
+        })
+    }
+}
+
+/// A counted resource with an optional replica-wide parent.
+pub(super) struct Budget {
+    /// The configuration key of `limit`.
+    name: &'static str,
+    limit: usize,
+    used: AtomicUsize,
+    parent: Option<Arc<Budget>>,
+}
+
+impl Budget {
+    pub fn new(name: &'static str, limit: usize, parent: Option<&Arc<Self>>) -> Arc<Self> {
+        Arc::new(Self { name, limit, used: AtomicUsize::new(0), parent: parent.cloned() })
+    }
+
+    fn list_levels(&self) -> impl Iterator<Item = &Self> {
+        std::iter::once(self).chain(self.parent.as_deref())
+    }
+
+    pub fn get_used(&self) -> usize {
+        self.used.load(Relaxed)
+    }
+
+    /// Fails unless `amount` more fits within `percent` of each limit. Concurrent callers may overshoot by one
+    /// charge per thread.
+    pub fn check_room(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
+        let is_exceeded =
+            |level: &&Self| level.get_used() + amount > level.limit.saturating_mul(percent) / 100;
+        self.list_levels()
+            .find(is_exceeded)
+            .map_or(Ok(()), |level| Err(ApiError::at_limit(level.name, level.limit)))
+    }
+
+    pub fn try_charge(self: &Arc<Self>, amount: usize) -> Result<Charge, ApiError> {
+        self.check_room(amount, 100).map(|()| self.force_charge(amount))
+    }
+
+    /// For data that already exists.
+    pub fn force_charge(self: &Arc<Self>, amount: usize) -> Charge {
+        self.list_levels().for_each(|level| _ = level.used.fetch_add(amount, Relaxed));
+        Charge { budget: self.clone(), amount }
+    }
+}
+
+/// Released when dropped.
+pub(super) struct Charge {
+    budget: Arc<Budget>,
+    amount: usize,
+}
+
+impl Charge {
+    pub fn try_increase(&mut self, amount: usize) -> Result<(), ApiError> {
+        self.amount += std::mem::take(&mut self.budget.try_charge(amount)?.amount);
+        Ok(())
+    }
+
+    pub fn release_all(&mut self) {
+        let amount = std::mem::take(&mut self.amount);
+        self.budget.list_levels().for_each(|level| _ = level.used.fetch_sub(amount, Relaxed));
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.release_all();
+    }
+}
+
+pub(super) struct ClientQuota {
+    pub key: ClientKey,
+    pub connections: Arc<Budget>,
+    pub in_flight_bytes: Arc<Budget>,
+    /// The part of the main lane's window that the client's waiting messages occupy. It has no limit of its own.
+    pub lane_bytes: Arc<Budget>,
+    pub unsent_bytes: Arc<Budget>,
+    pub subscriptions: Arc<Budget>,
+    pub reads: Arc<Semaphore>,
+}
+
+pub(super) struct Quotas {
+    config: ApiConfig,
+    pub connections: Arc<Budget>,
+    in_flight_bytes: Arc<Budget>,
+    pub lane_bytes: Arc<Budget>,
+    unsent_bytes: Arc<Budget>,
+    clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
+}
+
+impl Quotas {
+    pub fn new(config: &ApiConfig) -> Self {
+        Self {
+            config: config.clone(),
+            connections: Budget::new("max_connections", config.max_connections, None),
+            in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
+            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
+            unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
+            clients: Mutex::default(),
+        }
+    }
+
+    pub fn get_client(&self, key: ClientKey) -> Arc<ClientQuota> {
+        let mut clients = lock(&self.clients);
+        if let Some(client) = clients.get(&key).and_then(Weak::upgrade) {
+            return client;
+        }
+        if clients.len() == clients.capacity() {
+            clients.retain(|_, client| client.strong_count() > 0);
+        }
+        let config = &self.config;
+        let client = Arc::new(ClientQuota {
+            key,
+            connections: Budget::new("client_max_connections", config.client_max_connections, None),
+            in_flight_bytes: Budget::new(
+                "client_max_in_flight_bytes",
+                config.client_max_in_flight_bytes,
+                Some(&self.in_flight_bytes),
+            ),
+            lane_bytes: Budget::new("lane_window_bytes", usize::MAX, Some(&self.lane_bytes)),
+            unsent_bytes: Budget::new(
+                "client_max_unsent_bytes",
+                config.client_max_unsent_bytes,
+                Some(&self.unsent_bytes),
+            ),
+            subscriptions: Budget::new("client_max_subscriptions", config.client_max_subscriptions, None),
+            reads: Arc::new(Semaphore::new(config.client_max_reads)),
+        });
+        clients.insert(key, Arc::downgrade(&client));
+        client
+    }
+}

@@ -1,0 +1,288 @@
+//! Takes submissions from sessions to the replica, and the replica's events back to the waiters.
+//!
+//! Invariant: `expired` comes only from stored history, so a retry of a saved message gets its receipt however
+//! late it is. Messages are hashed before they get here, on the API's threads.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
+
+use stockade_client::proto::ErrorCode;
+use stockade_types::{
+    FORMAT_VERSION, Inclusion, MAX_INLINE_MESSAGE_BYTES, Message, Receipt, get_message_charge,
+};
+use tokio::time::{Instant, MissedTickBehavior};
+use tonic_health::server::HealthReporter;
+
+use super::{
+    Api, Head,
+    error::ApiError,
+    grpc::report_health,
+    history::{History, Location},
+    json::encode_base64,
+    lock,
+    quota::ClientQuota,
+    waiters::{HistoryWaiter, Refusals, Reply, Session, SessionLeaves, Waiter},
+};
+use crate::{EventReceiver, NodeEvent};
+
+/// Of a message whose expiry the replica chooses.
+const DEFAULT_LIFETIME_MS: u64 = 30_000;
+const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
+/// Charged per waiter in addition to its message.
+const WAITER_OVERHEAD_BYTES: usize = 192;
+/// Waiters get this share of the in-flight limits, so that a stream can still be read and told `busy`.
+const WAITER_PERCENT: usize = 75;
+/// Once this share of the lane's window is in use, a client beyond its equal share gets `busy`.
+const CONTENDED_WINDOW_PERCENT: usize = 75;
+/// Waiters per storage job, which bounds how long one client occupies a read thread.
+const MAX_HISTORY_JOB_WAITERS: usize = 256;
+/// How long a delivered block may lack a certificate before a retry of one of its messages is refused.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Api {
+    /// Submits messages with their tags. Each gets one reply on `session`.
+    pub fn submit_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>) {
+        let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
+        let deadline = now + Duration::from_millis(self.config.submit_timeout_ms);
+        let window_bytes =
+            self.node.get_snapshot().epochs.get_newest().epoch.parameters.lane_window_bytes as usize;
+        // The lock is held across the submission, so the events find the waiters registered.
+        let mut waiters = lock(&self.waiters);
+        let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
+        let (mut new_waiters, mut admitted) =
+            (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
+        let mut refusal = None;
+        for (tag, message) in messages {
+            let size_bytes = message.get_encoding().len() + WAITER_OVERHEAD_BYTES;
+            let is_inline = message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
+            let lane_bytes = if is_inline { get_message_charge(&message) as usize } else { 0 };
+            refusal = refusal.or_else(|| {
+                let share = if is_inline {
+                    self.check_lane_share(client, client_count, window_bytes)
+                } else {
+                    Ok(())
+                };
+                share.and_then(|()| client.in_flight_bytes.check_room(size_bytes, WAITER_PERCENT)).err()
+            });
+            if let Some(error) = &refusal {
+                refusals.add_refusal(session, tag, error);
+                continue;
+            }
+            new_waiters.push(Waiter {
+                session: session.clone(),
+                tag,
+                id: message.get_id(),
+                expires_at_ms: message.get_expiry_ms(),
+                deadline,
+                serial: token + admitted.len() as u64,
+                _charges: [
+                    client.in_flight_bytes.force_charge(size_bytes),
+                    client.lane_bytes.force_charge(lane_bytes),
+                ],
+            });
+            admitted.push(message);
+        }
+        if admitted.is_empty() {
+            return;
+        }
+        waiters.next_serial += admitted.len() as u64;
+        match self.node.submit_messages(token, admitted).map_err(ApiError::from) {
+            Ok(()) => new_waiters.into_iter().for_each(|waiter| waiters.add_waiter(waiter)),
+            Err(error) => {
+                new_waiters.iter().for_each(|waiter| refusals.add_refusal(session, waiter.tag, &error))
+            }
+        }
+    }
+
+    /// Keeps one client from filling the lane's window while others are submitting.
+    fn check_lane_share(
+        &self,
+        client: &ClientQuota,
+        client_count: usize,
+        window_bytes: usize,
+    ) -> Result<(), ApiError> {
+        let is_contended = client_count > 1
+            && self.quotas.lane_bytes.get_used() > window_bytes / 100 * CONTENDED_WINDOW_PERCENT;
+        let share_bytes = window_bytes / client_count;
+        if is_contended && client.lane_bytes.get_used() >= share_bytes {
+            let message =
+                format!("the client has used its share of {share_bytes} bytes of lane_window_bytes");
+            return Err(ApiError::new(ErrorCode::Busy, message));
+        }
+        Ok(())
+    }
+
+    /// Submits one message and waits for its receipt. An error that invites a retry names the message's inputs.
+    pub async fn save_message(
+        &self,
+        client: &Arc<ClientQuota>,
+        payload: impl AsRef<[u8]>,
+        nonce: Option<&[u8]>,
+        expires_at_ms: Option<u64>,
+    ) -> Result<SavedMessage, ApiError> {
+        let nonce = nonce.map_or_else(|| rand::random::<[u8; 16]>().to_vec(), <[u8]>::to_vec);
+        let expires_at_ms = expires_at_ms.unwrap_or_else(|| self.choose_expiry_ms());
+        let message = Message::new(self.group_id, &nonce, expires_at_ms, payload.as_ref())?;
+        drop(payload);
+        let message_id = message.get_id();
+        let (session, mut replies) = Session::new(client.clone());
+        self.submit_messages(&session, vec![(0, message)]);
+        let mut error = match replies.recv().await {
+            Some(Reply::Saved { proof, leaves }) => {
+                let index = proof.proof.summaries[0].first_index + u64::from(leaves.leaf_indexes[0]);
+                // The multiproof of one leaf is its path.
+                let inclusion = Inclusion { message_id, index, path: leaves.siblings };
+                let receipt =
+                    Receipt { format_version: FORMAT_VERSION, inclusion, proof: proof.proof.clone() };
+                return Ok(SavedMessage { receipt, nonce, expires_at_ms });
+            }
+            Some(Reply::Refused { error, .. }) => error,
+            None => self.create_timeout_error(),
+        };
+        error.details.push(("message_id", message_id.to_string().into()));
+        error.details.push(("nonce", encode_base64(&nonce).into()));
+        error.details.push(("expires_at_ms", expires_at_ms.into()));
+        Err(error)
+    }
+
+    fn choose_expiry_ms(&self) -> u64 {
+        let max_lifetime_ms = self.node.get_snapshot().epochs.get_newest().epoch.parameters.max_lifetime_ms;
+        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        unix_ms + DEFAULT_LIFETIME_MS.min(max_lifetime_ms / 2)
+    }
+
+    fn create_timeout_error(&self) -> ApiError {
+        let timeout_ms = self.config.submit_timeout_ms;
+        let message = format!(
+            "no receipt within submit_timeout_ms = {timeout_ms}; retry with the same payload, nonce and expires_at_ms"
+        );
+        ApiError::new(ErrorCode::OutcomeUnknown, message)
+    }
+
+    /// Runs until the event loop stops.
+    pub async fn handle_events(self: &Arc<Self>, mut events: EventReceiver, health: HealthReporter) {
+        let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (timeout_error, mut is_reported_ready) = (self.create_timeout_error(), false);
+        loop {
+            tokio::select! {
+                received = events.receive_events() => match received {
+                    Some(received) => received.into_iter().for_each(|event| self.handle_event(event)),
+                    None => return,
+                },
+                _ = sweeps.tick() => {
+                    let expired = lock(&self.waiters).remove_overdue(Instant::now(), &timeout_error);
+                    self.answer_from_history(expired);
+                    if self.check_ready().is_ok() != is_reported_ready {
+                        is_reported_ready = !is_reported_ready;
+                        report_health(&health, is_reported_ready).await;
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_event(self: &Arc<Self>, event: NodeEvent) {
+        match event {
+            NodeEvent::Admissions { token, admissions } => {
+                let history_waiters = lock(&self.waiters).handle_admissions(token, admissions);
+                self.answer_from_history(history_waiters);
+            }
+            NodeEvent::Delivered(delivered) => {
+                let summary = &delivered.block.summary;
+                // The head moves first, so that a client that has a receipt can read its message.
+                if delivered.block.certificate.is_some() {
+                    self.head.send_replace(Head {
+                        height: summary.height,
+                        message_count: summary.get_end_index(),
+                    });
+                }
+                let deadline = Instant::now() + Duration::from_millis(self.config.submit_timeout_ms);
+                lock(&self.waiters).handle_delivery(&delivered, deadline);
+            }
+        }
+    }
+
+    fn answer_from_history(self: &Arc<Self>, mut history_waiters: Vec<HistoryWaiter>) {
+        while let Some((last, _)) = history_waiters.last() {
+            let session = last.session.clone();
+            let job: Vec<_> = std::iter::from_fn(|| {
+                history_waiters.pop_if(|(waiter, _)| Arc::ptr_eq(&waiter.session, &session))
+            })
+            .take(MAX_HISTORY_JOB_WAITERS)
+            .collect();
+            let (api, height) = (self.clone(), self.get_delivered_height());
+            tokio::spawn(async move {
+                // The message's block may be delivered and still lack a certificate.
+                if api.history.reader.get_certified_height() < height {
+                    let mut head = api.head.subscribe();
+                    let _ = tokio::time::timeout(
+                        CERTIFICATE_TIMEOUT,
+                        head.wait_for(|head| head.height >= height),
+                    )
+                    .await;
+                }
+                let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
+                let read = move |history: &History| {
+                    answer_waiters(history, &job);
+                    Ok(())
+                };
+                if let Err(error) = api.read_history(&session.client, read).await {
+                    session.send_reply(Reply::Refused { tags, error });
+                }
+            });
+        }
+    }
+}
+
+pub(super) struct SavedMessage {
+    pub receipt: Receipt,
+    pub nonce: Vec<u8>,
+    pub expires_at_ms: u64,
+}
+
+/// Replies to waiters of one session.
+fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
+    let Some(session) = job.first().map(|(waiter, _)| &waiter.session) else { return };
+    let (mut refusals, mut leaves_by_height) = (Refusals::default(), BTreeMap::<u64, Vec<(u64, u64)>>::new());
+    for (waiter, index) in job {
+        let location = match *index {
+            Some(index) => history.locate_index(index),
+            None => history.locate_message(waiter.id, Some(waiter.expires_at_ms)),
+        };
+        let error = match location {
+            Ok(Location::Saved { height, index }) => {
+                leaves_by_height.entry(height).or_default().push((index, waiter.tag));
+                continue;
+            }
+            Ok(Location::Expired { timestamp_ms }) => {
+                history.remember_expiry(waiter.id, waiter.expires_at_ms);
+                let message = format!(
+                    "expires_at_ms is before the block time {timestamp_ms}; the message is not saved and never will be"
+                );
+                ApiError::new(ErrorCode::Expired, message)
+            }
+            Ok(Location::Absent) => {
+                ApiError::new(ErrorCode::Unavailable, "stored history has not reached the expiry")
+            }
+            Err(error) => error,
+        };
+        refusals.add_refusal(session, waiter.tag, &error);
+    }
+    for (height, mut leaves) in leaves_by_height {
+        leaves.sort_unstable();
+        match history.read_proven_tree(height) {
+            Ok((proof, tree)) => {
+                let first_index = proof.proof.summaries[0].first_index;
+                let leaves: Vec<_> =
+                    leaves.iter().map(|&(index, tag)| ((index - first_index) as u32, tag)).collect();
+                SessionLeaves::prove_leaves(&tree, &leaves)
+                    .for_each(|leaves| session.send_reply(Reply::Saved { proof: proof.clone(), leaves }));
+            }
+            Err(error) => leaves.iter().for_each(|&(_, tag)| refusals.add_refusal(session, tag, &error)),
+        }
+    }
+}

@@ -1,0 +1,278 @@
+//! The table of submissions that wait for a receipt. No I/O.
+//!
+//! Invariant: each waiter gets exactly one reply, and a receipt only from a certified block. A waiter is
+//! registered before its message is submitted, so it cannot miss the delivery.
+//! Rationale: a block's waiters are answered per session with one multiproof, so a message costs a table entry
+//! and no task, and the block's certificate is sent once.
+//! Memory: waiters are charged to their clients; at most one summary per uncertified block.
+
+use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use stockade_client::proto::ErrorCode;
+use stockade_replica::Admission;
+use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, encode};
+use tokio::{sync::mpsc, time::Instant};
+
+use super::{
+    error::ApiError,
+    quota::{Charge, ClientKey, ClientQuota},
+};
+
+/// Keeps one reply within the default message limit of gRPC libraries.
+const MAX_LEAVES_PER_REPLY: usize = 4096;
+/// A client that submitted within this time competes for the lane's window.
+const ACTIVE_CLIENT_LIFETIME: Duration = Duration::from_secs(2);
+
+/// One unary call or submission stream. Its channel closes once no waiter refers to it.
+pub(super) struct Session {
+    pub client: Arc<ClientQuota>,
+    /// Bounded by the session's waiters: a stream reads no submission while replies are queued.
+    replies: mpsc::UnboundedSender<Reply>,
+}
+
+impl Session {
+    pub fn new(client: Arc<ClientQuota>) -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
+        let (replies, receiver) = mpsc::unbounded_channel();
+        (Arc::new(Self { client, replies }), receiver)
+    }
+
+    pub fn send_reply(&self, reply: Reply) {
+        // A client that has disconnected needs no reply.
+        let _ = self.replies.send(reply);
+    }
+}
+
+pub(super) struct EncodedProof {
+    pub proof: Arc<BlockProof>,
+    pub encoding: Bytes,
+}
+
+impl EncodedProof {
+    pub fn new(proof: BlockProof) -> Arc<Self> {
+        Arc::new(Self { encoding: encode(&proof).into(), proof: proof.into() })
+    }
+}
+
+/// The leaves of one session in one block, with their multiproof.
+pub(super) struct SessionLeaves {
+    pub tags: Vec<u64>,
+    pub leaf_indexes: Vec<u32>,
+    pub siblings: Vec<Digest>,
+}
+
+impl SessionLeaves {
+    /// `leaves` holds (leaf index, tag) in ascending order.
+    pub fn prove_leaves(tree: &MerkleTree, leaves: &[(u32, u64)]) -> impl Iterator<Item = Self> {
+        leaves.chunks(MAX_LEAVES_PER_REPLY).map(|chunk| {
+            let (leaf_indexes, tags): (Vec<_>, _) = chunk.iter().copied().unzip();
+            Self { siblings: tree.get_multiproof(leaf_indexes.iter().copied()), tags, leaf_indexes }
+        })
+    }
+}
+
+pub(super) enum Reply {
+    Saved { proof: Arc<EncodedProof>, leaves: SessionLeaves },
+    Refused { tags: Vec<u64>, error: ApiError },
+}
+
+pub(super) struct Waiter {
+    pub session: Arc<Session>,
+    pub tag: u64,
+    pub id: Digest,
+    pub expires_at_ms: u64,
+    pub deadline: Instant,
+    /// The submission's token plus the message's position in it.
+    pub serial: u64,
+    pub _charges: [Charge; 2],
+}
+
+/// A waiter that only stored history can answer, with the message's index if that is known.
+pub(super) type HistoryWaiter = (Waiter, Option<u64>);
+
+/// Collects refusals, so that consecutive ones with the same session and error share one reply.
+#[derive(Default)]
+pub(super) struct Refusals(Vec<(Arc<Session>, Vec<u64>, ApiError)>);
+
+impl Refusals {
+    pub fn add_refusal(&mut self, session: &Arc<Session>, tag: u64, error: &ApiError) {
+        match self.0.last_mut() {
+            Some((last_session, tags, last_error))
+                if Arc::ptr_eq(last_session, session)
+                    && last_error == error
+                    && tags.len() < MAX_LEAVES_PER_REPLY =>
+            {
+                tags.push(tag)
+            }
+            _ => self.0.push((session.clone(), vec![tag], error.clone())),
+        }
+    }
+}
+
+impl Drop for Refusals {
+    fn drop(&mut self) {
+        self.0
+            .drain(..)
+            .for_each(|(session, tags, error)| session.send_reply(Reply::Refused { tags, error }));
+    }
+}
+
+/// Returns the error for an admission after which no delivery or stored block can answer.
+fn describe_refusal(admission: Admission) -> Option<ApiError> {
+    match admission {
+        Admission::Admitted | Admission::Duplicate { .. } | Admission::PastExpiry => None,
+        Admission::Busy { retry_after } => Some(ApiError {
+            retry_after: Some(retry_after),
+            ..ApiError::new(ErrorCode::Busy, "the replica is at capacity; the message was not admitted")
+        }),
+        Admission::Unavailable => Some(ApiError::not_ready()),
+        Admission::ExpiryTooFar { max_ahead } => Some(ApiError::invalid(format!(
+            "expires_at_ms is more than {} ms after the replica's clock",
+            max_ahead.as_millis()
+        ))),
+    }
+}
+
+struct UncertifiedBlock {
+    summary: DeliverySummary,
+    /// When `replies` stop waiting for a certificate.
+    deadline: Instant,
+    replies: Vec<(Arc<Session>, SessionLeaves)>,
+}
+
+#[derive(Default)]
+pub(super) struct Waiters {
+    /// The first waiter of each id, and the rare further ones.
+    by_id: HashMap<Digest, (Waiter, Vec<Waiter>)>,
+    /// From the oldest block that has a reply waiting for a certificate.
+    uncertified: Vec<UncertifiedBlock>,
+    active_clients: HashMap<ClientKey, Instant>,
+    pub next_serial: u64,
+    /// Of the newest delivered block.
+    pub summary: Option<DeliverySummary>,
+}
+
+impl Waiters {
+    pub fn is_pending(&self, id: &Digest) -> bool {
+        self.by_id.contains_key(id)
+    }
+
+    /// Returns how many clients have submitted recently, including `client`.
+    pub fn mark_active(&mut self, now: Instant, client: ClientKey) -> usize {
+        self.active_clients.insert(client, now);
+        self.active_clients.len()
+    }
+
+    pub fn add_waiter(&mut self, waiter: Waiter) {
+        match self.by_id.entry(waiter.id) {
+            Entry::Occupied(entry) => entry.into_mut().1.push(waiter),
+            Entry::Vacant(entry) => _ = entry.insert((waiter, Vec::new())),
+        }
+    }
+
+    fn remove_waiter(&mut self, id: Digest, serial: u64) -> Option<Waiter> {
+        let Entry::Occupied(mut entry) = self.by_id.entry(id) else { return None };
+        let (first, others) = entry.get_mut();
+        if first.serial != serial {
+            return Some(others.swap_remove(others.iter().rposition(|waiter| waiter.serial == serial)?));
+        }
+        Some(match others.pop() {
+            Some(other) => std::mem::replace(first, other),
+            None => entry.remove().0,
+        })
+    }
+
+    pub fn handle_admissions(
+        &mut self,
+        token: u64,
+        admissions: Vec<(Digest, Admission)>,
+    ) -> Vec<HistoryWaiter> {
+        let (mut refusals, mut history_waiters) = (Refusals::default(), Vec::new());
+        let mut described = (Admission::Admitted, None);
+        for (position, (id, admission)) in admissions.into_iter().enumerate().rev() {
+            if admission == Admission::Admitted {
+                continue;
+            }
+            let Some(waiter) = self.remove_waiter(id, token + position as u64) else { continue };
+            if described.0 != admission {
+                described = (admission, describe_refusal(admission));
+            }
+            match (&described.1, admission) {
+                (Some(error), _) => refusals.add_refusal(&waiter.session, waiter.tag, error),
+                (None, Admission::Duplicate { index }) => history_waiters.push((waiter, Some(index))),
+                (None, _) => history_waiters.push((waiter, None)),
+            }
+        }
+        history_waiters
+    }
+
+    pub fn handle_delivery(&mut self, delivered: &DeliveredBlock, deadline: Instant) {
+        let summary = delivered.block.summary;
+        self.summary = Some(summary);
+        let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>)>::default();
+        for (leaf_index, message) in (0..).zip(&delivered.block.messages) {
+            if self.by_id.is_empty() {
+                break;
+            }
+            let Some((first, others)) = self.by_id.remove(&message.id) else { continue };
+            for Waiter { session, tag, .. } in std::iter::once(first).chain(others) {
+                sessions
+                    .entry(Arc::as_ptr(&session).addr())
+                    .or_insert((session, Vec::new()))
+                    .1
+                    .push((leaf_index, tag));
+            }
+        }
+        let mut replies = Vec::new();
+        for (session, leaves) in sessions.into_values() {
+            replies.extend(
+                SessionLeaves::prove_leaves(&delivered.tree, &leaves).map(|leaves| (session.clone(), leaves)),
+            );
+        }
+        if !replies.is_empty() || !self.uncertified.is_empty() {
+            self.uncertified.push(UncertifiedBlock { summary, deadline, replies });
+        }
+        let Some(certificate) = &delivered.block.certificate else { return };
+        let summaries: Vec<_> = self.uncertified.iter().map(|block| block.summary).collect();
+        for (position, block) in
+            self.uncertified.drain(..).enumerate().filter(|(_, block)| !block.replies.is_empty())
+        {
+            let summaries = summaries[position..].to_vec();
+            let proof =
+                EncodedProof::new(BlockProof { summaries, certificate: certificate.as_ref().clone() });
+            for (session, leaves) in block.replies {
+                session.send_reply(Reply::Saved { proof: proof.clone(), leaves });
+            }
+        }
+    }
+
+    /// Answers the waiters that have timed out, and returns those whose expiry block time has passed.
+    pub fn remove_overdue(&mut self, now: Instant, timeout_error: &ApiError) -> Vec<HistoryWaiter> {
+        self.active_clients.retain(|_, submitted_at| now - *submitted_at < ACTIVE_CLIENT_LIFETIME);
+        let overdue_count = self.uncertified.partition_point(|block| block.deadline <= now);
+        for (session, leaves) in self.uncertified.drain(..overdue_count).flat_map(|block| block.replies) {
+            session.send_reply(Reply::Refused { tags: leaves.tags, error: timeout_error.clone() });
+        }
+        let timestamp_ms = self.summary.map_or(0, |summary| summary.timestamp_ms);
+        let is_overdue = |waiter: &Waiter| waiter.deadline <= now || waiter.expires_at_ms < timestamp_ms;
+        let affected: Vec<_> = self
+            .by_id
+            .extract_if(|_, (first, others)| is_overdue(first) || others.iter().any(is_overdue))
+            .collect();
+        let mut waiters: Vec<_> =
+            affected.into_iter().flat_map(|(_, (first, others))| others.into_iter().chain([first])).collect();
+        waiters.sort_unstable_by_key(|waiter| waiter.serial);
+        let (mut refusals, mut expired) = (Refusals::default(), Vec::new());
+        for waiter in waiters {
+            if waiter.expires_at_ms < timestamp_ms {
+                expired.push((waiter, None));
+            } else if waiter.deadline <= now {
+                refusals.add_refusal(&waiter.session, waiter.tag, timeout_error);
+            } else {
+                self.add_waiter(waiter);
+            }
+        }
+        expired
+    }
+}
