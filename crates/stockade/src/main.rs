@@ -4,6 +4,7 @@ mod client;
 mod dev;
 mod group_update;
 mod load;
+mod member;
 mod messages;
 mod options;
 mod output;
@@ -46,6 +47,7 @@ enum Command {
     Subscribe(messages::SubscribeArguments),
     Status(status::StatusArguments),
     Load(load::LoadArguments),
+    Member(member::MemberArguments),
     Verify(verify::VerifyArguments),
 }
 
@@ -76,6 +78,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Subscribe(arguments) => block_on(messages::run_subscribe(arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),
         Command::Load(arguments) => block_on(load::run_load(arguments)),
+        Command::Member(arguments) => block_on(member::run_member(arguments)),
         Command::Verify(arguments) => verify::run_verify(arguments),
     }
 }

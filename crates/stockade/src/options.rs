@@ -57,7 +57,7 @@ impl ConfigSettings {
 }
 
 /// Applies each assignment, a line of TOML, to the serialized form of `value`.
-fn apply_assignments<T: Serialize + DeserializeOwned>(
+pub fn apply_assignments<T: Serialize + DeserializeOwned>(
     value: T,
     option: &str,
     assignments: &[String],

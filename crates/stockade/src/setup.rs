@@ -150,13 +150,16 @@ struct MembersFile {
     members: Vec<MemberSpec>,
 }
 
-fn parse_member(text: &str) -> anyhow::Result<MemberSpec> {
+pub fn parse_public_key(text: &str) -> anyhow::Result<stockade_types::PublicKey> {
+    text.trim().parse().context("KEY is not the 64 hex digits that `stockade keygen` prints")
+}
+
+pub fn parse_member(text: &str) -> anyhow::Result<MemberSpec> {
     let [public_key, peer_address, api_address] = text.split(',').map(str::trim).collect::<Vec<_>>()[..]
     else {
         bail!("expected three comma-separated fields");
     };
-    let public_key =
-        public_key.parse().context("KEY is not the 64 hex digits that `stockade keygen` prints")?;
+    let public_key = parse_public_key(public_key)?;
     Ok(MemberSpec { public_key, peer_address: peer_address.into(), api_address: api_address.into() })
 }
 

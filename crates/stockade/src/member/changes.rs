@@ -1,0 +1,178 @@
+//! The options of `member propose`, and the preview of a proposal.
+
+use anyhow::Context;
+use serde_json::{Value, json};
+use stockade_accountability::apply_changes;
+use stockade_node::MemberSpec;
+use stockade_types::{Change, ChangeProposal, Epoch, EpochChain, PublicKey, ReplicaId, Thresholds};
+
+use crate::{
+    options::{apply_assignments, parse_replica_id},
+    setup::{parse_member, parse_public_key},
+};
+
+const MEMBER_FIELDS: &str = "ID,KEY,PEER_ADDRESS,API_ADDRESS";
+
+/// Each option can be repeated. They apply in this order.
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct ChangeOptions {
+    /// Remove a member
+    #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
+    remove: Vec<ReplicaId>,
+    /// Add a member with an unused id
+    #[arg(long, value_name = MEMBER_FIELDS, value_parser = parse_identified_member)]
+    add: Vec<(ReplicaId, MemberSpec)>,
+    /// Give a member's id to a new key and host
+    #[arg(long, value_name = MEMBER_FIELDS, value_parser = parse_identified_member)]
+    replace: Vec<(ReplicaId, MemberSpec)>,
+    /// Lift a member's sanctions, or add a removed member again with its last key and addresses
+    #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
+    reinstate: Vec<ReplicaId>,
+    /// Change a member's key
+    #[arg(long, value_name = "ID,KEY", value_parser = parse_rekey)]
+    rekey: Vec<(ReplicaId, PublicKey)>,
+    /// Change a member's advertised addresses
+    #[arg(long, value_name = "ID,PEER_ADDRESS,API_ADDRESS", value_parser = parse_addresses)]
+    address: Vec<Change>,
+    /// Change a group parameter, such as block_interval_ms=10
+    #[arg(long, value_name = "KEY=VALUE")]
+    parameter: Vec<String>,
+    /// Set the order in which members lead; the first leads next
+    #[arg(long, value_name = "ID,ID,...", value_delimiter = ',', value_parser = parse_replica_id)]
+    leader_order: Vec<ReplicaId>,
+}
+
+fn split_replica_id(text: &str) -> anyhow::Result<(ReplicaId, &str)> {
+    let (id, rest) = text.split_once(',').context("expected comma-separated fields")?;
+    Ok((parse_replica_id(id).context("the first field is not a replica id")?, rest))
+}
+
+fn parse_identified_member(text: &str) -> anyhow::Result<(ReplicaId, MemberSpec)> {
+    let (replica, rest) = split_replica_id(text)?;
+    Ok((replica, parse_member(rest).context("after ID")?))
+}
+
+fn parse_rekey(text: &str) -> anyhow::Result<(ReplicaId, PublicKey)> {
+    let (replica, public_key) = split_replica_id(text)?;
+    Ok((replica, parse_public_key(public_key)?))
+}
+
+fn parse_addresses(text: &str) -> anyhow::Result<Change> {
+    let (replica, rest) = split_replica_id(text)?;
+    let (peer_address, api_address) = rest.split_once(',').context("API_ADDRESS is missing")?;
+    Ok(Change::SetAddresses {
+        replica,
+        peer_address: peer_address.trim().into(),
+        api_address: api_address.trim().into(),
+    })
+}
+
+impl ChangeOptions {
+    pub fn into_changes(self, current: &Epoch) -> anyhow::Result<Vec<Change>> {
+        let mut changes: Vec<_> = self.remove.into_iter().map(|replica| Change::Remove { replica }).collect();
+        for (replica, MemberSpec { public_key, peer_address, api_address }) in self.add {
+            changes.push(Change::Add { replica, public_key, peer_address, api_address });
+        }
+        for (replica, MemberSpec { public_key, peer_address, api_address }) in self.replace {
+            changes.push(Change::Replace { replica, public_key, peer_address, api_address });
+        }
+        changes.extend(self.reinstate.into_iter().map(|replica| Change::Reinstate { replica }));
+        changes.extend(
+            self.rekey.into_iter().map(|(replica, public_key)| Change::Rekey { replica, public_key }),
+        );
+        changes.extend(self.address);
+        if !self.parameter.is_empty() {
+            let parameters = apply_assignments(current.parameters.clone(), "--parameter", &self.parameter)?;
+            changes.push(Change::SetParameters { parameters });
+        }
+        if !self.leader_order.is_empty() {
+            changes.push(Change::SetLeaderOrder { leader_order: self.leader_order });
+        }
+        Ok(changes)
+    }
+}
+
+pub fn format_replicas(replicas: &[ReplicaId]) -> String {
+    replicas.iter().map(ToString::to_string).collect::<Vec<_>>().join(",")
+}
+
+/// Addresses are quoted, because another member chose them.
+fn describe_change(change: &Change, current: &Epoch) -> String {
+    match change {
+        Change::Add { replica, public_key, peer_address, api_address } => {
+            format!("add replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")
+        }
+        Change::Remove { replica } => format!("remove replica {replica}"),
+        Change::Replace { replica, public_key, peer_address, api_address } => {
+            format!("replace replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")
+        }
+        Change::Reinstate { replica } => format!("reinstate replica {replica}"),
+        Change::Rekey { replica, public_key } => {
+            format!("change the key of replica {replica} to {public_key}")
+        }
+        Change::SetAddresses { replica, peer_address, api_address } => {
+            format!("change the addresses of replica {replica}: peer {peer_address:?}, API {api_address:?}")
+        }
+        Change::SetParameters { parameters } => {
+            let (old_values, new_values) = (json!(current.parameters), json!(parameters));
+            let differences = (new_values.as_object().into_iter().flatten())
+                .filter(|(name, value)| old_values[name] != **value)
+                .map(|(name, value)| format!("{name} {} -> {value}", old_values[name]));
+            format!("change parameters: {}", differences.collect::<Vec<_>>().join(", "))
+        }
+        Change::SetLeaderOrder { leader_order } => {
+            format!("set the leader order to {}", format_replicas(leader_order))
+        }
+    }
+}
+
+/// What a proposal would do to the newest epoch.
+pub struct Preview {
+    pub json: Value,
+    pub text: String,
+}
+
+pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::Result<Preview> {
+    let (membership, id) = (epochs.get_newest(), proposal.compute_digest());
+    let next = apply_changes(epochs, membership, &proposal.changes)
+        .with_context(|| format!("the proposal does not apply to epoch {}", membership.epoch.number))?;
+    let (before, after) = (membership.thresholds, Thresholds::from_member_count(next.members.len()));
+    let mut lines = vec![format!("Proposal {id} of replica {}:", proposal.proposer)];
+    lines.extend(
+        proposal.changes.iter().map(|change| format!("  {}", describe_change(change, &membership.epoch))),
+    );
+    lines.push(format!(
+        "Members {} -> {}, tolerated faults {} -> {}, quorum {} -> {}, complaint threshold {} -> {}",
+        before.member_count,
+        after.member_count,
+        before.max_faulty,
+        after.max_faulty,
+        before.quorum,
+        after.quorum,
+        before.complaint,
+        after.complaint,
+    ));
+
+    let mut warnings = Vec::new();
+    if after.max_faulty < before.max_faulty {
+        warnings.push(format!("the group will tolerate only {} faulty members", after.max_faulty));
+    }
+    let unchanged_count = (next.members.iter())
+        .filter_map(|member| Some((member, membership.epoch.get_member(member.replica)?)))
+        .filter(|(new, old)| (new.incarnation, &new.peer_address) == (old.incarnation, &old.peer_address))
+        .count();
+    if unchanged_count < after.quorum {
+        warnings.push(format!(
+            "only {unchanged_count} members keep their incarnation and address, fewer than the quorum {}; \
+             the group stops until enough of the others run, and cannot undo the change meanwhile",
+            after.quorum
+        ));
+    }
+    lines.extend(warnings.iter().map(|warning| format!("Warning: {warning}")));
+    let json = json!({
+        "id": id, "proposer": proposal.proposer, "changes": proposal.changes, "expires_at_ms": proposal.get_expiry_ms(),
+        "thresholds": before, "new_thresholds": after, "warnings": warnings,
+    });
+    Ok(Preview { json, text: lines.join("\n") })
+}
