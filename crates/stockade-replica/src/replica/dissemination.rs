@@ -62,13 +62,16 @@ impl Replica {
     /// Sends each peer the batches that its standing requests cover and that it has not advertised.
     pub(super) fn push_batches(&mut self) {
         let (now, leader) = (self.now.instant, self.get_leader());
+        // Under heavy load loss means congestion, which the paced streams handle better than datagrams.
+        let is_light = self.get_unordered_bytes(LaneId::main_of(self.id))
+            < self.membership.epoch.parameters.lane_window_bytes / 4;
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
         // The leader is served first, because its copy is on the critical path.
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
-            let needs_parity = peer_id == leader && peer.is_lossy(now);
+            let needs_parity = is_light && peer.is_lossy(now);
             let Some(link) = &mut peer.link else { continue };
             for (&lane_id, request) in &mut link.standing_requests {
                 let (lane, owner) = (&self.lanes[lane_id.to_index()], lane_id.get_owner());
@@ -98,7 +101,10 @@ impl Replica {
                         .entry(batch.digest)
                         .or_insert_with(|| Frame::Batch(batch.encoding.clone()).encode());
                     let channels: &[Channel] = match (owner == self.id, lane_id.is_bulk()) {
-                        (true, false) if needs_parity => &[Channel::Protected, Channel::Batch],
+                        (true, false) if needs_parity && peer_id == leader => {
+                            &[Channel::Protected, Channel::Batch]
+                        }
+                        (true, false) if needs_parity => &[Channel::Protected],
                         (true, false) => &[Channel::Batch],
                         (true, true) => &[Channel::Bulk],
                         (false, _) => &[Channel::Repair],
@@ -209,6 +215,7 @@ impl Replica {
             return false;
         }
         self.record_batch_statement(&batch);
+        self.delay_nearby_batch(&batch);
         self.durability.unsynced_lanes.insert(lane);
         true
     }

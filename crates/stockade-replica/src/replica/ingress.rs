@@ -13,6 +13,9 @@ use crate::{
     wire::{Control, Frame},
 };
 
+/// A new link counts as lossy until it has carried enough frames to tell.
+const UNMEASURED_LINK_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
+
 /// The outcome of handling a frame: `Err` names what its sender is blamed for.
 pub(super) type Verdict = Result<(), Reason>;
 
@@ -28,6 +31,7 @@ impl Replica {
         }
         if link_key.is_some() {
             self.fetcher.handle_connected(peer);
+            self.peers[peer.to_index()].lossy_until = self.now.instant + UNMEASURED_LINK_DURATION;
         }
     }
 

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use stockade_consensus::{BlockId, CutScheduler, LaneCandidates};
-use stockade_types::{BlockHeader, Channel, FORMAT_VERSION, Instant, LaneId, LaneTip, Proposal};
+use stockade_types::{Batch, BlockHeader, Channel, FORMAT_VERSION, Instant, LaneId, LaneTip, Proposal};
 
 use super::{Replica, durability::Effect};
 use crate::{Role, wire::Frame};
@@ -21,6 +21,8 @@ pub(super) struct Proposer {
     scheduler: CutScheduler,
     /// The start of the block interval in which the last block was proposed.
     interval_start: Instant,
+    /// Batches that are not proposed before the given time; at most one entry per unordered batch.
+    delayed_batches: Vec<(Instant, LaneId, u64)>,
 }
 
 impl Replica {
@@ -37,10 +39,33 @@ impl Replica {
         batches.filter(|batch| batch.is_message_boundary()).map(|batch| batch.to_tip())
     }
 
+    /// A voter that lost a batch votes on the other members' adverts, which take two one-way delays to reach it. On
+    /// lossy links the leader therefore delays the batches of its own lane, and of nearby owners, by the difference.
+    pub(super) fn delay_nearby_batch(&mut self, batch: &Batch) {
+        let (now, owner) = (self.now.instant, batch.header.lane.get_owner());
+        self.proposer.delayed_batches.retain(|delayed| now < delayed.0);
+        if self.get_leader() == self.id
+            && self.select_members(|peer| peer.is_lossy(now)).len() >= self.membership.thresholds.one_honest
+        {
+            let owner_round_trip =
+                if owner == self.id { Duration::ZERO } else { self.get_peer(owner).round_trip };
+            let delay = self.timing.own_round_trip.saturating_sub(owner_round_trip) / 2;
+            self.proposer.delayed_batches.push((now + delay, batch.header.lane, batch.header.sequence));
+        }
+    }
+
     fn collect_candidates(&self) -> Vec<LaneCandidates> {
         let lanes = self.get_other_members().with(self.id).iter().flat_map(LaneId::both_of);
         let candidates = lanes.filter_map(|lane| {
-            let highest_sequence = self.lane_watch.get_proposable_sequence(self.now.instant, lane);
+            let delayed = self
+                .proposer
+                .delayed_batches
+                .iter()
+                .filter(|delayed| delayed.1 == lane && self.now.instant < delayed.0);
+            let highest_sequence = delayed
+                .fold(self.lane_watch.get_proposable_sequence(self.now.instant, lane), |highest, delayed| {
+                    highest.min(delayed.2 - 1)
+                });
             let tips: Vec<_> =
                 self.get_unproposed_tips(lane).take_while(|tip| tip.sequence <= highest_sequence).collect();
             (!tips.is_empty())
