@@ -2,7 +2,8 @@
 //!
 //! Invariant: the file is created sparse at its full length, and every write is padded to a sector boundary. A
 //! sector is thus either zero or completely written, and a synced sector never changes.
-//! Rationale for not zero-filling the file: `journal/storage-sync.md`.
+//! Rationale: a sync that allocates blocks must also write metadata. While syncs are small, the file is therefore
+//! zero-filled a short distance ahead. See `journal/storage-sync.md`.
 
 use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
@@ -17,6 +18,10 @@ use crate::{
 
 /// Buffered records are written once they reach this size.
 pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
+/// Zeros are written in pieces of this size. Larger pieces delay the next sync, and smaller ones save less.
+static ZEROS: [u8; 256 << 10] = [0; _];
+/// Zero-filling doubles the written bytes, so it pauses while syncs exceed this size.
+const MAX_ZERO_FILLED_SYNC_BYTES: u64 = 64 << 10;
 /// Room for the last write's padding and for the completion marker.
 const TRAILER_BYTES: usize = 2 * SECTOR_BYTES;
 
@@ -27,6 +32,7 @@ pub struct ActiveSegment {
     base: u64,
     capacity_bytes: u64,
     written_length: u64,
+    zero_filled_length: u64,
     /// Records that follow `written_length`.
     buffer: Vec<u8>,
     /// Blank sectors written since `commit`.
@@ -70,6 +76,7 @@ impl ActiveSegment {
             base,
             capacity_bytes,
             written_length: length,
+            zero_filled_length: length,
             buffer: Vec::new(),
             blank_sector_count: 0,
             commit,
@@ -127,5 +134,21 @@ impl ActiveSegment {
         self.next_sequence += 1;
         disk::sync_file(&self.file, &self.path)?;
         disk::write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
+    }
+
+    /// Writes zeros beyond the completion marker if few are left. Called between syncs.
+    pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
+        // Replicas write the same data, so the distance is randomized to spread those that share a disk.
+        let jitter_bytes = self.disk.compute_checksum(self.zero_filled_length, &[]) % ZEROS.len() as u64;
+        if self.commit.synced_length - self.commit.previous_length > MAX_ZERO_FILLED_SYNC_BYTES
+            || self.zero_filled_length > self.written_length + MAX_ZERO_FILLED_SYNC_BYTES + jitter_bytes
+        {
+            return Ok(());
+        }
+        let marker_end = self.written_length + SECTOR_BYTES as u64;
+        let offset = self.zero_filled_length.max(marker_end.next_multiple_of(disk::PAGE_BYTES as u64));
+        let length = self.capacity_bytes.saturating_sub(offset).min(ZEROS.len() as u64);
+        self.zero_filled_length = offset + length;
+        disk::write_file(&self.file, &self.path, &ZEROS[..length as usize], offset)
     }
 }

@@ -200,6 +200,10 @@ impl Appender {
         Ok(())
     }
 
+    pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
+        self.active.zero_fill_ahead()
+    }
+
     /// See [`crate::Writer::prune_below`].
     pub fn prune_below(&mut self, height: u64) -> Result<(), StorageError> {
         self.sync_records(None)?;

@@ -215,26 +215,33 @@ impl IdIndex {
         Ok((height, block.messages.get(offset).map(|message| message.id)))
     }
 
-    /// Deletes pruned runs, indexes uncovered heights and merges runs. Only one thread calls it.
-    pub fn maintain_runs(&self, should_stop: &dyn Fn() -> bool) -> Result<(), StorageError> {
+    pub fn delete_pruned_runs(&self) {
+        let (first_height, runs) = (self.blocks.get_extent().first_height, self.runs.lock().clone());
+        self.replace_runs(&runs[..runs.partition_point(|run| run.shape.heights.end <= first_height)], None);
+    }
+
+    /// Indexes uncovered heights and merges runs. Only one thread calls it.
+    pub fn maintain_runs(
+        &self,
+        should_stop: &dyn Fn() -> bool,
+        should_stop_merge: &dyn Fn() -> bool,
+    ) -> Result<(), StorageError> {
         let extent = self.blocks.get_extent();
         let table = self.table.lock();
         let (end_height, runs) = (table.shape.heights.start, self.runs.lock().clone());
         drop(table);
-        let pruned_count = runs.partition_point(|run| run.shape.heights.end <= extent.first_height);
-        self.replace_runs(&runs[..pruned_count], None);
         let older_heights = extent.first_height..end_height.min(extent.final_height + 1);
         for heights in find_uncovered_ranges(&runs, older_heights) {
             let mut table = Table::new(heights.start);
             while table.shape.heights.end < heights.end && !should_stop() {
                 self.index_next_block(&mut table)?;
                 if table.shape.heights.is_empty() {
-                    self.merge_all_runs(should_stop)?;
+                    self.merge_all_runs(should_stop_merge)?;
                 }
             }
             self.write_table(&mut table, heights.end)?;
         }
-        self.merge_all_runs(should_stop)
+        self.merge_all_runs(should_stop_merge)
     }
 
     fn merge_all_runs(&self, should_stop: &dyn Fn() -> bool) -> Result<(), StorageError> {

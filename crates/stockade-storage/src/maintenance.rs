@@ -52,10 +52,10 @@ impl Maintenance {
         })?;
         let mut scrub = Scrub::new(&shared.blocks);
         maintenance.spawn_periodic("storage-merge", shared, MERGE_INTERVAL, move |shared, should_stop| {
-            // A merge needs space for a copy of its inputs.
-            if !shared.space.get_usage().is_space_low
-                && let Err(error) = shared.ids.maintain_runs(should_stop)
-            {
+            shared.ids.delete_pruned_runs();
+            // A merge needs space for a copy of its inputs, so it waits or stops while space is low.
+            let should_pause = || should_stop() || shared.space.get_usage().is_space_low;
+            if let Err(error) = shared.ids.maintain_runs(should_stop, &should_pause) {
                 tracing::warn!(%error, "cannot maintain the message id index");
             }
             let budget_bytes = shared.config.scrub_bytes_per_s as f64 * MERGE_INTERVAL.as_secs_f64();

@@ -84,3 +84,25 @@ impl SpaceMonitor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::os::unix::fs::MetadataExt;
+
+    use stockade_types::{Digest, PublicKey};
+
+    use super::*;
+
+    #[test]
+    fn frees_the_ballast_on_a_full_file_system_and_restores_it_above_the_reserve() {
+        let directory = tempfile::tempdir().unwrap();
+        let defaults = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
+        let monitor = SpaceMonitor::new(&StorageConfig { reserve_bytes: 4 << 20, ..defaults });
+        for (free_bytes, is_expected) in [(2 << 20, true), (1000, false), (2 << 20, false), (5 << 20, true)] {
+            monitor.adjust_ballast(free_bytes);
+            let is_allocated =
+                fs::metadata(&monitor.ballast_path).is_ok_and(|file| file.blocks() * 512 >= 1 << 20);
+            assert_eq!(is_allocated, is_expected, "free_bytes {free_bytes}");
+        }
+    }
+}
