@@ -116,7 +116,9 @@ impl<P: Protocol> Driver<P> {
             while let Some(output) = self.protocol.poll_output() {
                 self.execute_output(now, output);
             }
-            let history_deadline = self.history.start_reads(now.instant, &self.transport);
+            let parameters = &self.epochs.get_newest().epoch.parameters;
+            let history_deadline =
+                self.history.start_reads(now.instant, &self.transport, parameters.get_max_frame_bytes());
             self.transport.flush(time::Instant::now());
             if now.instant >= self.state.snapshot_deadline {
                 self.publish_snapshot(now);
@@ -195,6 +197,8 @@ impl<P: Protocol> Driver<P> {
             }
             Output::Deliver(block) => self.api.push_event(NodeEvent::Delivered(block)),
             Output::SetEpochs(epochs) => {
+                let max_frame_bytes = epochs.get_newest().epoch.parameters.get_max_frame_bytes();
+                self.transport.raise_max_frame_bytes(max_frame_bytes);
                 self.epochs = epochs;
                 self.publish_snapshot(now);
             }

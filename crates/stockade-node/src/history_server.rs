@@ -23,7 +23,7 @@ use crate::driver::{Notification, Notifier};
 /// Per peer. Further requests are dropped, and the requester's timeout applies.
 const MAX_QUEUED_REQUESTS: usize = 32;
 /// The next read for a peer starts once its transport queue is shorter than this.
-pub(crate) const REFILL_BYTES: usize = 256 << 10;
+const REFILL_BYTES: usize = 256 << 10;
 /// Per peer. It bounds the cost of requests whose responses are too small for the byte quota to do so.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 
@@ -32,6 +32,7 @@ struct Read {
     link_number: u64,
     request_id: u64,
     request: HistoryRequest,
+    max_frame_bytes: usize,
 }
 
 pub(crate) struct HistoryResponse {
@@ -58,9 +59,8 @@ impl HistoryServer {
     /// Starts the thread, which ends when the server is dropped.
     pub fn start(reader: Reader, limits: &Limits, notifier: Notifier) -> io::Result<Self> {
         let (reads, receiver) = mpsc::channel();
-        let max_frame_bytes = limits.max_frame_bytes;
         std::thread::Builder::new().name("history".into()).spawn(move || {
-            for Read { peer, link_number, request_id, request } in receiver {
+            for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {
                 let frame = build_history_response(&reader, request_id, request, max_frame_bytes);
                 notifier.send_notification(Notification::History(HistoryResponse {
                     peer,
@@ -96,7 +96,12 @@ impl HistoryServer {
     }
 
     /// Starts the reads that are due. Returns when to call it again, if requests are waiting.
-    pub fn start_reads(&mut self, now: Instant, transport: &Transport) -> Option<Instant> {
+    pub fn start_reads(
+        &mut self,
+        now: Instant,
+        transport: &Transport,
+        max_frame_bytes: usize,
+    ) -> Option<Instant> {
         let mut deadline = None;
         for (&peer, state) in self.peers.iter_mut().filter(|(_, state)| !state.is_reading) {
             let Some(&(request_id, request)) = state.requests.front() else { continue };
@@ -106,8 +111,10 @@ impl HistoryServer {
             }
             state.requests.pop_front();
             state.next_read = now + MIN_READ_INTERVAL;
-            state.is_reading =
-                self.reads.send(Read { peer, link_number: state.link_number, request_id, request }).is_ok();
+            state.is_reading = self
+                .reads
+                .send(Read { peer, link_number: state.link_number, request_id, request, max_frame_bytes })
+                .is_ok();
         }
         deadline
     }

@@ -68,7 +68,8 @@ pub struct Limits {
     pub sync_bytes_per_s: u64,
     /// Largest frame on [`Channel::Repair`], [`Channel::Bulk`] and [`Channel::Sync`].
     pub max_frame_bytes: usize,
-    /// A channel's queue to one member accepts a frame while it holds less than this.
+    /// A channel's queue to one member accepts a frame while it holds less than this; see
+    /// [`Self::get_queue_bytes`].
     pub queue_bytes: usize,
     /// Flow-control window of a link, in each direction. One stream may use three quarters of it.
     pub window_bytes: usize,
@@ -143,6 +144,15 @@ impl Limits {
             }
         }
         Ok(())
+    }
+
+    /// Returns the size below which the queue of `channel` accepts a frame. A lane's owner sends a whole window of
+    /// credit at once, as frames that all members' queues share, and `max_frame_bytes` exceeds that window.
+    pub fn get_queue_bytes(&self, channel: Channel) -> usize {
+        match channel {
+            Channel::Batch | Channel::Bulk => self.queue_bytes.max(self.max_frame_bytes),
+            _ => self.queue_bytes,
+        }
     }
 
     /// Returns the largest frame that `channel` carries.

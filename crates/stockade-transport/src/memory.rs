@@ -32,7 +32,7 @@ impl MemoryBound {
         let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
         let connection_bytes = CONNECTION_STATE_BYTES + CRYPTO_BUFFER_BYTES;
         let queue_bytes: usize = (STREAM_CHANNELS.into_iter().chain([Channel::Protected]))
-            .map(|channel| limits.queue_bytes + limits.get_max_frame_bytes(channel))
+            .map(|channel| limits.get_queue_bytes(channel) + limits.get_max_frame_bytes(channel))
             .sum();
         Self {
             receive_bytes_per_peer: get_max_partial_bytes(limits)

@@ -152,6 +152,11 @@ impl Transport {
         }
     }
 
+    /// Raises `max_frame_bytes` on all links. A lower value is ignored.
+    pub fn raise_max_frame_bytes(&mut self, max_frame_bytes: usize) {
+        self.context.limits.max_frame_bytes = self.context.limits.max_frame_bytes.max(max_frame_bytes);
+    }
+
     /// Queues a frame until the next [`flush`](Self::flush). Never blocks.
     ///
     /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
@@ -161,14 +166,15 @@ impl Transport {
         let limits = &self.context.limits;
         let is_queued = link.as_mut().is_some_and(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
-                && link.get_queued_bytes(channel) < limits.queue_bytes
+                && link.get_queued_bytes(channel) < limits.get_queue_bytes(channel)
                 && link.queue_frame(channel, frame, &mut self.encoder, account)
         });
         account.stats.queue_drops += u64::from(!is_queued);
         is_queued
     }
 
-    /// Returns the bytes that wait in one queue. It accepts frames while this is below `queue_bytes`.
+    /// Returns the bytes that wait in one queue. It accepts frames while this is below
+    /// [`Limits::get_queue_bytes`](crate::Limits::get_queue_bytes).
     pub fn get_queued_bytes(&self, peer: ReplicaId, channel: Channel) -> usize {
         let link = self.get_peer_index(peer).and_then(|index| self.peers[index].link.as_ref());
         link.map_or(0, |link| link.get_queued_bytes(channel))

@@ -106,7 +106,7 @@ fn paused_reader_bounds_the_queue_and_later_receives_every_accepted_frame() {
         }
         group.get_stats(0, 1).queue_drops > 200
     });
-    assert!(accepted.len() * 20_000 <= limits.queue_bytes + limits.window_bytes);
+    assert!(accepted.len() * 20_000 <= limits.get_queue_bytes(Batch) + limits.window_bytes);
     group.replicas[1].is_paused = false;
     group.run_until(|group| group.get_frames(1, Batch).len() == accepted.len());
     assert!(group.get_frames(1, Batch) == accepted);

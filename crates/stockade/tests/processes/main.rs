@@ -1,0 +1,8 @@
+//! Tests of the `stockade` binary with real processes, sockets and files on loopback.
+
+mod bad_input;
+mod dev;
+mod faults;
+mod harness;
+mod messages;
+mod setup;
