@@ -107,6 +107,11 @@ pub enum ConfigError {
     Api(#[from] ServeError),
     #[error("max_disk_bytes {0} is below the minimum {MIN_DISK_BYTES}")]
     DiskLimitTooLow(u64),
+    #[error(
+        "max_memory_bytes {max_memory_bytes} is below {required_bytes}, the sum of this replica's quotas; raise it, \
+         or lower the limits that `stockade config check` lists"
+    )]
+    MemoryLimitTooLow { max_memory_bytes: u64, required_bytes: u64 },
     #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
     TooManyApiThreads(NonZeroUsize),
 }

@@ -17,7 +17,8 @@ use stockade_types::{EpochChainError, FORMAT_VERSION};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    ConfigError, EventReceiver, IdentityError, NodeConfig, NodeHandle, NodeSnapshot, create_handles,
+    ConfigError, EventReceiver, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot,
+    create_handles,
     driver::{Clock, Driver, DriverState, Notification, Notifier},
     generate_seed,
     history_server::HistoryServer,
@@ -81,6 +82,7 @@ pub fn run_node<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
+    MemoryBudget::from_config(config, epochs.get_newest()).check_limit(config.max_memory_bytes)?;
 
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;

@@ -1,5 +1,6 @@
 //! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
 
+mod check;
 mod client;
 mod dev;
 mod group_update;
@@ -36,12 +37,18 @@ enum Command {
     },
     Init(setup::InitArguments),
     Keygen(setup::KeygenArguments),
-    /// Create or update a group file
+    /// Create, check or update a group file
     #[command(subcommand, after_help = "Example:\n  stockade group update --group group.toml")]
     Group(GroupCommand),
     /// Set up a replica on its own host
     #[command(subcommand, after_help = setup::REPLICA_INIT_EXAMPLE)]
     Replica(ReplicaCommand),
+    /// Check a replica's configuration
+    #[command(
+        subcommand,
+        after_help = "Example:\n  stockade config check --config local/replica-0/config.toml"
+    )]
+    Config(ConfigCommand),
     Run(run::RunArguments),
     Submit(messages::SubmitArguments),
     Subscribe(messages::SubscribeArguments),
@@ -54,6 +61,7 @@ enum Command {
 #[derive(Subcommand)]
 enum GroupCommand {
     Create(setup::GroupCreateArguments),
+    Check(check::GroupCheckArguments),
     Update(group_update::GroupUpdateArguments),
 }
 
@@ -62,10 +70,17 @@ enum ReplicaCommand {
     Init(setup::ReplicaInitArguments),
 }
 
+#[derive(Subcommand)]
+enum ConfigCommand {
+    Check(check::ConfigCheckArguments),
+}
+
 fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Dev(arguments) => block_on(dev::run_dev(arguments)),
         Command::DevCleanup { directory } => dev::run_cleanup(&directory),
+        Command::Group(GroupCommand::Check(arguments)) => check::run_group_check(arguments),
+        Command::Config(ConfigCommand::Check(arguments)) => check::run_config_check(arguments),
         Command::Run(arguments) => run::run_replica(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),

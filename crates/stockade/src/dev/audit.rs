@@ -1,16 +1,25 @@
 //! Checks that every replica returns the same log, and that it agrees with every receipt.
 //!
+//! Rationale: an id is the hash of its message, so all ids are read from every replica, but each payload from only
+//! one. That keeps the check of a large group short.
 //! Memory: 8 bytes per saved message.
 
-use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    num::NonZeroU64,
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use stockade_client::{Client, ClientConfig};
-use stockade_types::{Digest, EpochChain, Member};
+use stockade_types::{Digest, EpochChain, Member, ReplicaId};
 use tokio::task::JoinSet;
 
 /// A replica fails the check if it returns no further message for this long.
 const PAGE_TIMEOUT: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// What the verified receipts say about the log.
 #[derive(Default)]
@@ -43,33 +52,56 @@ impl Receipts {
     }
 }
 
-/// Reads the first `message_count` messages from `member` alone, and returns a digest of their ids.
-async fn read_log(
-    epochs: EpochChain,
-    member: &Member,
+/// Returns a digest of the first `message_count` ids that `replica` lists.
+async fn read_ids(
+    client: &Client,
+    replica: ReplicaId,
     message_count: u64,
     receipts: &Receipts,
 ) -> anyhow::Result<Digest> {
-    let members = epochs.get_newest().members.iter();
-    let api_addresses = members.map(|replica| (replica, member.api_address.clone())).collect();
-    let client = Client::new(epochs, ClientConfig { api_addresses, ..ClientConfig::default() });
-    let (mut subscription, mut digest) = (client.subscribe(0), Digest::ZERO);
-    while subscription.get_next_index() < message_count {
-        let next_index = subscription.get_next_index();
-        let messages = tokio::time::timeout(PAGE_TIMEOUT, subscription.receive_messages())
-            .await
-            .with_context(|| format!("it has no message at index {next_index} after {PAGE_TIMEOUT:?}"))??;
-        for entry in messages.iter().take_while(|entry| entry.index < message_count) {
-            receipts.check_message(entry.index, entry.message.get_id())?;
-            digest = Digest::of_parts("stockade/dev-audit", [&digest.0[..], &entry.message.get_id().0]);
+    let (mut index, mut digest, mut deadline) = (0, Digest::ZERO, Instant::now() + PAGE_TIMEOUT);
+    while index < message_count {
+        let message_ids = client.read_message_ids(replica, index).await?;
+        if message_ids.is_empty() {
+            ensure!(Instant::now() < deadline, "it has no message at index {index} after {PAGE_TIMEOUT:?}");
+            tokio::time::sleep(POLL_INTERVAL).await;
+            continue;
         }
+        for message_id in message_ids.into_iter().take((message_count - index) as usize) {
+            receipts.check_message(index, message_id)?;
+            digest = Digest::of_parts("stockade/dev-audit", [&digest.0[..], &message_id.0]);
+            index += 1;
+        }
+        deadline = Instant::now() + PAGE_TIMEOUT;
     }
     Ok(digest)
 }
 
+/// Reads the messages at `indexes` from `member` alone. The client verifies each payload against its proof.
+async fn read_payloads(
+    epochs: EpochChain,
+    member: &Member,
+    indexes: Range<u64>,
+    receipts: &Receipts,
+) -> anyhow::Result<()> {
+    let members = epochs.get_newest().members.iter();
+    let api_addresses = members.map(|replica| (replica, member.api_address.clone())).collect();
+    let client = Client::new(epochs, ClientConfig { api_addresses, ..ClientConfig::default() });
+    let mut subscription = client.subscribe(indexes.start);
+    while subscription.get_next_index() < indexes.end {
+        let index = subscription.get_next_index();
+        let messages =
+            tokio::time::timeout(PAGE_TIMEOUT, subscription.receive_messages()).await.with_context(
+                || format!("it returns no proven message at index {index} within {PAGE_TIMEOUT:?}"),
+            )??;
+        messages.iter().try_for_each(|entry| receipts.check_message(entry.index, entry.message.get_id()))?;
+    }
+    Ok(())
+}
+
 /// Returns the number of compared messages, and a description of each failure.
 pub async fn audit_logs(client: &Client, receipts: Receipts) -> (u64, Vec<String>) {
-    let epochs = client.get_epochs();
+    let epochs = client.refresh_epochs().await.unwrap_or_else(|_| client.get_epochs());
     let members = &epochs.get_newest().epoch.members;
     let mut message_count = receipts.id_prefixes.len() as u64;
     for member in members {
@@ -78,13 +110,16 @@ pub async fn audit_logs(client: &Client, receipts: Receipts) -> (u64, Vec<String
     }
     let mut failures =
         Vec::from_iter(receipts.conflicting_index.map(|index| format!("two receipts have index {index}")));
-    let receipts = Arc::new(receipts);
-    let reads = members.iter().cloned().map(|member| {
-        let (epochs, receipts) = (epochs.clone(), receipts.clone());
-        async move {
-            let result = read_log(epochs, &member, message_count, &receipts).await;
-            result.with_context(|| format!("log of replica {}", member.replica))
-        }
+    let (receipts, share_count) = (Arc::new(receipts), members.len() as u64);
+    let reads = (0..).zip(members.clone()).map(|(share, member)| {
+        let (client, receipts) = (client.clone(), receipts.clone());
+        let indexes = message_count * share / share_count..message_count * (share + 1) / share_count;
+        let context = format!("log of replica {}", member.replica);
+        let read_log = async move {
+            let digest = read_ids(&client, member.replica, message_count, &receipts).await?;
+            read_payloads(client.get_epochs(), &member, indexes, &receipts).await.map(|()| digest)
+        };
+        async { read_log.await.context(context) }
     });
     let mut digests = BTreeSet::new();
     for result in reads.collect::<JoinSet<_>>().join_all().await {

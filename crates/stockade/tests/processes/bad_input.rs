@@ -58,6 +58,7 @@ fn run_names_each_mistake_and_leaves_the_running_replica_intact() {
             with_new_directory.replace("replica.key", "../replica-1/replica.key"),
             "does not list for replica 0",
         ),
+        (with_new_directory.replace("4294967296", "1000"), "max_memory_bytes 1000 is below"),
         (with_new_directory.clone(), &format!("api_listen_address 127.0.0.1:{base_port}")),
         (
             with_new_directory.replace(&format!(":{base_port}"), ":0"),

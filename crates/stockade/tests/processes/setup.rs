@@ -37,6 +37,8 @@ fn group_from_separate_keys_and_host_names_saves_a_message() {
         assert_eq!(run_json_command(path, &arguments)["replica"], replica);
         assert_command_fails(path, &arguments, "already exists");
     }
+    assert_eq!(run_json_command(path, "config check --config replica-2/config.toml")["replica"], 2);
+    assert_command_fails(path, "group check --group group.toml", "has replicas [0, 1, 2, 3]");
     run_command(path, "keygen --output-file other.key");
     assert_command_fails(
         path,

@@ -1,0 +1,63 @@
+//! The memory that a replica can be made to hold: the sum of every queue's and table's bound.
+//!
+//! Rationale: no allocation is refused at run time, because each is already limited by a quota. `max_memory_bytes`
+//! is therefore enforced once, against this sum. Kernel socket buffers and the page cache are not included.
+
+use serde::Serialize;
+use stockade_storage::BACK_PRESSURE_BYTES;
+use stockade_transport::MemoryBound;
+use stockade_types::{BULK_WINDOW_BYTES, Membership, Thresholds};
+
+use crate::{ConfigError, MAX_QUEUED_EVENT_BYTES, MAX_QUEUED_SUBMISSION_BYTES, NodeConfig};
+
+/// Code, stacks, storage indexes, votes, proposals and recently final batches.
+const BASE_BYTES: u64 = 64 << 20;
+/// Headers and batches that are buffered during catch-up.
+const CATCH_UP_BYTES: u64 = 32 << 20;
+/// An entry of 21 bytes, in a table that is at least 7/16 full.
+const DEDUPLICATION_ENTRY_BYTES: u64 = 48;
+
+/// Worst-case memory by component, with `f` hostile members and hostile clients.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct MemoryBudget {
+    pub base_bytes: u64,
+    /// Two windows of each lane: one for its chain and one for forks.
+    pub lane_bytes: u64,
+    pub deduplication_bytes: u64,
+    pub transport_bytes: u64,
+    /// Submissions, delivered blocks, storage writes and catch-up.
+    pub queue_bytes: u64,
+    pub api_bytes: u64,
+}
+
+impl MemoryBudget {
+    pub fn from_config(config: &NodeConfig, membership: &Membership) -> Self {
+        let Thresholds { member_count, max_faulty, .. } = membership.thresholds;
+        let parameters = &membership.epoch.parameters;
+        let limits = config.to_transport_limits(parameters);
+        let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
+        let send_bytes = max_faulty * MemoryBound::from_limits(&limits).send_bytes_per_peer;
+        let queue_bytes = MAX_QUEUED_SUBMISSION_BYTES + MAX_QUEUED_EVENT_BYTES + BACK_PRESSURE_BYTES;
+        Self {
+            base_bytes: BASE_BYTES,
+            lane_bytes: 2 * member_count as u64 * (parameters.lane_window_bytes + BULK_WINDOW_BYTES),
+            deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
+            transport_bytes: (receive_bytes + send_bytes) as u64,
+            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES,
+            api_bytes: config.api.get_memory_bound_bytes(),
+        }
+    }
+
+    pub fn get_total_bytes(&self) -> u64 {
+        let Self { base_bytes, lane_bytes, deduplication_bytes, transport_bytes, queue_bytes, api_bytes } =
+            self;
+        base_bytes + lane_bytes + deduplication_bytes + transport_bytes + queue_bytes + api_bytes
+    }
+
+    pub fn check_limit(&self, max_memory_bytes: u64) -> Result<(), ConfigError> {
+        let required_bytes = self.get_total_bytes();
+        (required_bytes <= max_memory_bytes)
+            .then_some(())
+            .ok_or(ConfigError::MemoryLimitTooLow { max_memory_bytes, required_bytes })
+    }
+}
