@@ -5,7 +5,6 @@
 
 use std::{
     collections::VecDeque,
-    net::SocketAddr,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
@@ -30,10 +29,6 @@ const MAX_SEGMENTS: usize = 64;
 const PACKET_OVERHEAD_BYTES: usize = 64;
 /// Shards enter QUIC up to this backlog, which bounds how long a plain datagram waits behind them.
 const MAX_SHARD_BACKLOG_BYTES: usize = 32 * 1024;
-/// Received bytes after which an ACK is due at once, whatever the packet size.
-const ACK_INTERVAL_BYTES: usize = 32 * 1024;
-/// While the application sends this often, QUIC timers wait half as long for a frame that their ACK can join.
-const ACTIVE_SEND_INTERVAL: Duration = Duration::from_millis(20);
 /// Largest stream chunk between two quota checks: at most 1,024 frames.
 const MAX_CHUNK_BYTES: usize = 4096;
 const MIN_LINK_BYTES_PER_S: f64 = 200_000.0;
@@ -85,8 +80,6 @@ pub(crate) struct Link {
     /// The last flush stopped at a quota.
     is_backlogged: bool,
     timeout: Option<Instant>,
-    last_frame_sent_at: Instant,
-    unacknowledged_input_bytes: usize,
     reported_lost_packets: u64,
     /// The acknowledged total, and when it last grew.
     progress: (u64, Instant),
@@ -112,8 +105,6 @@ impl Link {
             is_dirty: true,
             is_backlogged: false,
             timeout: None,
-            last_frame_sent_at: now,
-            unacknowledged_input_bytes: 0,
             reported_lost_packets: 0,
             progress: (0, now),
             session,
@@ -222,8 +213,7 @@ impl Link {
         context: &mut Context,
         now: Instant,
     ) {
-        let has_frames = self.granted_bytes + self.queued_shard_bytes > 0;
-        if has_frames || self.timeout.is_some_and(|timeout| timeout <= now) {
+        if self.timeout.is_some_and(|timeout| timeout <= now) {
             self.session.connection.handle_timeout(now);
         } else if !self.is_dirty {
             return;
@@ -251,13 +241,7 @@ impl Link {
             self.granted_bytes = self.granted_bytes.saturating_sub(transmit.size);
         };
         self.is_dirty = self.is_backlogged || self.queued_shard_bytes > 0;
-        if has_frames {
-            self.last_frame_sent_at = now;
-        }
-        self.timeout = self.session.connection.poll_timeout().map(|timeout| {
-            let is_active = timeout < self.last_frame_sent_at + ACTIVE_SEND_INTERVAL;
-            if is_active { timeout + ACTIVE_SEND_INTERVAL / 2 } else { timeout }
-        });
+        self.timeout = self.session.connection.poll_timeout();
     }
 
     /// Moves shards into QUIC. Parity follows only when QUIC holds no datagram, so it starts a new packet.
@@ -279,19 +263,6 @@ impl Link {
         const _: () =
             assert!(MAX_SHARD_BACKLOG_BYTES + 2 * MAX_UDP_PAYLOAD_BYTES as usize <= DATAGRAM_BUFFER_BYTES);
         self.empty_datagram_space_bytes - self.session.connection.datagrams().send_buffer_space()
-    }
-
-    /// Counts an arriving packet, and returns whether it must be acknowledged at once.
-    pub fn count_input(&mut self, source: SocketAddr, size_bytes: usize) -> bool {
-        if source != self.session.connection.remote_address() {
-            return false;
-        }
-        self.unacknowledged_input_bytes += size_bytes;
-        let is_ack_due = self.unacknowledged_input_bytes >= ACK_INTERVAL_BYTES;
-        if is_ack_due {
-            self.unacknowledged_input_bytes = 0;
-        }
-        is_ack_due
     }
 
     pub fn handle_packet(&mut self, packet: ConnectionEvent, now: Instant) {

@@ -164,8 +164,7 @@ impl Peer {
     }
 
     pub fn handle_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
-        let is_ack_due = self.link.as_mut().is_some_and(|link| link.count_input(source, packet.len()));
-        match self.endpoint.route_packet(source, packet, is_ack_due, now, &mut context.packet_buffer) {
+        match self.endpoint.route_packet(source, packet, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
                     return link.handle_packet(event, now);

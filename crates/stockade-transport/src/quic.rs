@@ -17,7 +17,7 @@ use std::{
 use bytes::{Bytes, BytesMut};
 use quinn_proto::{
     AckFrequencyConfig, ClientConfig, ConnectError, Connection, ConnectionHandle, ConnectionId,
-    ConnectionIdGenerator, DatagramEvent, EcnCodepoint, Endpoint, EndpointConfig, EndpointEvent, Incoming,
+    ConnectionIdGenerator, DatagramEvent, Endpoint, EndpointConfig, EndpointEvent, Incoming,
     MtuDiscoveryConfig, NoneTokenStore, RandomConnectionIdGenerator, RttEstimator, ServerConfig,
     TransportConfig, VarInt,
     congestion::{Controller, ControllerFactory},
@@ -117,20 +117,17 @@ impl PeerEndpoint {
         self.endpoint.ignore(incoming);
     }
 
-    /// Routes one packet. With `is_ack_due`, its connection acknowledges it at the next flush.
+    /// Routes one packet to its connection, or reports a new one.
     pub fn route_packet(
         &mut self,
         source: SocketAddr,
         packet: &[u8],
-        is_ack_due: bool,
         now: Instant,
         scratch: &mut Vec<u8>,
     ) -> Option<DatagramEvent> {
-        // A congestion mark is the only public way to request an immediate ACK. Links do not use ECN otherwise.
-        let mark = is_ack_due.then_some(EcnCodepoint::Ce);
         scratch.clear();
         // An exact copy keeps quinn's accounting of reassembly memory true.
-        self.endpoint.handle(now, source, None, mark, BytesMut::from(packet), scratch)
+        self.endpoint.handle(now, source, None, None, BytesMut::from(packet), scratch)
     }
 
     pub fn exchange_events(&mut self, session: &mut Session) {
