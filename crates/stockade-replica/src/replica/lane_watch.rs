@@ -156,7 +156,8 @@ impl LaneWatch {
     pub fn end_blocking(&mut self, now: Instant, entry: &mut Entry, timing: &Timing) {
         let tolerated = Duration::from_millis(20) + timing.round_trip / 8 + 2 * timing.noise;
         if entry.blocking_since.take().is_some_and(|since| now - since > tolerated) {
-            self.members[entry.tip.lane.get_owner().to_index()].late_until = now + LATE_REPORT_DURATION;
+            tracing::debug!(tip = ?entry.tip, "a lane delayed a vote");
+ self.members[entry.tip.lane.get_owner().to_index()].late_until = now + LATE_REPORT_DURATION;
         }
     }
 }
