@@ -94,7 +94,7 @@ impl Replica {
         self.fetcher.set_needs(self.now.instant, needs);
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
             tracing::debug!(%peer, ?artifact, "requested an artifact");
- if !self.send_control(peer, Control::Request { request_id, artifact }) {
+            if !self.send_control(peer, Control::Request { request_id, artifact }) {
                 self.fetcher.record_outcome(self.now.instant, peer, request_id, Outcome::Missing);
             }
         }

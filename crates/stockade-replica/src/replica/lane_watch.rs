@@ -157,7 +157,7 @@ impl LaneWatch {
         let tolerated = Duration::from_millis(20) + timing.round_trip / 8 + 2 * timing.noise;
         if entry.blocking_since.take().is_some_and(|since| now - since > tolerated) {
             tracing::debug!(tip = ?entry.tip, "a lane delayed a vote");
- self.members[entry.tip.lane.get_owner().to_index()].late_until = now + LATE_REPORT_DURATION;
+            self.members[entry.tip.lane.get_owner().to_index()].late_until = now + LATE_REPORT_DURATION;
         }
     }
 }

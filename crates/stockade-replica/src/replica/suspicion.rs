@@ -219,7 +219,7 @@ impl Replica {
         let slack_factor =
             1 << (2 * self.suspicion.slow_leaders.len() / (2 * self.membership.thresholds.one_honest)).min(4);
         let leader_round_trip = if self.get_leader() == self.id {
-            Duration::ZERO
+            self.timing.round_trip
         } else {
             self.get_peer(self.get_leader()).round_trip
         };
