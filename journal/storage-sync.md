@@ -1,0 +1,66 @@
+# One `fdatasync` per sync
+
+## Problem
+
+A replica syncs 100 to 150 times per second, three times on a message's path, and a test host runs 40 replicas on one
+disk. A sync must make both the records and the signing state durable. A second file for the signing state would
+need a second `fdatasync`.
+
+All figures are from a 32-core AMD EPYC virtual machine with ext4 (no journal) on a write-back virtual disk. Builds
+ran at the same time (load average 6 to 28), so only figures from alternating runs are comparable.
+
+## Options
+
+A throwaway probe ran 40 threads, each writing 19 to 20 KB and syncing every 7.7 ms. "Slot" is a second write of 8 KiB
+at the start of the file; "inline" adds 4 KiB to the first write. Three runs each; CPU is per sync and includes 29 to
+36 µs for the sleep.
+
+| Layout | p50 (ms) | p99 (ms) | CPU (µs) |
+|---|---|---|---|
+| Sparse, slot | 0.63, 0.79, 1.51 | 1.6, 3.5, 6.3 | 212, 242, 289 |
+| Sparse, inline | 0.49, 0.57, 1.02 | 1.6, 2.6, 5.3 | 154, 194, 251 |
+| `fallocate`, slot | 0.65, 0.70, 0.65 | 2.8, 6.8, 1.8 | 168, 217, 222 |
+| Zero-filled beforehand, slot (the fill adds 10 µs) | 0.38, 0.44, 0.51 | 0.7, 1.3, 1.7 | 122, 177, 184 |
+| 256 KiB of zeros ahead, staggered, slot | 0.43, 0.53, 0.50 | 1.3, 2.2, 2.5 | 158, 191, 192 |
+| `O_DIRECT`, sparse, slot | 0.55, 0.62, 0.70 | 1.6, 1.8, 2.9 | 147, 179, 201 |
+| `O_DIRECT`, zero-filled, inline | 0.41, 0.50, 0.89 | 1.5, 2.6, 6.2 | 126, 148, 163 |
+
+- **Zeros 1 MiB ahead, not staggered, failed:** p99 was 19 and 20 ms in two earlier runs, against 2.1 and 2.2 ms for a
+  sparse file. Replicas write the same bytes, so all 40 filled at the same moment. The first implementation was
+  therefore sparse only (`104d1ef`). The conclusion was wrong: the burst was the problem, not the zeros.
+- **Zero-filling whole segments** has the best p99, but that figure excludes the fill, which needs a pacing thread and
+  spare files, and 2.5 GiB of writes when 40 replicas start. It was not built.
+- **Inline state** saved 0.03 to 0.06 ms and up to 11 µs on zero-filled files in the earlier runs. It would keep
+  about 0.5 MB/s of obsolete certificates in the history for good.
+- **`O_DIRECT`** gained nothing over zeros ahead, and would send every read of a new block to the disk.
+
+## Choice
+
+Slots, and 256 KiB of zeros at a randomized distance ahead, only while syncs are below 64 KiB. That doubles the
+written record bytes at the reference load and costs nothing at saturation. Its gain by itself, from
+`storage_benchmark DIRECTORY 0` with 40 writers, alternating:
+
+| Version | Cores per replica | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| Sparse (`e5eba59`) | 0.040, 0.034, 0.039 | 1.1, 0.77, 0.93 | 7.0, 1.8, 4.5 |
+| Zeros ahead (`94b55db`) | 0.030, 0.032, 0.032 | 0.72, 0.82, 0.63 | 3.4, 5.3, 1.4 |
+
+CPU falls by about a sixth; the p99 difference is within the noise. A later run under more load gave 0.040 cores,
+0.85 ms and 2.9 ms. In a profile of the writer thread, the largest entry is the kernel's context switch (23%) and the
+largest in user space is the checksum (1%). The remaining cost is per sync, so only fewer syncs reduce it.
+
+## Telling a torn sync from damage
+
+With one `fdatasync`, the slot can reach the disk without the records. Neither simple rule works:
+
+- Always taking the newest commit can yield a signing state that names an own batch that exists nowhere. With this
+  rule, the power-loss test fails.
+- Taking the previous commit whenever something fails its checksum forgets a vote after one bit flip.
+
+So recovery goes back only on evidence of an unwritten sector: a slot sector with a valid older sequence number, or
+more all-zero sectors among the records than the commit counted. The count is needed because payloads can be zeros.
+Padding each write to a sector ensures that no sector is half written. A completion marker, written after the sync
+without another one, removes the doubt whenever the process stopped but the machine did not. Copying the own batches
+into the commit was considered and rejected: it triples their bytes and has the same residual case.
+
+The power-loss, damage and pruning tests passed 1,500 seeds each before zero-filling was added, and 400 after.
