@@ -82,7 +82,13 @@ impl Voter {
     /// Records the incarnation in which this disk votes, and the newest signed batches of its lanes.
     pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
         (self.state.incarnation, self.state.lane_tips) = (Some(incarnation), lane_tips.to_vec());
-        self.is_changed = true;
+        (self.state.rejoin_nonce, self.is_changed) = (None, true);
+    }
+
+    /// Ends this disk's incarnation. It may vote again in the one that a rejoin request with `nonce` starts.
+    pub fn record_rejoin(&mut self, nonce: Digest) {
+        (self.state.incarnation, self.state.lane_tips) = (None, Vec::new());
+        (self.state.rejoin_nonce, self.is_changed) = (Some(nonce), true);
     }
 
     /// Starts view 0 of `epoch`, unless the state is already that far.
@@ -90,7 +96,9 @@ impl Voter {
         if epoch > self.state.epoch {
             let (incarnation, lane_tips) =
                 (self.state.incarnation, std::mem::take(&mut self.state.lane_tips));
-            self.state = SigningState { incarnation, epoch, lane_tips, ..SigningState::default() };
+            let rejoin_nonce = self.state.rejoin_nonce;
+            self.state =
+                SigningState { incarnation, rejoin_nonce, epoch, lane_tips, ..SigningState::default() };
             (self.anchor, self.is_changed) = (Some(EPOCH_BASE), true);
         }
     }

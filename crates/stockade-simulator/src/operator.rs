@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_types::{Change, ChangeProposal, Digest, Record, ReplicaId, SecretKey, encode};
+use stockade_types::{Change, ChangeProposal, Digest, MIN_MEMBERS, Record, ReplicaId, SecretKey, encode};
 
 use crate::{Simulation, Violation, event::Event};
 
@@ -81,7 +81,10 @@ impl Simulation {
                 Change::Replace { replica, public_key, .. } => {
                     epoch.get_member(*replica).is_some_and(|member| member.public_key != *public_key)
                 }
-                Change::Remove { replica } => epoch.get_member(*replica).is_some(),
+                // An automatic removal can make the group too small for another.
+                Change::Remove { replica } => {
+                    epoch.get_member(*replica).is_some() && epoch.members.len() > MIN_MEMBERS
+                }
                 _ => false,
             })
         })

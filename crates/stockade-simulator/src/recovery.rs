@@ -1,19 +1,30 @@
 //! The liveness check: within 30 s of a heal, every honest member votes, serves clients and has caught up.
+//!
+//! The exception is a member that lost its disk after the group has used its burst of automatic epoch changes. Its
+//! rejoin waits for the rate limit, possibly behind the request of its previous disk.
 
 use std::time::Duration;
 
 use stockade_replica::Role;
+use stockade_types::Instant;
 
 use crate::{Fault, HostId, Invariant, Simulation, Violation};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
+const EPOCH_BURST: u64 = 2;
+/// Two intervals of the rate limit on automatic epoch changes.
+const REJOIN_ALLOWANCE: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// What has not recovered yet, and the only host that it depends on, if any.
+type Obstacle = (String, Option<HostId>);
+
 impl Simulation {
-    /// Heals all faults and runs until the group has recovered. Returns how long that took.
+    /// Heals all faults and runs until the group has recovered. Returns how long that took, rate limits excluded.
     ///
-    /// Recovery means that every earlier request is acknowledged or expired, that every honest member is a ready
-    /// voter and has acknowledged a new message, and that each holds every block from before the last of those.
+    /// Recovery means that every earlier request is acknowledged or expired, that a pending membership change has
+    /// taken effect, and that every honest member is a ready voter, has acknowledged a new message and holds every
+    /// block up to the last of those acknowledgements.
     pub fn verify_recovery(&mut self) -> Result<Duration, Violation> {
         self.apply_fault(Fault::Heal).map_err(|violation| self.add_context(violation))?;
         let healed_at = self.events.now;
@@ -21,45 +32,69 @@ impl Simulation {
             let probe = self.create_message(1, self.get_default_lifetime());
             self.submit_message(host, probe);
         }
-        self.wait_for_recovery(healed_at, |simulation| {
-            let members = simulation.get_honest_members();
-            let mut requests = simulation.clients.pending.values();
-            let request = requests.find(|request| {
-                request.submitted_at <= healed_at && (!request.is_pinned || members.contains(&request.entry))
-            })?;
-            let (id, entry, size_bytes) =
-                (request.message.get_id(), request.entry, request.message.get_encoding().len());
-            Some(format!("message {id:?} of {size_bytes} bytes, submitted to host {entry}, has no receipt"))
-        })?;
-        self.wait_for_recovery(healed_at, |simulation| {
-            simulation.get_pending_proposal().map(|proposal| format!("{proposal:?} has not taken effect"))
-        })?;
+        let request_time =
+            self.wait_for_recovery(healed_at, |simulation| simulation.list_open_requests(healed_at))?;
         let height = self.get_blocks().len() as u64;
-        self.wait_for_recovery(healed_at, |simulation| {
-            let host = simulation.get_honest_members().into_iter().find(|&host| {
-                let status = simulation.get_status(host);
-                !status.is_some_and(|status| {
-                    status.is_ready && status.role == Role::Voter && status.height >= height
-                })
-            })?;
-            Some(format!("host {host} is not a ready voter at height {height}"))
-        })?;
-        Ok(self.events.now - healed_at)
+        let is_rate_limited = self.events.now - healed_at > request_time + POLL_INTERVAL;
+        let started_at = if is_rate_limited { self.events.now } else { healed_at };
+        let member_time =
+            self.wait_for_recovery(started_at, |simulation| simulation.list_unready_members(height))?;
+        Ok(request_time.max(member_time))
     }
 
+    fn list_open_requests(&self, healed_at: Instant) -> Vec<Obstacle> {
+        let members = self.get_honest_members();
+        let requests = self.clients.pending.values().filter(|request| {
+            request.submitted_at <= healed_at && (!request.is_pinned || members.contains(&request.entry))
+        });
+        let requests = requests.map(|request| {
+            let (id, entry) = (request.message.get_id(), request.entry);
+            (
+                format!("message {id:?}, submitted to host {entry}, has no receipt"),
+                request.is_pinned.then_some(entry),
+            )
+        });
+        let proposal = self.get_pending_proposal().map(|proposal| (format!("{proposal:?} is pending"), None));
+        requests.chain(proposal).collect()
+    }
+
+    fn list_unready_members(&self, height: u64) -> Vec<Obstacle> {
+        let hosts = self.get_honest_members().into_iter().filter(|&host| {
+            let status = self.get_status(host);
+            !status.is_some_and(|status| {
+                status.is_ready && status.role == Role::Voter && status.height >= height
+            })
+        });
+        hosts
+            .map(|host| (format!("host {host} is not a ready voter at height {height}"), Some(host)))
+            .collect()
+    }
+
+    /// Returns the time from `started_at` until only obstacles with an allowance were left.
     fn wait_for_recovery(
         &mut self,
-        healed_at: stockade_types::Instant,
-        find_obstacle: impl Fn(&Self) -> Option<String>,
-    ) -> Result<(), Violation> {
-        while let Some(obstacle) = find_obstacle(self) {
-            if self.events.now - healed_at >= RECOVERY_TIMEOUT {
-                let message = format!("{RECOVERY_TIMEOUT:?} after the heal, {obstacle}");
-                return Err(self.add_context(Violation::new(Invariant::Liveness, message)));
+        started_at: Instant,
+        list_obstacles: impl Fn(&Self) -> Vec<Obstacle>,
+    ) -> Result<Duration, Violation> {
+        let mut recovery_time = Duration::ZERO;
+        loop {
+            let (obstacles, elapsed) = (list_obstacles(self), self.events.now - started_at);
+            if obstacles.is_empty() {
+                return Ok(recovery_time);
+            }
+            for (description, host) in obstacles {
+                let has_allowance = self.get_epochs().get_newest().epoch.number >= EPOCH_BURST
+                    && host.is_some_and(|host| self.checkers.hosts_with_lost_data.contains(&host));
+                if elapsed >= RECOVERY_TIMEOUT + REJOIN_ALLOWANCE * u32::from(has_allowance) {
+                    let message = format!("{elapsed:?} after the heal, {description}");
+                    return Err(self.add_context(Violation::new(Invariant::Liveness, message)));
+                }
+                if !has_allowance {
+                    recovery_time = elapsed + POLL_INTERVAL;
+                }
             }
             self.run_for(POLL_INTERVAL)?;
         }
-        Ok(())
     }
 
     /// Returns the honest hosts that are not destroyed and whose key is in the newest epoch.

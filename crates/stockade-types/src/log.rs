@@ -16,6 +16,8 @@ pub struct SigningState {
     /// The incarnation in which this disk votes. `None` until the first signature; the default value is what
     /// explicit initialization writes.
     pub incarnation: Option<u64>,
+    /// Set while the state is lost or stale: the disk votes only in an incarnation that was started with this nonce.
+    pub rejoin_nonce: Option<Digest>,
     pub epoch: u64,
     pub view: u64,
     /// The highest prepare vote or proposal of `epoch`.

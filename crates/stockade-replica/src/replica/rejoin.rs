@@ -2,7 +2,8 @@
 //!
 //! Invariant: after a start, nothing is signed until `q - 1` other members have shown their newest statements from
 //! this key and the signing state covers them all. A replica that may have forgotten a signature signs only a
-//! rejoin request, and votes again from the epoch that adopts the request's fresh nonce.
+//! rejoin request, and votes again from the epoch that adopts the request's fresh nonce. The nonce is stored, so that
+//! a restart during the rejoin does not cost another rate-limited epoch change.
 
 use std::time::Duration;
 
@@ -18,8 +19,6 @@ use crate::{
     wire::{Control, NewestStatements},
 };
 
-/// Stored as the incarnation of a signing state that must not be used. No member ever has it.
-const LOST_INCARNATION: u64 = u64::MAX;
 const REJOIN_REQUEST_INTERVAL: Duration = Duration::from_millis(500);
 /// A replica that has lost one of its own unordered batches for this long starts a new incarnation.
 const OWN_LANE_GAP_TIMEOUT: Duration = Duration::from_secs(10);
@@ -33,6 +32,7 @@ const STARTUP_GRACE: Duration = Duration::from_secs(1);
 pub(super) struct RejoinState {
     /// Fresh for each start and each loss of the signing state.
     nonce: Digest,
+    /// What the disk is known to have signed: its state at the start, or nothing while it rejoins.
     initial_state: SigningState,
     answered: MemberSet,
     requested_at: Option<Instant>,
@@ -41,13 +41,8 @@ pub(super) struct RejoinState {
 
 impl RejoinState {
     pub fn new(nonce: Digest, signing_state: Option<SigningState>) -> Self {
-        let initial_state = signing_state
-            .unwrap_or(SigningState { incarnation: Some(LOST_INCARNATION), ..SigningState::default() });
+        let initial_state = signing_state.filter(|state| state.rejoin_nonce.is_none()).unwrap_or_default();
         Self { nonce, initial_state, answered: MemberSet::EMPTY, requested_at: None, gap_since: None }
-    }
-
-    pub fn get_initial_state(&self) -> &SigningState {
-        &self.initial_state
     }
 
     pub fn enter_epoch(&mut self) {
@@ -131,12 +126,15 @@ impl Replica {
     fn reveals_forgotten_statement(&self, statements: &NewestStatements) -> bool {
         let (state, key, group_id) =
             (&self.rejoin.initial_state, self.config.key.get_public_key(), self.membership.group_id);
-        let is_uncovered =
-            |block: BlockRef, covered: Option<BlockRef>| block.epoch >= state.epoch && Some(block) > covered;
+        let incarnation = self.membership.epoch.get_member(self.id).map_or(0, |member| member.incarnation);
+        let is_uncovered = |block: BlockRef, covered: Option<BlockRef>| {
+            block.epoch >= state.epoch.max(incarnation) && Some(block) > covered
+        };
         let is_batch_uncovered = |batch: &BatchStatement| {
             let covered_sequence =
                 state.lane_tips.iter().find(|tip| tip.lane == batch.lane).map_or(0, |tip| tip.sequence);
-            (Some(batch.incarnation), batch.sequence) > (state.incarnation, covered_sequence)
+            batch.incarnation >= incarnation
+                && (Some(batch.incarnation), batch.sequence) > (state.incarnation, covered_sequence)
         };
         let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
         statements.prepare.is_some_and(|(vote, signature)| {
@@ -148,11 +146,11 @@ impl Replica {
         })
     }
 
-    fn discard_signing_state(&mut self) {
+    pub(super) fn discard_signing_state(&mut self) {
         tracing::warn!("the signing state is lost or stale; the replica stops signing until it has rejoined");
-        self.voter.record_lanes(LOST_INCARNATION, LaneId::both_of(self.id).map(LaneTip::empty));
+        self.rejoin = RejoinState::new(Digest::of_value("stockade/start-nonce", &self.rejoin.nonce), None);
+        self.voter.record_rejoin(self.rejoin.nonce);
         self.run_after_sync(Effect::SigningState);
-        self.rejoin.nonce = Digest::of_value("stockade/start-nonce", &self.rejoin.nonce);
         self.become_observer();
     }
 
@@ -167,7 +165,7 @@ impl Replica {
     fn get_signed_tips(&self, member: &Member) -> Option<[LaneTip; 2]> {
         let state = self.voter.get_state();
         let final_tips = LaneId::both_of(self.id).map(|lane| self.get_lane(lane).get_final_tip());
-        let is_unused = state.incarnation.is_none() && member.rejoin_nonce.is_none();
+
         if state.incarnation == Some(member.incarnation) {
             let tips: [LaneTip; 2] = state.lane_tips.clone().try_into().ok()?;
             // A final batch that the state does not cover was signed by another copy of this disk.
@@ -176,7 +174,8 @@ impl Replica {
                 .all(|(tip, final_tip)| tip.sequence > final_tip.sequence || tip == final_tip)
                 .then_some(tips)
         } else {
-            (is_unused || member.rejoin_nonce == Some(self.rejoin.nonce)).then_some(final_tips)
+            // A disk that was just initialized has no nonce, like a member that an operator added.
+            (state.incarnation.is_none() && state.rejoin_nonce == member.rejoin_nonce).then_some(final_tips)
         }
     }
 
@@ -189,17 +188,14 @@ impl Replica {
             .filter(|member| member.public_key == self.config.key.get_public_key());
         if self.is_in_newest_epoch() {
             match (member, member.and_then(|member| self.get_signed_tips(member)), self.role) {
-                (Some(member), Some(tips), Role::Observer)
-                    if member.rejoin_nonce == Some(self.rejoin.nonce) =>
-                {
-                    self.become_voter(member, tips)
-                }
                 (Some(member), Some(tips), Role::Recovering | Role::Observer) => {
                     self.confirm_signing_state(member, tips)
                 }
                 (Some(_), Some(tips), Role::Voter) => self.watch_own_lanes(tips),
-                (Some(_), None, Role::Observer) => self.request_rejoin(),
-                (Some(_), None, _) => self.discard_signing_state(),
+                (Some(_), None, _) => match self.voter.get_state().rejoin_nonce {
+                    Some(nonce) => self.request_rejoin(nonce),
+                    None => self.discard_signing_state(),
+                },
                 (None, ..) => self.become_observer(),
             }
         }
@@ -251,7 +247,8 @@ impl Replica {
     }
 
     /// The request is sent only once the replica has caught up, so that it can vote as soon as it is adopted.
-    fn request_rejoin(&mut self) {
+    fn request_rejoin(&mut self, nonce: Digest) {
+        self.role = Role::Observer;
         let now = self.now.instant;
         let carriers = self.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
         if self.is_lagging()
@@ -261,8 +258,7 @@ impl Replica {
             return;
         }
         self.rejoin.requested_at = Some(now);
-        let record =
-            encode(&Record::create_rejoin(&self.config.key, &self.membership, self.id, self.rejoin.nonce));
+        let record = encode(&Record::create_rejoin(&self.config.key, &self.membership, self.id, nonce));
         // Consecutive requests go to consecutive members, so hostile carriers only delay the request.
         let turn = (now.0 / REJOIN_REQUEST_INTERVAL.as_micros() as u64) as usize;
         for carrier in

@@ -74,8 +74,10 @@ impl Replica {
             config.epochs.append_proof(proof.clone())?;
         }
 
-        let rejoin =
-            RejoinState::new(Digest::of_value("stockade/start-nonce", &config.seed), recovered.signing_state);
+        let rejoin = RejoinState::new(
+            Digest::of_value("stockade/start-nonce", &config.seed),
+            recovered.signing_state.clone(),
+        );
         let membership = epochs.get_newest().clone();
         let mut replica = Self {
             id: config.replica,
@@ -95,7 +97,11 @@ impl Replica {
             reporter: Reporter::default(),
             role: Role::Recovering,
             is_ready: false,
-            voter: Voter::new(group_id, config.key.clone(), rejoin.get_initial_state().clone()),
+            voter: Voter::new(
+                group_id,
+                config.key.clone(),
+                recovered.signing_state.clone().unwrap_or_default(),
+            ),
             votes: VoteTable::default(),
             blocks: BlockStore::default(),
             pipeline: Pipeline::new(&ledger),
@@ -115,6 +121,9 @@ impl Replica {
             config,
         };
         replica.voter.enter_epoch(replica.membership.epoch.number);
+        if recovered.signing_state.is_none() {
+            replica.discard_signing_state();
+        }
         replica.reset_view_state();
         replica.update_peer_set();
         replica.fetcher.set_demoted(replica.governance.get_demoted());
