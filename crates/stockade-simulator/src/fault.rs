@@ -19,6 +19,8 @@ pub enum Fault {
     Resume(HostId),
     /// Crashes the host and replaces its disk with an empty, uninitialized one.
     EraseDisk(HostId),
+    /// Crashes the host and destroys both copies of its signing state.
+    EraseSigningState(HostId),
     /// Copies the host's disk, as a snapshot of a running machine would.
     BackUpDisk(HostId),
     /// Crashes the host and restores its backup. It may then contradict what it forgot unless `is_exposed`, which
@@ -79,6 +81,12 @@ impl Simulation {
             Fault::Pause(host) => self.set_paused(host, true),
             Fault::Resume(host) => self.set_paused(host, false),
             Fault::EraseDisk(host) => self.replace_disk(host, Disk::default()),
+            Fault::EraseSigningState(host) => {
+                let mut disk = self.hosts[host].disk.clone();
+                disk.lose_power(&mut self.rng);
+                disk.signing_state = None;
+                self.replace_disk(host, disk);
+            }
             Fault::BackUpDisk(host) => {
                 let mut backup = self.hosts[host].disk.clone();
                 backup.lose_power(&mut self.rng);

@@ -55,9 +55,22 @@ impl Simulation {
         [(first, second), (second, first)].into_iter().all(|(host, peer)| {
             self.hosts[host].is_running()
                 && self.hosts[host].accepts_peer(&self.hosts[peer])
-                && !self.hosts[host].excluded_peers.contains(self.hosts[peer].replica)
+                && self.is_assigned_twin(host, peer)
                 && !self.network.paths[host][peer].is_blocked
         })
+    }
+
+    /// Returns `false` if `peer` talks to the other twin of `host`. Among twins, first and second hosts pair up.
+    fn is_assigned_twin(&self, host: HostId, peer: HostId) -> bool {
+        let get_generation = |host: HostId| {
+            let second_hosts = self.config.member_count..self.config.member_count + self.config.twins.len();
+            (self.config.twins.contains(&host) || second_hosts.contains(&host))
+                .then(|| second_hosts.contains(&host))
+        };
+        match (get_generation(host), get_generation(peer)) {
+            (Some(generation), Some(peer_generation)) => generation == peer_generation,
+            _ => !self.hosts[host].excluded_peers.contains(self.hosts[peer].replica),
+        }
     }
 
     pub(crate) fn complete_handshake(&mut self, first: HostId, second: HostId) {

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use stockade_types::{Change, ChangeProposal, Digest, MIN_MEMBERS, Record, ReplicaId, SecretKey, encode};
 
-use crate::{Simulation, Violation, event::Event};
+use stockade_replica::RecordRejection;
+
+use crate::{HostId, Simulation, Violation, event::Event};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -63,13 +65,18 @@ impl Simulation {
         for host in self.get_honest_members() {
             if self.hosts[host].is_running() {
                 let (key, approver) = (&self.hosts[host].key, self.hosts[host].replica);
-                let record = encode(&Record::create_approval(key, group_id, approver, proposal.clone()));
-                let now = self.hosts[host].read_clocks(self.events.now);
-                let result = self.get_protocol_mut(host).submit_record(now, record.into());
+                let result = self
+                    .submit_record(host, &Record::create_approval(key, group_id, approver, proposal.clone()));
                 tracing::debug!("{}: host {host} approves: {result:?}", self.get_time_label());
-                self.schedule_wake(host, self.events.now);
             }
         }
+    }
+
+    /// Submits `record` as the operator of `host`, which must be running.
+    pub fn submit_record(&mut self, host: HostId, record: &Record) -> Result<(), RecordRejection> {
+        self.schedule_wake(host, self.events.now);
+        let now = self.hosts[host].read_clocks(self.events.now);
+        self.get_protocol_mut(host).submit_record(now, encode(record).into())
     }
 
     /// Returns the operators' proposal until the newest epoch reflects it.

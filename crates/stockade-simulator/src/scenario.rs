@@ -135,7 +135,12 @@ impl Scenario {
                     "destroyed"
                 }
                 1 | 2 => {
-                    self.add_interval(time, downtime, Fault::EraseDisk(host), Fault::Restart(host));
+                    let fault = if rng.u8(..3) == 0 {
+                        Fault::EraseSigningState(host)
+                    } else {
+                        Fault::EraseDisk(host)
+                    };
+                    self.add_interval(time, downtime, fault, Fault::Restart(host));
                     if rng.bool() {
                         self.add_interval(
                             self.draw_time(rng),

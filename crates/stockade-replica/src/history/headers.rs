@@ -116,7 +116,9 @@ impl HeaderWindow {
         let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body) else {
             return Outcome::Invalid;
         };
-        if !is_chain_to_certificate(first_height, &headers, &certificate) {
+        if !is_chain_to_certificate(first_height, &headers, &certificate)
+            || headers.iter().any(|header| is_branch(position, header))
+        {
             return Outcome::Invalid;
         }
         match position.epochs.verify_certificate(&certificate) {
@@ -141,6 +143,15 @@ impl HeaderWindow {
         }
         if is_complete { Outcome::Delivered } else { Outcome::Missing }
     }
+}
+
+/// Returns whether `header` contradicts the known end of its epoch, which takes a quorum of that epoch's keys.
+fn is_branch(position: &HistoryPosition, header: &BlockHeader) -> bool {
+    let proof = usize::try_from(header.epoch).ok().and_then(|epoch| position.epochs.get_proofs().get(epoch));
+    proof.is_some_and(|proof| {
+        (header.next_epoch.is_some() || header.height == proof.closing_header.height)
+            && *header != proof.closing_header
+    })
 }
 
 /// Checks that `headers` start at `first_height`, close no epoch before the last one, and hash to the block that

@@ -1,0 +1,105 @@
+//! Epoch changes with a hostile leader, a lagging replica and retired keys.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use stockade_replica::wire::{Artifact, Control, Frame};
+use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::sign_proposal};
+use stockade_types::{
+    BlockHeader, BlockRef, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest, encode,
+    testing::TestGroup,
+};
+
+use crate::script::*;
+
+fn change_membership(simulation: &mut Simulation, change: MembershipChange) -> TestResult {
+    simulation.apply_fault(Fault::ChangeMembership(change))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_pending_proposal().is_none())
+}
+
+#[test]
+fn prepares_no_child_of_a_closing_block_in_its_epoch() -> TestResult {
+    let child = Rc::<RefCell<Option<BlockHeader>>>::default();
+    let mut config = Config::new(4, 0);
+    let proposed_child = child.clone();
+    let extend_closing_block = create_editor(move |context, _, frame| match &frame {
+        Frame::Proposal(closing) if closing.header.next_epoch.is_some() => {
+            let header = create_child(&closing.header, closing.view, &[]);
+            proposed_child.replace(Some(header.clone()));
+            vec![Frame::Proposal(sign_proposal(&context.identity.key, closing.view, header)), frame]
+        }
+        _ => vec![frame],
+    });
+    config.adversaries.insert(0, extend_closing_block);
+    let mut simulation = start_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    change_membership(&mut simulation, MembershipChange::Add(to_replica(4)))?;
+    simulation.verify_recovery()?;
+    assert!(!frames.is_prepared(0, &child.take().expect("the hostile leader proposed the closing block")));
+    Ok(())
+}
+
+/// At 10 members, a start needs answers from 6 peers. Only 5 are left when the replica returns.
+#[test]
+fn catches_up_and_votes_after_the_group_shrank_below_the_old_quorum() -> TestResult {
+    let mut simulation = start_group(Config::new(10, 0))?;
+    simulation.apply_fault(Fault::Crash(1))?;
+    change_membership(&mut simulation, MembershipChange::Remove((7..10).map(to_replica).collect()))?;
+    save_message(&mut simulation, 2)?;
+    (6..10).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host)))?;
+    simulation.verify_recovery()?;
+    // Now every quorum includes host 1.
+    simulation.apply_fault(Fault::Destroy(5))?;
+    save_message(&mut simulation, 1).map(drop)
+}
+
+#[test]
+fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
+    let config = create_idle_config(4);
+    let retired = TestGroup::with_parameters(4, config.parameters.clone());
+    let mut simulation = start_group(config)?;
+    for host in 0..3 {
+        change_membership(&mut simulation, MembershipChange::Replace(to_replica(host)))?;
+        simulation.verify_recovery()?;
+    }
+    let genesis = &retired.membership;
+    let epoch = Epoch { number: 1, previous: genesis.epoch_digest, ..genesis.epoch.clone() };
+    let first_header = simulation.get_blocks()[0].header.clone();
+    let closing_header = BlockHeader { next_epoch: Some(epoch.compute_digest()), ..first_header };
+    let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
+    let proof = Arc::new(EpochProof {
+        closing_header,
+        certificate: retired.create_certificate(block, Digest::ZERO),
+        epoch,
+    });
+    assert_eq!(retired.epochs.clone().append_proof(proof.clone()), Ok(()));
+    assert_eq!(simulation.get_epochs().clone().append_proof(proof.clone()), Err(EpochChainError::Branch(1)));
+
+    // A new member, whose group file has the real chain, asks a hostile member for the first block.
+    simulation.mark_hostile(3);
+    let new_host = 7;
+    let request_id = Rc::<RefCell<Option<u64>>>::default();
+    let seen_request_id = request_id.clone();
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        let Frame::Control { body: Control::Request { request_id, artifact }, .. } = frame else {
+            return true;
+        };
+        if (sender, receiver, artifact)
+            == (new_host, 3, &Artifact::History(HistoryRequest::Headers { first_height: 1 }))
+        {
+            seen_request_id.replace(Some(*request_id));
+        }
+        sender != new_host
+    });
+    change_membership(&mut simulation, MembershipChange::Add(to_replica(4)))?;
+    simulation.run_until(TIMEOUT, |_| request_id.borrow().is_some())?;
+    let body = Some(encode(&(vec![&proof.closing_header], &proof.certificate)).into());
+    simulation.inject_frame(
+        3,
+        new_host,
+        Frame::Response { request_id: request_id.take().unwrap(), body }.encode(),
+    );
+    simulation.set_frame_filter(|_| true);
+    simulation.verify_recovery()?;
+    assert!(simulation.get_throttled().contains(to_replica(3)));
+    Ok(())
+}

@@ -1,0 +1,134 @@
+//! Proposals with unavailable data, forked lanes and invalid times. Host 0 leads, under the control of the script.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_replica::wire::Frame;
+use stockade_simulator::{Config, Simulation, Violation, adversaries::sign_proposal};
+use stockade_types::{Batch, BatchContent, BlockHeader, LaneId, LaneTip, Message};
+
+use crate::script::*;
+
+const YEAR_2100_MS: u64 = 4_102_444_800_000;
+
+struct Leader {
+    simulation: Simulation,
+    frames: FrameLog,
+    head: BlockHeader,
+}
+
+impl Leader {
+    fn take_over(config: Config) -> Result<Self, Violation> {
+        let mut simulation = start_group(config)?;
+        simulation.mark_hostile(0);
+        let frames =
+            FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
+        Ok(Self { head: get_final_header(&simulation), simulation, frames })
+    }
+
+    fn seal_batch(&self, parent: LaneTip, content: BatchContent) -> Batch {
+        Batch::seal(self.head.group_id, self.simulation.get_key(0), 0, parent, content)
+    }
+
+    /// Returns a batch of the main lane with one new message.
+    fn seal_message(&mut self, parent: Option<&Batch>) -> Batch {
+        let message = self.simulation.create_message(16, LIFETIME);
+        let parent = parent.map_or(LaneTip::empty(LaneId(0)), Batch::to_tip);
+        self.seal_batch(parent, BatchContent::Messages(vec![message]))
+    }
+
+    fn send_batch(&mut self, batch: &Batch) {
+        broadcast_frame(&mut self.simulation, 0, &Frame::Batch(batch.encoding.clone()));
+    }
+
+    /// Returns whether an honest member prepares any block of `chain`.
+    fn propose_chain(&mut self, chain: &[BlockHeader]) -> Result<bool, Violation> {
+        for header in chain {
+            let proposal = sign_proposal(self.simulation.get_key(0), 0, header.clone());
+            broadcast_frame(&mut self.simulation, 0, &Frame::Proposal(proposal));
+        }
+        self.simulation.run_for(Duration::from_millis(300))?;
+        Ok(chain.iter().any(|header| self.frames.is_prepared(0, header)))
+    }
+
+    fn create_block(&self, parent: &BlockHeader, batch: &Batch) -> BlockHeader {
+        create_child(parent, 0, &[(batch.to_tip(), batch.charge_bytes)])
+    }
+}
+
+#[test]
+fn rejects_a_large_message_whose_first_fragment_nobody_holds() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let create_fragment = |is_last| BatchContent::Fragment { bytes: Bytes::from_static(&[1; 1000]), is_last };
+    let first = leader.seal_batch(LaneTip::empty(LaneId(1)), create_fragment(false));
+    let last = leader.seal_batch(first.to_tip(), create_fragment(true));
+    leader.send_batch(&last);
+    assert!(!leader.propose_chain(&[create_child(
+        &leader.head,
+        0,
+        &[(last.to_tip(), last.header.offset)]
+    )])?);
+    leader.simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn rejects_a_held_fork_on_top_of_a_tip_that_nobody_holds() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let (unheld, fork) = (leader.seal_message(None), leader.seal_message(None));
+    let fork_child = leader.seal_message(Some(&fork));
+    leader.send_batch(&fork);
+    leader.send_batch(&fork_child);
+    let first = leader.create_block(&leader.head, &unheld);
+    let second = leader.create_block(&first, &fork_child);
+    assert!(!leader.propose_chain(&[first, second])?);
+    leader.simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn keeps_an_advertised_batch_after_seeing_a_second_fork() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let (advertised, fork) = (leader.seal_message(None), leader.seal_message(None));
+    leader.send_batch(&advertised);
+    leader.simulation.run_for(Duration::from_millis(100))?;
+    leader.send_batch(&fork);
+    assert!(leader.propose_chain(&[leader.create_block(&leader.head, &advertised)])?);
+    assert_eq!(
+        leader.simulation.get_blocks()[leader.head.height as usize].messages[0].id,
+        advertised.messages[0].get_id()
+    );
+    leader.simulation.verify_recovery()?;
+    leader.simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_protocol(1).unwrap().get_governance().get_disconnected().contains(to_replica(0))
+    })
+}
+
+#[test]
+fn rejects_a_timestamp_in_the_year_2100_or_before_the_parent() -> TestResult {
+    for is_in_future in [true, false] {
+        let mut leader = Leader::take_over(create_idle_config(4))?;
+        let timestamp_ms = if is_in_future { YEAR_2100_MS } else { leader.head.timestamp_ms - 1 };
+        assert!(
+            !leader.propose_chain(&[BlockHeader { timestamp_ms, ..create_child(&leader.head, 0, &[]) }])?
+        );
+        leader.simulation.verify_recovery()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn bounds_deduplication_state_under_messages_with_the_maximum_expiry() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.max_lifetime_ms = 10_000;
+    let mut leader = Leader::take_over(config)?;
+    let latest_expiry_ms = create_child(&leader.head, 0, &[]).timestamp_ms + 10_000;
+    let messages = [latest_expiry_ms, latest_expiry_ms + 1, u64::MAX]
+        .map(|expires_at_ms| Message::new(leader.head.group_id, b"", expires_at_ms, b"payload").unwrap());
+    let batch = leader.seal_batch(LaneTip::empty(LaneId(0)), BatchContent::Messages(messages.into()));
+    leader.send_batch(&batch);
+    assert!(leader.propose_chain(&[leader.create_block(&leader.head, &batch)])?);
+    let status = leader.simulation.get_status(1).unwrap();
+    assert_eq!((status.message_count, status.live_message_count), (1, 1));
+    leader
+        .simulation
+        .run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
+}

@@ -1,0 +1,31 @@
+//! The model check at bounds that take about a second. Larger bounds run from the command line.
+
+use stockade_simulator::model::{Bounds, Weakening, check_model};
+
+const TWO_VIEWS: Bounds = Bounds { view_count: 2, max_height: 2 };
+const THREE_BLOCKS: Bounds = Bounds { view_count: 1, max_height: 3 };
+
+#[test]
+fn rules_keep_agreement() {
+    for bounds in [TWO_VIEWS, THREE_BLOCKS] {
+        assert_eq!(check_model(bounds, None).counterexample, None, "{bounds:?}");
+    }
+}
+
+#[test]
+fn weakened_rules_have_counterexamples() {
+    let cases = [
+        (TWO_VIEWS, Weakening::SmallQuorum),
+        (TWO_VIEWS, Weakening::FewReports),
+        (TWO_VIEWS, Weakening::UncheckedViewChange),
+        (TWO_VIEWS, Weakening::UnrecordedCommit),
+        (TWO_VIEWS, Weakening::FixedAnchor),
+        (THREE_BLOCKS, Weakening::LowerCertificate),
+        (TWO_VIEWS, Weakening::ChildOfClosingBlock),
+        (TWO_VIEWS, Weakening::EarlyEpochStart),
+        (TWO_VIEWS, Weakening::VoteAfterDiskLoss),
+    ];
+    for (bounds, weakening) in cases {
+        assert!(check_model(bounds, Some(weakening)).counterexample.is_some(), "{weakening:?}");
+    }
+}

@@ -1,0 +1,153 @@
+//! Crashes with loss of unsynced writes, and lost or stale disks.
+
+use std::time::Duration;
+
+use stockade_replica::{
+    Role,
+    wire::{Control, Frame},
+};
+use stockade_simulator::{Config, Fault, HostId, Simulation};
+use stockade_types::LogRecord;
+
+use crate::script::*;
+
+fn cycle_power(simulation: &mut Simulation, hosts: impl IntoIterator<Item = HostId>) -> TestResult {
+    hosts.into_iter().try_for_each(|host| {
+        simulation.apply_fault(Fault::Crash(host))?;
+        simulation.apply_fault(Fault::Restart(host))
+    })
+}
+
+/// Returns a configuration in which most crashes interrupt a sync.
+fn create_slow_disk_config(seed: u64) -> Config {
+    let mut config = Config::new(4, seed);
+    config.disk.sync_latency = Duration::from_millis(30)..=Duration::from_millis(30);
+    config
+}
+
+fn is_answer(frame: &Frame) -> bool {
+    matches!(frame, Frame::Control { body: Control::Answer { .. }, .. })
+}
+
+#[test]
+fn leader_does_not_contradict_a_proposal_that_only_an_attacker_received() -> TestResult {
+    let mut simulation = start_group(create_slow_disk_config(0))?;
+    simulation.mark_hostile(3);
+    let frames = FrameLog::install(&mut simulation, |sender, receiver, _| {
+        sender != 3 && (sender != 0 || receiver == 3)
+    });
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| matches!(frame, Frame::Proposal(_))))?;
+    cycle_power(&mut simulation, [0])?;
+    FrameLog::install(&mut simulation, |sender, _, _| sender != 3);
+    simulation.verify_recovery()?;
+    assert_eq!(get_epoch_number(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn voter_stays_in_the_view_that_it_reported_to_an_attacker() -> TestResult {
+    let mut simulation = start_group(create_slow_disk_config(0))?;
+    simulation.mark_hostile(1);
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender != 1 || (is_passive_frame(frame) && !is_answer(frame))
+    });
+    simulation.apply_fault(Fault::Pause(0))?;
+    simulation.run_until(TIMEOUT, |_| {
+        frames.has_frame(|sender, frame| {
+            sender == 2 && matches!(frame, Frame::Control { body: Control::Report(_), .. })
+        })
+    })?;
+    cycle_power(&mut simulation, [2])?;
+    assert_eq!(simulation.get_status(2).unwrap().view, 1);
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn group_recovers_unaided_from_repeated_power_loss_under_load() -> TestResult {
+    let mut config = create_slow_disk_config(0);
+    config.load.messages_per_s = 50.0;
+    let mut simulation = start_group(config)?;
+    for _ in 0..8 {
+        let completion_count = simulation.get_completion_count();
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.get_completion_count() > completion_count + 10)?;
+        cycle_power(&mut simulation, 0..4)?;
+    }
+    simulation.verify_recovery()?;
+    assert_eq!(get_epoch_number(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn ignores_an_own_batch_that_survived_without_its_signing_state() -> TestResult {
+    let mut simulation =
+        start_group(Config { disk: create_slow_disk_config(0).disk, ..create_idle_config(4) })?;
+    let mut leftover_count = 0;
+    while leftover_count < 4 {
+        let message = simulation.create_message(16, LIFETIME);
+        simulation.submit_message(1, message.clone());
+        simulation.run_for(Duration::from_millis(10))?;
+        cycle_power(&mut simulation, [1])?;
+        let disk = simulation.get_disk(1);
+        let signed_sequence = disk.signing_state.as_ref().unwrap().lane_tips[0].sequence;
+        leftover_count += usize::from(disk.get_records().iter().any(|record| {
+            matches!(record, LogRecord::Batch(batch)
+                if batch.messages.contains(&message) && batch.header.sequence > signed_sequence)
+        }));
+        simulation.verify_recovery()?;
+        simulation.run_for(Duration::from_secs(1))?;
+    }
+    assert_eq!(get_epoch_number(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn rejoins_after_losing_the_signing_state_or_the_disk_or_restoring_a_backup() -> TestResult {
+    for fault in
+        [Fault::EraseSigningState(0), Fault::EraseDisk(0), Fault::RestoreDisk { host: 0, is_exposed: true }]
+    {
+        let mut simulation = start_group(Config::new(4, 0))?;
+        simulation.apply_fault(Fault::BackUpDisk(0))?;
+        save_message(&mut simulation, 0)?;
+        simulation.apply_fault(fault)?;
+        simulation.verify_recovery()?;
+        assert_eq!(simulation.get_disk(0).signing_state.as_ref().unwrap().incarnation, Some(1));
+    }
+    Ok(())
+}
+
+#[test]
+fn restart_during_a_rejoin_costs_no_second_epoch_change() -> TestResult {
+    let mut simulation = start_group(Config::new(4, 0))?;
+    simulation.apply_fault(Fault::EraseDisk(3))?;
+    simulation.apply_fault(Fault::Restart(3))?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_blocks().iter().any(|block| !block.records.is_empty())
+    })?;
+    assert_eq!(simulation.get_status(3).unwrap().role, Role::Observer);
+    cycle_power(&mut simulation, [3])?;
+    simulation.verify_recovery()?;
+    assert_eq!(get_epoch_number(&simulation), 1);
+    Ok(())
+}
+
+#[test]
+fn retry_gets_the_same_index_after_a_restart_from_a_checkpoint() -> TestResult {
+    let mut config = Config::new(4, 0);
+    (config.parameters.block_interval_ms, config.load.messages_per_s) = (10, 200.0);
+    let mut simulation = start_group(config)?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= 490)?;
+    let message = simulation.create_message(16, LIFETIME);
+    let request_index = simulation.submit_message(1, message.clone());
+    let index = wait_for_index(&mut simulation, request_index)?;
+    let saved_height = simulation.get_blocks().len() as u64;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= 530)?;
+    simulation.set_message_rate(0.0);
+    cycle_power(&mut simulation, 0..4)?;
+    for host in 0..4 {
+        assert!(simulation.get_disk(host).recover_state().0.checkpoint.unwrap().height >= saved_height);
+        let request_index = simulation.submit_message(host, message.clone());
+        assert_eq!(wait_for_index(&mut simulation, request_index)?, index);
+    }
+    Ok(())
+}

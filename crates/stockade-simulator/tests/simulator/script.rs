@@ -1,0 +1,158 @@
+//! Tools for scripted executions.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use stockade_consensus::Phase;
+use stockade_gossip::CreditHeader;
+use stockade_replica::wire::{Control, Frame, Status};
+use stockade_simulator::{
+    Config, HostId, Simulation, Violation,
+    adversaries::{Context, Outgoing, Strategy, StrategyFactory},
+};
+use stockade_types::{BlockHeader, Digest, LaneTip, ReplicaId};
+
+pub type TestResult = Result<(), Violation>;
+
+pub const TIMEOUT: Duration = Duration::from_secs(30);
+pub const LIFETIME: Duration = Duration::from_secs(100);
+
+pub fn to_replica(host: HostId) -> ReplicaId {
+    ReplicaId::from_index(host)
+}
+
+/// Returns a configuration without load, in which the leader proposes one empty block per second.
+pub fn create_idle_config(member_count: usize) -> Config {
+    let mut config = Config::new(member_count, 0);
+    config.load.messages_per_s = 0.0;
+    config
+}
+
+/// Starts a simulation and runs until every host is ready and has delivered the same second block or a later one.
+pub fn start_group(config: Config) -> Result<Simulation, Violation> {
+    let member_count = config.member_count;
+    let mut simulation = Simulation::start(config)?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        let height = simulation.get_blocks().len().max(2) as u64;
+        (0..member_count).all(|host| {
+            simulation.get_status(host).is_some_and(|status| status.is_ready && status.height == height)
+        })
+    })?;
+    Ok(simulation)
+}
+
+/// Submits a new message to `entry` and returns its index.
+pub fn save_message(simulation: &mut Simulation, entry: HostId) -> Result<u64, Violation> {
+    let message = simulation.create_message(16, LIFETIME);
+    let request_index = simulation.submit_message(entry, message);
+    wait_for_index(simulation, request_index)
+}
+
+pub fn wait_for_index(simulation: &mut Simulation, request_index: usize) -> Result<u64, Violation> {
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_completion(request_index).is_some())?;
+    Ok(simulation.get_completion(request_index).unwrap().index)
+}
+
+pub fn get_epoch_number(simulation: &Simulation) -> u64 {
+    simulation.get_epochs().get_newest().epoch.number
+}
+
+/// Returns a valid child of `parent` in `view` for the default block interval of [`Config::new`]. Each tip in `cut`
+/// comes with the bytes that it adds to its lane.
+pub fn create_child(parent: &BlockHeader, view: u64, cut: &[(LaneTip, u64)]) -> BlockHeader {
+    BlockHeader {
+        view,
+        height: parent.height + 1,
+        parent: parent.compute_digest(),
+        timestamp_ms: parent.timestamp_ms + 100,
+        backlog_bytes: cut.iter().map(|(_, added_bytes)| added_bytes).sum(),
+        cut: cut.iter().map(|(tip, _)| *tip).collect(),
+        next_epoch: None,
+        ..parent.clone()
+    }
+}
+
+pub fn get_final_header(simulation: &Simulation) -> BlockHeader {
+    simulation.get_blocks().last().unwrap().header.clone()
+}
+
+/// Wraps `body` with a credit header that is valid on any link.
+pub fn create_control_frame(body: Control) -> Frame {
+    Frame::Control { credit: CreditHeader { serial: 0, granted: 0 }, body }
+}
+
+pub fn broadcast_frame(simulation: &mut Simulation, sender: HostId, frame: &Frame) {
+    for receiver in simulation.get_honest_members() {
+        simulation.inject_frame(sender, receiver, frame.encode());
+    }
+}
+
+pub fn get_status_mut(frame: &mut Frame) -> Option<&mut Status> {
+    match frame {
+        Frame::Control { body: Control::Status(status), .. } => Some(status),
+        _ => None,
+    }
+}
+
+pub fn has_vote(frame: &Frame, is_match: impl Fn(Phase, Digest) -> bool) -> bool {
+    matches!(frame, Frame::Control { body: Control::Status(status), .. }
+        if status.votes.iter().any(|vote| is_match(vote.phase, vote.digest)))
+}
+
+/// Every frame sent since its creation, with its sender.
+pub struct FrameLog(Rc<RefCell<Vec<(HostId, Frame)>>>);
+
+impl FrameLog {
+    /// Replaces the frame filter with `is_forwarded`, which gets the sender, the receiver and the frame.
+    pub fn install(
+        simulation: &mut Simulation,
+        mut is_forwarded: impl FnMut(HostId, HostId, &Frame) -> bool + 'static,
+    ) -> Self {
+        let frames = Rc::<RefCell<Vec<_>>>::default();
+        let log = Self(frames.clone());
+        simulation.set_frame_filter(move |envelope| {
+            let frame = Frame::decode(envelope.frame.clone()).unwrap();
+            frames.borrow_mut().push((envelope.sender, frame.clone()));
+            is_forwarded(envelope.sender, envelope.receiver, &frame)
+        });
+        log
+    }
+
+    pub fn find_frame<T>(&self, select: impl Fn(HostId, &Frame) -> Option<T>) -> Option<T> {
+        self.0.borrow().iter().find_map(|(sender, frame)| select(*sender, frame))
+    }
+
+    pub fn has_frame(&self, is_match: impl Fn(HostId, &Frame) -> bool) -> bool {
+        self.0.borrow().iter().any(|(sender, frame)| is_match(*sender, frame))
+    }
+
+    /// Returns whether a host other than `leader` has prepared `header`.
+    pub fn is_prepared(&self, leader: HostId, header: &BlockHeader) -> bool {
+        let expected = (Phase::Prepare, header.compute_digest());
+        self.has_frame(|sender, frame| {
+            sender != leader && has_vote(frame, |phase, digest| (phase, digest) == expected)
+        })
+    }
+}
+
+struct FrameEditor<F>(F);
+
+impl<F: Fn(&Context, ReplicaId, Frame) -> Vec<Frame>> Strategy for FrameEditor<F> {
+    fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
+        for frame in self.0(context, outgoing.peer, Frame::decode(outgoing.frame.clone()).unwrap()) {
+            context.send_frame(Outgoing { frame: frame.encode(), ..outgoing });
+        }
+    }
+}
+
+/// Returns a strategy that sends the result of `edit` in place of each frame.
+pub fn create_editor(
+    edit: impl Fn(&Context, ReplicaId, Frame) -> Vec<Frame> + Clone + 'static,
+) -> StrategyFactory {
+    Rc::new(move || Box::new(FrameEditor(edit.clone())))
+}
+
+/// Returns `false` for the frames with which a replica leads or votes, so that a script can take its place.
+pub fn is_passive_frame(frame: &Frame) -> bool {
+    !matches!(frame, Frame::Proposal(_) | Frame::Batch(_) | Frame::Control { body: Control::NewView(_), .. })
+        && !has_vote(frame, |_, _| true)
+}

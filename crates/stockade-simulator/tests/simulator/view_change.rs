@@ -1,0 +1,164 @@
+//! View changes with a hostile new leader or hostile suspicions.
+
+use std::{sync::Arc, time::Duration};
+
+use stockade_consensus::{NewView, Phase, Report, ReportStatement};
+use stockade_replica::wire::{Control, Frame};
+use stockade_simulator::{
+    Config, Fault, Simulation, Violation,
+    adversaries::{find_strategy, sign_proposal},
+};
+use stockade_types::{BlockHeader, BlockRef, PrepareCertificate, PrepareStatement};
+
+use crate::script::*;
+
+const HOSTILE_LEADER: usize = 2;
+
+/// Host 1 led view 1 and alone delivered `saved`, then crashed. Hosts 0 and 3 have reported for view 2.
+struct Handover {
+    simulation: Simulation,
+    frames: FrameLog,
+    parent: BlockHeader,
+    saved: BlockHeader,
+    reports: [Report; 2],
+}
+
+impl Handover {
+    fn set_up() -> Result<Self, Violation> {
+        let mut simulation = start_group(create_idle_config(4))?;
+        simulation.mark_hostile(HOSTILE_LEADER);
+        simulation.apply_fault(Fault::Pause(0))?;
+        simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 1)?;
+        simulation.apply_fault(Fault::Resume(0))?;
+        simulation.run_for(Duration::from_millis(1500))?;
+        let parent = get_final_header(&simulation);
+        let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
+            Frame::Response { .. } => false,
+            _ if sender == HOSTILE_LEADER => is_passive_frame(frame),
+            _ => receiver == 1 || !has_vote(frame, |phase, _| phase == Phase::Commit),
+        });
+        simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation) != parent)?;
+        simulation.apply_fault(Fault::Crash(1))?;
+        let find_report = |host| {
+            frames.find_frame(|sender, frame| match frame {
+                Frame::Control { body: Control::Report(report), .. } if sender == host => {
+                    Some(report.clone())
+                }
+                _ => None,
+            })
+        };
+        simulation.run_until(TIMEOUT, |_| find_report(0).and(find_report(3)).is_some())?;
+        let reports = [0, 3].map(|host| find_report(host).unwrap());
+        for (host, report) in [0, 3].into_iter().zip(&reports) {
+            assert_eq!((report.view, simulation.get_status(host).unwrap().height), (2, parent.height));
+        }
+        Ok(Self { saved: get_final_header(&simulation), simulation, frames, parent, reports })
+    }
+
+    /// Starts view 2 on `prepared`, proposes `chain`, and returns whether an honest member prepared any of it.
+    fn propose_chain(
+        &mut self,
+        prepared: Option<Arc<PrepareCertificate>>,
+        chain: &[BlockHeader],
+    ) -> Result<bool, Violation> {
+        let key = self.simulation.get_key(HOSTILE_LEADER).clone();
+        let own_statement = ReportStatement { epoch: 0, view: 2, prepared: None };
+        let mut reports =
+            vec![(to_replica(HOSTILE_LEADER), None, key.sign_statement(self.saved.group_id, &own_statement))];
+        for (host, report) in [0, 3].into_iter().zip(&self.reports) {
+            reports.push((to_replica(host), report.to_statement().prepared, report.signature));
+        }
+        let new_view = Control::NewView(Arc::new(NewView { view: 2, epoch: 0, reports, prepared }));
+        // The proposals go first, because an invalid view start makes the voters ignore its sender.
+        let proposals = chain.iter().map(|header| Frame::Proposal(sign_proposal(&key, 2, header.clone())));
+        for frame in proposals.chain([create_control_frame(new_view)]) {
+            broadcast_frame(&mut self.simulation, HOSTILE_LEADER, &frame);
+        }
+        self.simulation.run_for(Duration::from_millis(300))?;
+        let is_prepared = chain.iter().any(|header| self.frames.is_prepared(HOSTILE_LEADER, header));
+        self.simulation.set_frame_filter(|_| true);
+        self.simulation.verify_recovery()?;
+        Ok(is_prepared)
+    }
+
+    /// Returns three blocks of which the first is a sibling of the saved block.
+    fn create_fork(&self) -> Vec<BlockHeader> {
+        let sibling = create_child(&self.parent, 2, &[]);
+        std::iter::successors(Some(sibling), |parent| Some(create_child(parent, 2, &[]))).take(3).collect()
+    }
+}
+
+#[test]
+fn prepares_a_child_of_the_highest_reported_block() -> TestResult {
+    let mut handover = Handover::set_up()?;
+    let child = create_child(&handover.saved, 2, &[]);
+    assert!(handover.propose_chain(handover.reports[0].prepared.clone(), &[child])?);
+    Ok(())
+}
+
+#[test]
+fn rejects_a_sibling_of_a_saved_block_after_a_valid_view_start() -> TestResult {
+    let mut handover = Handover::set_up()?;
+    assert!(!handover.propose_chain(handover.reports[0].prepared.clone(), &handover.create_fork())?);
+    Ok(())
+}
+
+#[test]
+fn rejects_a_view_start_that_omits_the_reported_certificate() -> TestResult {
+    let mut handover = Handover::set_up()?;
+    assert!(!handover.propose_chain(None, &handover.create_fork())?);
+    Ok(())
+}
+
+#[test]
+fn rejects_a_view_start_on_a_higher_certificate_of_an_older_view() -> TestResult {
+    let mut handover = Handover::set_up()?;
+    let fork = handover.create_fork();
+    let block = BlockRef { epoch: 0, view: 0, height: fork[1].height, digest: fork[1].compute_digest() };
+    let signatures = [0, 2, 3].map(|host| {
+        (
+            to_replica(host),
+            handover.simulation.get_key(host).sign_statement(fork[1].group_id, &PrepareStatement { block }),
+        )
+    });
+    let hidden = PrepareCertificate { block, signatures: signatures.into() };
+    assert!(!handover.propose_chain(Some(Arc::new(hidden)), &fork)?);
+    Ok(())
+}
+
+#[test]
+fn progresses_after_attackers_draw_one_leave_vote_and_go_silent() -> TestResult {
+    let mut config = Config::new(4, 0);
+    let suspect_toward_one = create_editor(|_, peer, mut frame| {
+        if let Some(status) = get_status_mut(&mut frame) {
+            (status.position.suspected_until, status.position.next_view) =
+                (u64::from(peer == to_replica(1)), 0);
+        }
+        vec![frame]
+    });
+    config.adversaries.insert(3, suspect_toward_one);
+    let mut simulation = start_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    let has_left = |host| {
+        frames.has_frame(|sender, frame| {
+            sender == host
+                && get_status_mut(&mut frame.clone()).is_some_and(|status| status.position.next_view > 0)
+        })
+    };
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![0], receivers: vec![1, 2] })?;
+    simulation.run_until(TIMEOUT, |_| has_left(1))?;
+    simulation.apply_fault(Fault::Destroy(3))?;
+    assert!(!has_left(0) && !has_left(2));
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn replaces_a_leader_that_omits_honest_lanes() -> TestResult {
+    let mut config = Config::new(7, 0);
+    config.adversaries.extend([0, 1].map(|host| (host, find_strategy("censor-lanes").unwrap())));
+    let mut simulation = start_group(config)?;
+    save_message(&mut simulation, 5)?;
+    save_message(&mut simulation, 6)?;
+    assert!(simulation.get_status(6).unwrap().leader > to_replica(1));
+    Ok(())
+}
