@@ -29,7 +29,12 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 pub(crate) struct StandingRequest {
     pub limit_offset: u64,
     pub sent_sequence: u64,
-    pub sent_at: Instant,
+    /// The highest sequence that the peer advertised or that is final.
+    pub settled_sequence: u64,
+    /// Since when sent batches have been outstanding without `settled_sequence` advancing.
+    pub waiting_since: Instant,
+    /// The highest sequence that was sent only as datagrams.
+    pub unreliable_sequence: u64,
 }
 
 #[derive(Debug)]

@@ -14,8 +14,10 @@ use crate::{
     wire::{Frame, MAX_LANE_CREDITS},
 };
 
-/// Batches that a peer has not advertised this long after the last push are pushed again.
+/// Batches are pushed again if the peer advertises none of them for this long, whatever was pushed since.
 const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
+/// For batches that were sent only as datagrams, the timeout is three round trips and this much.
+const DATAGRAM_PUSH_SLACK: Duration = Duration::from_millis(150);
 
 impl Replica {
     /// Returns the standing requests for the next status to `peer`, and records them as granted.
@@ -78,6 +80,10 @@ impl Replica {
                 let published_sequence = self.own_lanes.published_sequences[usize::from(lane_id.is_bulk())];
                 let advertised_sequence =
                     link.adverts.get_newest_sequence(lane_id.0, lane.get_final_tip().sequence);
+                let settled_sequence = advertised_sequence.max(lane.get_final_tip().sequence);
+                if settled_sequence > request.settled_sequence || settled_sequence >= request.sent_sequence {
+                    (request.settled_sequence, request.waiting_since) = (settled_sequence, now);
+                }
                 for batch in lane.get_chain_after(request.sent_sequence.max(advertised_sequence)) {
                     let is_allowed = batch.header.offset <= request.limit_offset
                         && if owner == self.id {
@@ -114,7 +120,10 @@ impl Replica {
                         channel,
                         frame: frame.clone(),
                     }));
-                    (request.sent_sequence, request.sent_at) = (batch.header.sequence, now);
+                    request.sent_sequence = batch.header.sequence;
+                    if channels == [Channel::Protected] {
+                        request.unreliable_sequence = batch.header.sequence;
+                    }
                 }
             }
         }
@@ -123,11 +132,15 @@ impl Replica {
 
     pub(super) fn repeat_stalled_pushes(&mut self) {
         let now = self.now.instant;
-        for link in self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
-            link.standing_requests
-                .values_mut()
-                .filter(|request| now - request.sent_at > PUSH_TIMEOUT)
-                .for_each(|request| request.sent_sequence = 0);
+        for peer in self.peer_set.iter() {
+            let peer = &mut self.peers[peer.to_index()];
+            let datagram_timeout = 3 * peer.round_trip + DATAGRAM_PUSH_SLACK + 2 * self.timing.noise;
+            for request in peer.link.iter_mut().flat_map(|link| link.standing_requests.values_mut()) {
+                let is_unreliable = request.unreliable_sequence > request.settled_sequence;
+                if now - request.waiting_since > if is_unreliable { datagram_timeout } else { PUSH_TIMEOUT } {
+                    (request.sent_sequence, request.unreliable_sequence) = (0, 0);
+                }
+            }
         }
     }
 
