@@ -110,7 +110,7 @@ impl Simulation {
         Duration::from_millis(self.config.parameters.max_lifetime_ms / 3 * 2)
     }
 
-    fn start_request(&mut self, request: Request) -> usize {
+    pub(crate) fn start_request(&mut self, request: Request) -> usize {
         let request_index = self.clients.request_count;
         self.clients.request_count += 1;
         self.push_work(request.entry, Work::Submission { request_index });

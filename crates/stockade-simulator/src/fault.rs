@@ -2,10 +2,15 @@
 
 use std::time::Duration;
 
-use stockade_replica::Input;
+use bytes::Bytes;
+use stockade_consensus::Phase;
+use stockade_replica::{
+    Input,
+    wire::{Control, Frame},
+};
 use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
 
-use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
+use crate::{Disk, HostId, MembershipChange, Simulation, Violation, clients::Request};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -44,7 +49,19 @@ pub enum Fault {
         senders: Vec<HostId>,
         receivers: Vec<HostId>,
     },
+    /// Drops the frames of one kind to `receivers`, while the links stay up.
+    DropFrames {
+        kind: FrameKind,
+        receivers: Vec<HostId>,
+    },
+    /// Ends all of `Partition`, `BlockPaths` and `DropFrames`.
     UnblockPaths,
+    /// Submits many messages at once.
+    SubmitBurst {
+        entry: HostId,
+        message_count: usize,
+        payload_bytes: usize,
+    },
     /// Closes a link at one end.
     ResetLink {
         host: HostId,
@@ -63,6 +80,39 @@ pub enum Fault {
     ChangeMembership(MembershipChange),
     /// Ends every partition, pause, crash, degradation, low disk space and clock offset above 2 s.
     Heal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FrameKind {
+    /// A status with a prepare vote.
+    Prepare,
+    /// A status with a commit vote, or a response that could replace one.
+    Commit,
+    Proposal,
+    Batch,
+    Response,
+    /// A report or the start of a view.
+    ViewChange,
+}
+
+impl FrameKind {
+    pub(crate) const ALL: [Self; 6] =
+        [Self::Prepare, Self::Commit, Self::Proposal, Self::Batch, Self::Response, Self::ViewChange];
+
+    pub(crate) fn matches_frame(self, frame: &Bytes) -> bool {
+        match (self, Frame::decode(frame.clone())) {
+            (Self::Prepare | Self::Commit, Ok(Frame::Control { body: Control::Status(status), .. })) => {
+                status.votes.iter().any(|vote| (vote.phase == Phase::Commit) == (self == Self::Commit))
+            }
+            (Self::Proposal, Ok(Frame::Proposal(_)))
+            | (Self::Batch, Ok(Frame::Batch(_)))
+            | (Self::Response | Self::Commit, Ok(Frame::Response { .. }))
+            | (Self::ViewChange, Ok(Frame::Control { body: Control::Report(_) | Control::NewView(_), .. })) => {
+                true
+            }
+            _ => false,
+        }
+    }
 }
 
 /// Clock offsets up to this size must cost nothing, so a heal keeps them.
@@ -106,7 +156,21 @@ impl Simulation {
                 self.block_paths(&others, &side);
             }
             Fault::BlockPaths { senders, receivers } => self.block_paths(&senders, &receivers),
+            Fault::DropFrames { kind, receivers } => {
+                self.network.dropped_frames.extend(receivers.into_iter().map(|receiver| (receiver, kind)))
+            }
             Fault::UnblockPaths => self.unblock_paths(),
+            Fault::SubmitBurst { entry, message_count, payload_bytes } => {
+                for _ in 0..message_count {
+                    let message = self.create_message(payload_bytes, self.get_default_lifetime());
+                    self.start_request(Request {
+                        message,
+                        submitted_at: self.events.now,
+                        entry,
+                        is_pinned: false,
+                    });
+                }
+            }
             Fault::ResetLink { host, peer } => self.close_link(host, peer),
             Fault::Degrade { loss_probability, jitter } => {
                 self.network.config.loss_probability = loss_probability;
@@ -160,6 +224,7 @@ impl Simulation {
     }
 
     fn unblock_paths(&mut self) {
+        self.network.dropped_frames.clear();
         self.network.paths.iter_mut().flatten().for_each(|path| path.is_blocked = false);
     }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use stockade_types::{Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES};
 
 use crate::{
-    HostId, NetworkConfig, draw_duration,
+    FrameKind, HostId, NetworkConfig, draw_duration,
     event::{Event, EventQueue},
 };
 
@@ -88,6 +88,8 @@ pub(crate) struct Network {
     /// Indexed by sender, then receiver.
     pub paths: Vec<Vec<Path>>,
     pub link_count: u64,
+    /// By receiver.
+    pub dropped_frames: Vec<(HostId, FrameKind)>,
     uplinks: Vec<Uplink>,
     rng: fastrand::Rng,
 }
@@ -103,7 +105,14 @@ pub(crate) fn get_frame_limit(channel: Channel, max_frame_bytes: usize) -> usize
 
 impl Network {
     pub fn new(config: NetworkConfig, rng: fastrand::Rng) -> Self {
-        Self { config, paths: Vec::new(), link_count: 0, uplinks: Vec::new(), rng }
+        Self {
+            config,
+            paths: Vec::new(),
+            link_count: 0,
+            dropped_frames: Vec::new(),
+            uplinks: Vec::new(),
+            rng,
+        }
     }
 
     pub fn add_host(&mut self) {
@@ -128,7 +137,9 @@ impl Network {
         let Envelope { sender, receiver, channel, frame } = envelope;
         let path = &self.paths[sender][receiver];
         let Some(link) = path.link else { return };
-        if path.streams[channel as usize].queued_bytes >= STREAM_QUEUE_BYTES {
+        if path.streams[channel as usize].queued_bytes >= STREAM_QUEUE_BYTES
+            || self.dropped_frames.iter().any(|&(host, kind)| host == receiver && kind.matches_frame(&frame))
+        {
             return;
         }
         let (round_trip, is_blocked) = (path.round_trip, path.is_blocked);

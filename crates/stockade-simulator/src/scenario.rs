@@ -9,7 +9,7 @@ use fastrand::Rng;
 use stockade_types::{ReplicaId, Thresholds};
 
 use crate::{
-    Config, Fault, HostId, MembershipChange, Simulation, Violation, adversaries::STRATEGIES,
+    Config, Fault, FrameKind, HostId, MembershipChange, Simulation, Violation, adversaries::STRATEGIES,
     fault::BENIGN_CLOCK_OFFSET_MS,
 };
 
@@ -84,11 +84,17 @@ impl Scenario {
             scenario.add_clock_offsets(rng);
         }
         // Each seed enables a random subset of the kinds, which reaches deeper states than mixing all of them.
-        let kinds: Vec<u8> = (0..rng.usize(1..=4)).map(|_| rng.u8(..11)).collect();
+        let kinds: Vec<u8> = (0..rng.usize(1..=4)).map(|_| rng.u8(..15)).collect();
         for _ in 0..rng.usize(..=2 + heal_time.as_secs() as usize / 2) {
             scenario.add_transient_fault(choose_value(rng, &kinds), rng);
         }
-        scenario.faults.retain(|(time, _)| *time < heal_time);
+        if rng.u8(..12) == 0 {
+            scenario.add_overload(rng);
+        }
+        if rng.u8(..100) == 0 {
+            scenario.add_long_partition(rng);
+        }
+        scenario.faults.retain(|(time, _)| *time < scenario.heal_time);
         scenario.faults.sort_by_key(|(time, _)| *time);
         scenario
     }
@@ -191,6 +197,30 @@ impl Scenario {
         self.faults.push((self.draw_time(rng), Fault::ChangeMembership(change)));
     }
 
+    /// Lowers the capacity, and submits more than a lane's window at once.
+    fn add_overload(&mut self, rng: &mut Rng) {
+        self.config.parameters.capacity_bytes_per_s = 1_000_000;
+        self.config.parameters.lane_window_bytes = 512 << 10;
+        self.config.load.large_probability = 0.0;
+        for _ in 0..3 {
+            let (message_count, payload_bytes) =
+                choose_value(rng, &[(2500, 0), (50, 30_000), (2, 1_000_000)]);
+            let entry = rng.usize(..self.config.member_count);
+            self.faults
+                .push((self.draw_time(rng), Fault::SubmitBurst { entry, message_count, payload_bytes }));
+        }
+    }
+
+    /// Adds five minutes of partition before the heal, so that every backoff reaches its maximum.
+    fn add_long_partition(&mut self, rng: &mut Rng) {
+        let side = (0..self.config.member_count).filter(|_| rng.bool()).collect();
+        self.faults.retain(|(time, _)| *time < self.heal_time);
+        self.faults.push((self.heal_time, Fault::Partition(side)));
+        self.heal_time += Duration::from_secs(300);
+        self.config.load.messages_per_s = self.config.load.messages_per_s.min(3.0);
+        self.config.load.large_probability = 0.0;
+    }
+
     fn add_clock_offsets(&mut self, rng: &mut Rng) {
         for host in 0..self.config.member_count {
             let offset_ms = rng.i64(-BENIGN_CLOCK_OFFSET_MS..=BENIGN_CLOCK_OFFSET_MS);
@@ -250,6 +280,24 @@ impl Scenario {
                 self.add_interval(time, duration, fault, undo);
             }
             9 => self.faults.extend(side.into_iter().map(|peer| (time, Fault::ResetLink { host, peer }))),
+            10 | 11 => {
+                let fault = Fault::DropFrames { kind: choose_value(rng, &FrameKind::ALL), receivers: side };
+                self.add_interval(time, duration, fault, Fault::UnblockPaths);
+            }
+            12 | 13 => {
+                // Only `host` learns that the next blocks are final, and then it leaves the others to a view change.
+                let receivers = all_hosts.into_iter().filter(|&other| other != host).collect();
+                let delay = self.config.network.round_trip.end().mul_f64(2.0 * rng.f64())
+                    + Duration::from_millis(rng.u64(..300));
+                self.add_interval(
+                    time,
+                    delay,
+                    Fault::DropFrames { kind: FrameKind::Commit, receivers },
+                    Fault::Pause(host),
+                );
+                let isolation = delay + Duration::from_millis(rng.u64(..1500));
+                self.add_interval(time + isolation, duration, Fault::UnblockPaths, Fault::Resume(host));
+            }
             _ => {
                 let [fault, undo] = [true, false].map(|is_low| Fault::SetSpaceLow { host, is_low });
                 self.add_interval(time, duration, fault, undo);
