@@ -53,9 +53,12 @@ impl Simulation {
 
     pub(crate) fn submit_approvals(&mut self) {
         let Some(mut proposal) = self.get_pending_proposal().cloned() else { return };
-        // Only the proposer's own approval opens a proposal, so another operator takes over if its host is gone.
-        let operators: Vec<_> =
-            self.get_honest_members().iter().map(|&host| self.hosts[host].replica).collect();
+        // Only the proposer's own approval opens a proposal, so another operator takes over if its host is lost.
+        let hosts = self
+            .get_honest_members()
+            .into_iter()
+            .filter(|host| !self.checkers.hosts_with_lost_data.contains(host));
+        let operators: Vec<_> = hosts.map(|host| self.hosts[host].replica).collect();
         if !operators.contains(&proposal.proposer) {
             proposal.proposer = operators[0];
             self.pending_proposal = Some(proposal.clone());
