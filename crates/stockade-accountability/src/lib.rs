@@ -17,3 +17,4 @@ pub use changes::{ChangeError, apply_changes};
 pub use governance::Governance;
 pub use report::*;
 pub use reporter::Reporter;
+pub use schedule::PROPOSAL_INTERVAL_MS;

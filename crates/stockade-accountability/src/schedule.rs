@@ -31,7 +31,7 @@ const MAX_REJOIN_DOUBLINGS: u32 = 7;
 /// A rejoin that follows the member's last by more than this time counts as a first one.
 const REJOIN_MEMORY_MS: u64 = 3_600_000;
 /// Minimum difference in `created_at_ms` between a proposal and the one that it replaces.
-const PROPOSAL_INTERVAL_MS: u64 = 1_000;
+pub const PROPOSAL_INTERVAL_MS: u64 = 1_000;
 
 /// Epoch changes without an operator change: one per 30 s. The second token is reserved for rejoins.
 const AUTOMATIC_EPOCH_BURST: u64 = 2;

@@ -156,7 +156,10 @@ pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::
 
     let mut warnings = Vec::new();
     if after.max_faulty < before.max_faulty {
-        warnings.push(format!("the group will tolerate only {} faulty members", after.max_faulty));
+        warnings.push(format!(
+            "the number of faulty members that the group tolerates falls to {}",
+            after.max_faulty
+        ));
     }
     let unchanged_count = (next.members.iter())
         .filter_map(|member| Some((member, membership.epoch.get_member(member.replica)?)))

@@ -7,13 +7,13 @@ mod changes;
 
 use std::{
     path::PathBuf,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, bail, ensure};
 use changes::{ChangeOptions, Preview, build_preview, format_replicas};
 use serde_json::json;
-use stockade_accountability::{PendingProposal, ProposalReport};
+use stockade_accountability::{AdoptedProposal, PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport};
 use stockade_client::Client;
 use stockade_node::{NodeConfig, load_identity};
 use stockade_types::{ChangeProposal, Digest, EpochChain, Record, ReplicaId, SecretKey, encode};
@@ -25,6 +25,8 @@ use crate::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a replica may take to show what another member has already confirmed.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Change the members, their keys or addresses, or the group's parameters
 #[derive(clap::Args)]
@@ -135,6 +137,10 @@ fn find_proposal(report: &ProposalReport, id: Digest) -> Option<&PendingProposal
     report.proposals.iter().find(|pending| pending.proposal.compute_digest() == id)
 }
 
+fn find_adoption(report: &ProposalReport, id: Digest) -> Option<AdoptedProposal> {
+    report.last_adopted.filter(|adopted| adopted.id == id)
+}
+
 fn append_approvers(preview: &mut Preview, approvers: &[ReplicaId], quorum: usize) {
     (preview.json["state"], preview.json["approvers"]) = ("pending".into(), json!(approvers));
     let (approver_count, approvers) = (approvers.len(), format_replicas(approvers));
@@ -209,6 +215,21 @@ impl Signer {
         Ok(Self { options, replica, key, epochs, client, entry_replica })
     }
 
+    /// Returns the first report that satisfies `is_current`, or the last one within [`PROPAGATION_TIMEOUT`].
+    async fn wait_for_report(
+        &self,
+        is_current: impl Fn(&ProposalReport) -> bool,
+    ) -> anyhow::Result<ProposalReport> {
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        loop {
+            let report = fetch_report(&self.client, self.entry_replica).await?;
+            if is_current(&report) || Instant::now() >= deadline {
+                return Ok(report);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
     async fn propose_changes(self, changes: ChangeOptions) -> anyhow::Result<()> {
         let epoch = &self.epochs.get_newest().epoch;
         let mut proposal = ChangeProposal {
@@ -217,12 +238,15 @@ impl Signer {
             created_at_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
             changes: changes.into_changes(epoch)?,
         };
-        let report = fetch_report(&self.client, self.entry_replica).await?;
+        let report = self.wait_for_report(|report| report.epoch >= epoch.number).await?;
         if let Some(open) = report.proposals.iter().find(|open| open.proposal.proposer == self.replica) {
             if open.proposal.changes == proposal.changes {
                 // A repeated command keeps the approvals that the proposal has collected.
                 proposal.clone_from(&open.proposal);
             } else {
+                let earliest_ms = open.proposal.created_at_ms.saturating_add(PROPOSAL_INTERVAL_MS);
+                proposal.created_at_ms =
+                    earliest_ms.clamp(proposal.created_at_ms, proposal.created_at_ms + PROPOSAL_INTERVAL_MS);
                 print_progress(format_args!("note: this proposal replaces proposal {}", open.id));
             }
         }
@@ -230,8 +254,12 @@ impl Signer {
     }
 
     async fn approve_proposal(self, id: Digest) -> anyhow::Result<()> {
-        let report = fetch_report(&self.client, self.entry_replica).await?;
-        if let Some(adopted) = report.last_adopted.filter(|adopted| adopted.id == id) {
+        let report = self
+            .wait_for_report(|report| {
+                find_proposal(report, id).is_some() || find_adoption(report, id).is_some()
+            })
+            .await?;
+        if let Some(adopted) = find_adoption(&report, id) {
             let result = json!({"id": id, "state": "adopted", "epoch": adopted.epoch});
             return self
                 .options
@@ -266,10 +294,11 @@ impl Signer {
             let submission = self.client.submit_record(self.entry_replica, encode(&record).into()).await;
             // The other members' approvals may have completed the quorum meanwhile.
             if submission.is_err()
-                && fetch_report(&self.client, self.entry_replica)
-                    .await?
-                    .last_adopted
-                    .is_none_or(|adopted| adopted.id != id)
+                && find_adoption(
+                    &self.wait_for_report(|report| find_adoption(report, id).is_some()).await?,
+                    id,
+                )
+                .is_none()
             {
                 submission?;
             }
