@@ -182,6 +182,8 @@ impl Schedule {
             Some(proposal) => {
                 self.last_adoption = Some((next.epoch.number, proposal.compute_digest()));
                 self.proposals.clear();
+                // A reinstated member rejoins next, and operators should not wait for that.
+                self.automatic_epochs = AutomaticEpochLimit::default();
                 if proposal.changes.iter().any(is_membership_change) {
                     self.removal_budget = next.thresholds.max_faulty as u64;
                 }

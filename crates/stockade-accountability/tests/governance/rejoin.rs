@@ -108,3 +108,16 @@ fn colluders_that_equivocate_in_turn_are_removed_in_few_epochs() {
     assert_eq!(log.get_membership().get_leader(0), to_replica(13));
     assert_one_change_per_30_s(&log);
 }
+
+#[test]
+fn rejoin_of_a_reinstated_member_is_not_delayed_by_earlier_changes() {
+    let mut log = Log::new(7);
+    for index in [1, 2] {
+        log.append_rejoin(index);
+        log.advance_time(500);
+    }
+    log.adopt_changes(vec![Change::Reinstate { replica: to_replica(1) }]);
+    log.append_rejoin(1);
+    log.advance_time(500);
+    assert_eq!(log.get_member(1).incarnation, 4);
+}
