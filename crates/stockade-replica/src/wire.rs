@@ -118,6 +118,8 @@ pub enum Control {
         signer: ReplicaId,
         vote: Vote,
     },
+    /// The certificate of the block that closed the sender's previous epoch.
+    Closing(Arc<stockade_types::Certificate>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -7,10 +7,12 @@ use std::sync::Arc;
 
 use stockade_accountability::Governance;
 use stockade_consensus::{BlockStore, Lane, VoteTable};
-use stockade_types::{Batch, Certificate, EpochProof, LaneId, LogRecord, MAX_MEMBERS, Member, ReplicaId};
+use stockade_types::{
+    Batch, Certificate, EpochProof, LaneId, LogRecord, MAX_MEMBERS, Member, Reason, ReplicaId,
+};
 
-use super::Replica;
-use crate::{Output, history::SyncedBlock, peer::Peer, pipeline::Pipeline};
+use super::{Replica, ingress::Verdict};
+use crate::{Output, history::SyncedBlock, peer::Peer, pipeline::Pipeline, wire::Control};
 
 /// A restart replays at most this many blocks beyond those that the deduplication table needs.
 const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
@@ -106,8 +108,9 @@ impl Replica {
         let disconnected = self.governance.get_disconnected();
         Governance::apply_block(&mut self.governance, &self.epochs, &block.header, &block.records);
         self.fetcher.set_demoted(self.governance.get_demoted());
-        if is_closing {
+        if let Some(certificate) = block.certificate.as_ref().filter(|_| is_closing) {
             self.enter_epoch();
+            self.publish_closing_certificate(certificate);
         } else if disconnected != self.governance.get_disconnected() {
             self.update_peer_set();
         }
@@ -115,6 +118,39 @@ impl Replica {
             self.outputs.push_back(Output::Append(LogRecord::Checkpoint(Arc::new(self.create_checkpoint()))));
         }
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
+    }
+
+    /// Entering an epoch drops the old epoch's votes, even one that is unsent or was lost. A member that needed it
+    /// would stay behind until its next history request, and with `f` members silent the group would wait for it.
+    fn publish_closing_certificate(&mut self, certificate: &Arc<Certificate>) {
+        for peer in self.select_members(|peer| peer.position.epoch == certificate.block.epoch).iter() {
+            self.send_control(peer, Control::Closing(certificate.clone()));
+        }
+    }
+
+    pub(super) fn handle_closing_certificate(
+        &mut self,
+        peer: ReplicaId,
+        certificate: Arc<Certificate>,
+    ) -> Verdict {
+        let block = certificate.block;
+        if !self.is_current_member(peer, block.epoch) || !self.is_height_in_window(block.height) {
+            return Ok(());
+        }
+        if block.height > self.get_certified_height()
+            && self.charge_signature_checks(peer, self.membership.thresholds.member_count)
+        {
+            certificate.verify(&self.membership).map_err(|_| Reason::InvalidSignature)?;
+            self.enter_view(block.view);
+            self.voter.observe_certified_block(block);
+            self.certificates.insert(block.height, certificate);
+        }
+        // The next epoch's first proposal may be the next frame, and is dropped unless the epoch has begun.
+        if self.certificates.contains_key(&block.height) {
+            self.update_pipeline();
+            self.finalize_certified_blocks();
+        }
+        Ok(())
     }
 
     fn append_epoch(&mut self, proof: Arc<EpochProof>) {

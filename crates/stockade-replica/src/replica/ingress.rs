@@ -66,6 +66,7 @@ impl Replica {
             Control::Request { request_id, artifact } => self.serve_request(peer, request_id, artifact),
             Control::Report(report) => self.handle_report(peer, report),
             Control::NewView(new_view) => return self.handle_new_view(peer, &new_view),
+            Control::Closing(certificate) => return self.handle_closing_certificate(peer, certificate),
             Control::Query { nonce } => self.answer_query(peer, nonce),
             Control::Answer { nonce, epoch, statements } => {
                 self.handle_answer(peer, nonce, epoch, &statements)

@@ -15,7 +15,7 @@ use crate::{Output, Role, outbox::VOTES_PER_PHASE, pipeline::CommitVote};
 const MAX_HEIGHT_AHEAD: u64 = 96;
 
 impl Replica {
-    fn is_height_in_window(&self, height: u64) -> bool {
+    pub(super) fn is_height_in_window(&self, height: u64) -> bool {
         let base_height = self.views.base_height.max(self.ledger.get_head().height);
         (VoteTable::get_lowest_height(base_height)..=base_height + MAX_HEIGHT_AHEAD).contains(&height)
     }
