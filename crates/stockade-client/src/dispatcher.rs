@@ -7,7 +7,6 @@
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use foldhash::HashMap;
 use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -17,34 +16,15 @@ use crate::{
     error::Failure,
     group::Group,
     link::{Attempt, LinkEvent, start_link},
+    pending::{HedgeBudget, Pending, PendingTable},
     submission::Submission,
 };
 
 const TIMER_TICK_MS: u64 = 8;
 /// Charged per pending message in addition to its encoding.
 const PENDING_OVERHEAD_BYTES: usize = 384;
-/// Hedges per second, and their burst, while nothing shows that the group is saving messages. A view change or
-/// an overload delays every receipt, and hedging them all would double the load.
-const BLIND_HEDGES_PER_S: f64 = 200.0;
-
-struct Pending {
-    submission: Submission,
-    deadline: Instant,
-    /// Replicas that have the message and have not answered.
-    outstanding: MemberSet,
-    first_entry: Option<ReplicaId>,
-    last_attempt: Option<(ReplicaId, Instant)>,
-    attempt_count: u32,
-    refusals: Vec<(ReplicaId, ErrorCode)>,
-    /// Timer entries of other ticks are stale.
-    timer_tick: u64,
-}
-
-impl Pending {
-    fn get_refusers(&self, codes: &[ErrorCode]) -> MemberSet {
-        self.refusals.iter().filter(|(_, code)| codes.contains(code)).map(|&(replica, _)| replica).collect()
-    }
-}
+/// With fewer pending messages than this, no later receipt may come to show that the group is working.
+const SPARSE_PENDING_COUNT: usize = 8;
 
 fn get_pending_charge(message: &Message) -> usize {
     message.get_encoding().len() + PENDING_OVERHEAD_BYTES
@@ -61,9 +41,8 @@ pub(crate) struct Dispatcher {
     membership: Arc<Membership>,
     selector: EntrySelector,
     candidates: Candidates,
-    pending: HashMap<u64, Pending>,
+    pending: PendingTable,
     pending_bytes: usize,
-    next_tag: u64,
     timers: BTreeMap<u64, Vec<u64>>,
     started_at: Instant,
     now: Instant,
@@ -76,8 +55,7 @@ pub(crate) struct Dispatcher {
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
     newest_saved_sent_at: Instant,
-    /// The budget for blind hedges is empty at this time and refills from it.
-    blind_hedges_empty_at: Instant,
+    hedge_budget: HedgeBudget,
 }
 
 /// Runs until every sender of `commands` is dropped and nothing is pending.
@@ -86,7 +64,7 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
     let mut dispatcher = Dispatcher::new(group, event_sender);
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let (mut is_open, mut ready_commands, mut ready_events) = (true, Vec::new(), Vec::new());
-    while is_open || !dispatcher.pending.is_empty() {
+    while is_open || dispatcher.pending.get_count() > 0 {
         let deadline = dispatcher.get_deadline();
         if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
             timer.as_mut().reset(deadline);
@@ -100,6 +78,7 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         ready_commands.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(1024));
         dispatcher.begin_step();
         ready_events.drain(..).for_each(|event| dispatcher.handle_event(event));
+        dispatcher.update_candidates();
         ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
         dispatcher.handle_due_timers();
         dispatcher.flush_attempts();
@@ -115,9 +94,8 @@ impl Dispatcher {
             group,
             membership,
             selector,
-            pending: HashMap::default(),
+            pending: PendingTable::default(),
             pending_bytes: 0,
-            next_tag: 0,
             timers: BTreeMap::new(),
             started_at: now,
             now,
@@ -127,7 +105,7 @@ impl Dispatcher {
             failures: BTreeMap::new(),
             has_reached_group: false,
             newest_saved_sent_at: now,
-            blind_hedges_empty_at: now,
+            hedge_budget: HedgeBudget::new(now),
         }
     }
 
@@ -139,6 +117,7 @@ impl Dispatcher {
 
     fn begin_step(&mut self) {
         self.now = Instant::now();
+        self.hedge_budget.refill_balance(self.now, 0);
         let newest = self.group.get_membership();
         if newest.epoch.number != self.membership.epoch.number {
             for member in &self.membership.epoch.members {
@@ -154,7 +133,6 @@ impl Dispatcher {
             self.selector.set_members(newest.members);
             self.membership = newest;
         }
-        self.update_candidates();
     }
 
     fn update_candidates(&mut self) {
@@ -164,7 +142,8 @@ impl Dispatcher {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Submit(submissions) => {
-                submissions.into_iter().for_each(|new| self.admit_submission(new))
+                self.hedge_budget.refill_balance(self.now, submissions.len());
+                submissions.into_iter().for_each(|submission| self.admit_submission(submission));
             }
             Command::Connect => self.membership.members.iter().for_each(|member| _ = self.open_link(member)),
         }
@@ -172,28 +151,29 @@ impl Dispatcher {
 
     fn admit_submission(&mut self, submission: Submission) {
         self.pending_bytes += get_pending_charge(&submission.message);
-        let (tag, options) = (self.next_tag, submission.options);
-        self.next_tag += 1;
+        let options = submission.options;
         let mut pending = Pending {
             submission,
+            tag: self.pending.allocate_tag(),
+            suspects: MemberSet::EMPTY,
             deadline: self.now + self.group.config.submit_timeout,
             outstanding: MemberSet::EMPTY,
             first_entry: None,
             last_attempt: None,
             attempt_count: 0,
             refusals: Vec::new(),
-            timer_tick: 0,
         };
         if self.pending_bytes > self.group.config.max_pending_bytes {
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after: RETRY_INTERVAL }));
         }
         for _ in 0..options.duplicate_count {
-            self.send_attempt(tag, &mut pending);
+            self.send_attempt(&mut pending);
         }
-        self.send_or_wait(tag, pending);
+        self.send_or_wait(pending);
     }
 
     fn complete_submission(&mut self, pending: Pending, result: Result<SavedMessage, ClientError>) {
+        self.pending.release_tag(pending.tag);
         let Pending { submission, first_entry, attempt_count, refusals, .. } = pending;
         let Submission { message, handle_outcome, .. } = submission;
         self.pending_bytes -= get_pending_charge(&message);
@@ -201,7 +181,7 @@ impl Dispatcher {
     }
 
     /// Queues the message for one more replica, and returns how long to wait for its receipt.
-    fn send_attempt(&mut self, tag: u64, pending: &mut Pending) -> Option<Duration> {
+    fn send_attempt(&mut self, pending: &mut Pending) -> Option<Duration> {
         let Submission { message, options, .. } = &pending.submission;
         let final_refusers =
             pending.get_refusers(&[ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge]);
@@ -210,7 +190,11 @@ impl Dispatcher {
             self.candidates.choose_entry(options.entry, pending.outstanding | excluded)
         })?;
         let is_first = pending.outstanding.is_empty();
-        self.unsent[replica.to_index()].push(Attempt { tag, message: message.clone(), is_first });
+        self.unsent[replica.to_index()].push(Attempt {
+            tag: pending.tag,
+            message: message.clone(),
+            is_first,
+        });
         pending.outstanding.insert(replica);
         pending.first_entry.get_or_insert(replica);
         pending.last_attempt = Some((replica, self.now));
@@ -224,25 +208,26 @@ impl Dispatcher {
         Some(delay * (1 << excess_count))
     }
 
-    fn send_or_wait(&mut self, tag: u64, mut pending: Pending) {
-        if let Some(delay) = self.send_attempt(tag, &mut pending) {
-            return self.wait_for_timer(tag, pending, delay);
+    fn send_or_wait(&mut self, mut pending: Pending) {
+        if let Some(delay) = self.send_attempt(&mut pending) {
+            return self.wait_for_timer(pending, delay);
         }
         let is_busy = self.candidates.busy.len() >= self.membership.thresholds.one_honest;
         let retry_after = self.candidates.retry_after;
-        if is_busy && pending.outstanding.is_empty() && !self.group.config.retries_busy {
+        if is_busy && pending.is_unadmitted() && !self.group.config.retries_busy {
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));
         }
         // The jitter spreads waiting messages, so that they do not all return at once.
         let delay = retry_after + rand::random_range(Duration::ZERO..2 * RETRY_INTERVAL);
-        self.wait_for_timer(tag, pending, delay);
+        self.wait_for_timer(pending, delay);
     }
 
-    fn wait_for_timer(&mut self, tag: u64, mut pending: Pending, delay: Duration) {
+    fn wait_for_timer(&mut self, pending: Pending, delay: Duration) {
         let due_ms = ((self.now + delay).min(pending.deadline) - self.started_at).as_millis() as u64;
-        pending.timer_tick = due_ms / TIMER_TICK_MS + 1;
-        self.timers.entry(pending.timer_tick).or_default().push(tag);
-        self.pending.insert(tag, pending);
+        let tick = due_ms / TIMER_TICK_MS + 1;
+        self.timers.entry(tick).or_default().push(pending.tag);
+        self.pending.set_timer(pending.tag, tick);
+        self.pending.store_pending(pending);
     }
 
     fn handle_due_timers(&mut self) {
@@ -250,16 +235,14 @@ impl Dispatcher {
             && let Some((tick, tags)) = self.timers.pop_first()
         {
             for tag in tags {
-                if self.pending.get(&tag).is_some_and(|pending| pending.timer_tick == tick)
-                    && let Some(pending) = self.pending.remove(&tag)
-                {
-                    self.handle_timeout(tag, pending);
+                if let Some(pending) = self.pending.take_if_due(tag, tick) {
+                    self.handle_timeout(pending);
                 }
             }
         }
     }
 
-    fn handle_timeout(&mut self, tag: u64, pending: Pending) {
+    fn handle_timeout(&mut self, mut pending: Pending) {
         if self.now >= pending.deadline {
             let error = self.describe_timeout(&pending);
             return self.complete_submission(pending, Err(error));
@@ -268,38 +251,24 @@ impl Dispatcher {
             pending.last_attempt.filter(|&(last, _)| pending.outstanding.contains(last))
         {
             let hedge_delay = self.selector.get_hedge_delay(replica);
-            if self.newest_saved_sent_at > sent_at {
-                if pending.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES {
-                    self.record_stall(replica);
-                }
-            } else if !self.consume_blind_hedge() {
-                return self.wait_for_timer(tag, pending, hedge_delay / 2);
+            // The margin covers messages that merely caught an earlier block.
+            let is_overtaken = self.newest_saved_sent_at > sent_at + hedge_delay / 8;
+            let is_small = pending.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
+            if is_overtaken && is_small && self.selector.record_suspicion(self.now, replica) {
+                self.update_candidates();
+            }
+            if !self.hedge_budget.try_consume(!is_overtaken) {
+                return self.wait_for_timer(pending, ((self.now - sent_at) / 2).min(2 * hedge_delay));
+            }
+            if is_small && (is_overtaken || self.pending.get_count() < SPARSE_PENDING_COUNT) {
+                pending.suspects.insert(replica);
             }
         }
-        self.send_or_wait(tag, pending);
-    }
-
-    fn record_stall(&mut self, replica: ReplicaId) {
-        if self.selector.record_stall(self.now, replica) {
-            tracing::debug!(%replica, "entry replica stalled");
-            self.update_candidates();
-        }
-    }
-
-    fn consume_blind_hedge(&mut self) -> bool {
-        let full_since = self.now.checked_sub(Duration::from_secs(1)).unwrap_or(self.started_at);
-        let empty_at =
-            self.blind_hedges_empty_at.max(full_since) + Duration::from_secs_f64(1.0 / BLIND_HEDGES_PER_S);
-        let is_available = empty_at <= self.now;
-        if is_available {
-            self.blind_hedges_empty_at = empty_at;
-        }
-        is_available
+        self.send_or_wait(pending);
     }
 
     fn describe_timeout(&self, pending: &Pending) -> ClientError {
-        let is_refused_as_busy = pending.refusals.iter().all(|&(_, code)| code == ErrorCode::Busy);
-        if pending.outstanding.is_empty() && is_refused_as_busy && !self.candidates.busy.is_empty() {
+        if pending.is_unadmitted() && !self.candidates.busy.is_empty() {
             return ClientError::Busy { retry_after: self.candidates.retry_after };
         }
         let detail = match pending.refusals.last().and_then(|(replica, _)| self.failures.get(replica)) {
@@ -339,33 +308,29 @@ impl Dispatcher {
     }
 
     fn handle_receipt(&mut self, tag: u64, saved: SavedMessage) {
-        let Some(pending) = self.pending.remove(&tag) else { return };
+        let Some(pending) = self.pending.take_pending(tag) else { return };
         // An expiry claim that a receipt contradicts is a lie.
         let mut offenders = pending.get_refusers(&[ErrorCode::Expired, ErrorCode::TooLarge]);
-        let is_hedge = pending.submission.options.duplicate_count == 0 && pending.attempt_count > 1;
-        if is_hedge && pending.last_attempt.is_some_and(|(_, sent_at)| self.newest_saved_sent_at < sent_at) {
-            offenders = offenders | self.find_overtaken_entry(&pending, saved.replica);
+        // A receipt that comes too soon to be the hedge's shows that the suspect was merely late.
+        let is_saved_by_hedge =
+            |(_, hedged_at)| self.now - hedged_at >= self.selector.get_typical_latency() / 2;
+        if !pending.suspects.is_empty() && pending.last_attempt.is_some_and(is_saved_by_hedge) {
+            offenders = offenders | pending.suspects;
         }
-        offenders.iter().for_each(|replica| self.record_stall(replica));
+        for replica in offenders.iter() {
+            if self.selector.record_stall(self.now, replica) {
+                tracing::debug!(%replica, "backing off from an entry replica");
+                self.update_candidates();
+            }
+        }
         self.complete_submission(pending, Ok(saved));
-    }
-
-    /// Returns the first entry replica if a hedge overtook it. A client with few messages has no other evidence
-    /// of a stall; under load, the same event is more likely a race at the end of a view change.
-    fn find_overtaken_entry(&self, pending: &Pending, winner: ReplicaId) -> MemberSet {
-        let is_overtaken = |&first: &ReplicaId| first != winner && pending.outstanding.contains(first);
-        pending
-            .first_entry
-            .filter(|first| self.pending.len() < 8 && is_overtaken(first))
-            .into_iter()
-            .collect()
     }
 
     fn handle_refusals(&mut self, tags: &[u64], code: ErrorCode, failure: Failure) {
         self.update_candidates();
         self.failures.insert(failure.replica, failure.clone());
         for &tag in tags {
-            let Some(mut pending) = self.pending.remove(&tag) else { continue };
+            let Some(mut pending) = self.pending.take_pending(tag) else { continue };
             pending.outstanding.remove(failure.replica);
             if !pending.refusals.contains(&(failure.replica, code)) {
                 pending.refusals.push((failure.replica, code));
@@ -374,9 +339,9 @@ impl Dispatcher {
             if let Some(error) = self.find_final_error(&pending, code, &failure) {
                 self.complete_submission(pending, Err(error));
             } else if was_last_attempt || pending.outstanding.is_empty() {
-                self.send_or_wait(tag, pending);
+                self.send_or_wait(pending);
             } else {
-                self.pending.insert(tag, pending);
+                self.pending.store_pending(pending);
             }
         }
     }
@@ -399,7 +364,7 @@ impl Dispatcher {
             }),
             ErrorCode::Invalid => Some(ClientError::Invalid(failure.to_string())),
             ErrorCode::TooLarge => Some(ClientError::TooLarge(failure.to_string())),
-            ErrorCode::Busy if pending.outstanding.is_empty() && !self.group.config.retries_busy => {
+            ErrorCode::Busy if pending.is_unadmitted() && !self.group.config.retries_busy => {
                 Some(ClientError::Busy { retry_after: self.candidates.retry_after })
             }
             _ => None,

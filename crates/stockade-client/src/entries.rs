@@ -16,9 +16,10 @@ const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A replica without a newer sample counts as adequate again, so that it gets measured again.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
-/// The backoff doubles with each offence, and halves for each `MAX_BACKOFF` without one.
+/// The backoff doubles with each offence, and halves for each `BACKOFF_HALF_LIFE` without one.
 const MIN_BACKOFF: Duration = Duration::from_secs(1);
 const MAX_BACKOFF: Duration = Duration::from_secs(128);
+const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(16);
 /// The backoff after a refusal or a failed connection, which costs a message only one round trip.
 const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(4);
 /// How long a replica that failed is not tried even as a last resort.
@@ -43,6 +44,8 @@ struct Entry {
     stall_backoff: Duration,
     refusal_backoff: Duration,
     stalled_until: Instant,
+    /// A receipt is overdue. The replica gets no new message until it answers or this time passes.
+    suspected_until: Instant,
     refusing_until: Instant,
     /// Not used at all before this time.
     blocked_until: Instant,
@@ -55,6 +58,8 @@ pub(crate) struct EntrySelector {
     ranked_at: Option<Instant>,
     /// Median of the members' upper latency bounds.
     typical_bound: Option<Duration>,
+    /// Median of the members' mean latencies.
+    typical_latency: Duration,
     /// Members that are clearly slower than the median.
     slow: MemberSet,
 }
@@ -72,6 +77,7 @@ impl EntrySelector {
             stall_backoff: Duration::ZERO,
             refusal_backoff: Duration::ZERO,
             stalled_until: now,
+            suspected_until: now,
             refusing_until: now,
             blocked_until: now,
             busy_until: now,
@@ -81,6 +87,7 @@ impl EntrySelector {
             entries: vec![entry; MAX_MEMBERS],
             ranked_at: None,
             typical_bound: None,
+            typical_latency: Duration::ZERO,
             slow: MemberSet::EMPTY,
         }
     }
@@ -91,7 +98,7 @@ impl EntrySelector {
 
     pub fn record_latency(&mut self, now: Instant, replica: ReplicaId, latency: Duration) {
         let entry = &mut self.entries[replica.to_index()];
-        entry.refusal_backoff = Duration::ZERO;
+        (entry.refusal_backoff, entry.suspected_until) = (Duration::ZERO, now);
         entry.estimate = Some(match entry.estimate.filter(|old| now - old.sampled_at < SAMPLE_LIFETIME) {
             Some(old) => Estimate {
                 mean: (7 * old.mean + latency) / 8,
@@ -114,24 +121,46 @@ impl EntrySelector {
             .collect();
         self.typical_bound = find_median(estimates.iter().map(|(_, estimate)| estimate.get_upper_bound()));
         let median = find_median(estimates.iter().map(|(_, estimate)| estimate.mean)).unwrap_or_default();
+        let max_mean = median + median / 8 + HEDGE_MARGIN / 2;
+        let max_bound = self.typical_bound.unwrap_or_default() * 5 / 4 + HEDGE_MARGIN;
         let slow =
-            estimates.iter().filter(|(_, estimate)| estimate.mean > median + median / 8 + HEDGE_MARGIN / 2);
-        self.slow = slow.map(|&(member, _)| member).collect();
+            estimates.iter().filter(|(_, own)| own.mean > max_mean || own.get_upper_bound() > max_bound);
+        (self.slow, self.typical_latency) = (slow.map(|&(member, _)| member).collect(), median);
         self.ranked_at = Some(now);
     }
 
-    /// Records that `replica` held a message while the group saved later ones. Further messages that it holds
+    pub fn get_typical_latency(&self) -> Duration {
+        self.typical_latency
+    }
+
+    /// Returns whether one more replica may be avoided. If most look stalled, the cause is the group's load.
+    fn can_avoid_more(&self, now: Instant) -> bool {
+        let entries = self.members.iter().map(|member| &self.entries[member.to_index()]);
+        entries.filter(|entry| now < entry.stalled_until.max(entry.suspected_until)).count()
+            < self.members.len() / 2
+    }
+
+    /// Records that a receipt from `replica` is overdue. Returns whether that changes the candidates.
+    pub fn record_suspicion(&mut self, now: Instant, replica: ReplicaId) -> bool {
+        let is_new = now >= self.entries[replica.to_index()].suspected_until && self.can_avoid_more(now);
+        if is_new {
+            self.entries[replica.to_index()].suspected_until = now + self.get_hedge_delay(replica);
+        }
+        is_new
+    }
+
+    /// Records that `replica` held a message until another replica saved it. Further messages that it holds
     /// during the backoff belong to the same offence. Returns whether a new backoff starts.
     pub fn record_stall(&mut self, now: Instant, replica: ReplicaId) -> bool {
-        let entry = &mut self.entries[replica.to_index()];
-        let is_new_offence = now >= entry.stalled_until;
-        if is_new_offence {
-            let halving_count = ((now - entry.stalled_until).as_secs() / MAX_BACKOFF.as_secs()).min(16);
-            entry.stall_backoff =
-                (2 * entry.stall_backoff / (1 << halving_count)).clamp(MIN_BACKOFF, MAX_BACKOFF);
+        let Entry { stalled_until, suspected_until, stall_backoff, .. } = self.entries[replica.to_index()];
+        let is_new = now >= stalled_until && (now < suspected_until || self.can_avoid_more(now));
+        if is_new {
+            let halving_count = ((now - stalled_until).as_secs() / BACKOFF_HALF_LIFE.as_secs()).min(16);
+            let entry = &mut self.entries[replica.to_index()];
+            entry.stall_backoff = (2 * stall_backoff / (1 << halving_count)).clamp(MIN_BACKOFF, MAX_BACKOFF);
             entry.stalled_until = now + entry.stall_backoff;
         }
-        is_new_offence
+        is_new
     }
 
     /// Records a refusal other than busy, an invalid proof or a failed connection.
@@ -157,7 +186,10 @@ impl EntrySelector {
         };
         let busy = select(&|entry| now < entry.busy_until);
         let usable = select(&|entry| now >= entry.blocked_until) - busy;
-        let trusted = usable & select(&|entry| now >= entry.stalled_until.max(entry.refusing_until));
+        let trusted = usable
+            & select(&|entry| {
+                now >= entry.stalled_until.max(entry.suspected_until).max(entry.refusing_until)
+            });
         let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
         let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
         Candidates { adequate: trusted - self.slow, trusted, usable, busy, retry_after }

@@ -22,6 +22,7 @@ mod error;
 mod group;
 mod link;
 pub mod load;
+mod pending;
 pub mod proto;
 mod reads;
 mod submission;

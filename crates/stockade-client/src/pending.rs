@@ -1,0 +1,133 @@
+//! The table of pending submissions, and the budget for hedging them.
+//!
+//! Invariant: a tag is not reused while a late result may still name it, because it contains the generation of
+//! its slot. Slots replace a hash table, whose cache misses were the largest cost per message.
+//! Memory: one slot per message at the peak of pending messages.
+
+use std::time::Duration;
+
+use stockade_types::{MemberSet, ReplicaId};
+use tokio::time::Instant;
+
+use crate::{ErrorCode, submission::Submission};
+
+pub(crate) struct Pending {
+    pub submission: Submission,
+    pub tag: u64,
+    pub deadline: Instant,
+    /// Replicas that have the message and have not answered.
+    pub outstanding: MemberSet,
+    pub first_entry: Option<ReplicaId>,
+    pub last_attempt: Option<(ReplicaId, Instant)>,
+    /// Replicas whose receipt was overdue while the group saved later messages.
+    pub suspects: MemberSet,
+    pub attempt_count: u32,
+    pub refusals: Vec<(ReplicaId, ErrorCode)>,
+}
+
+impl Pending {
+    /// Returns whether every replica that got the message says that it did not admit it.
+    pub fn is_unadmitted(&self) -> bool {
+        let is_refusal = |&(_, code): &(_, _)| matches!(code, ErrorCode::Busy | ErrorCode::Unavailable);
+        self.outstanding.is_empty() && self.refusals.iter().all(is_refusal)
+    }
+
+    pub fn get_refusers(&self, codes: &[ErrorCode]) -> MemberSet {
+        self.refusals.iter().filter(|(_, code)| codes.contains(code)).map(|&(replica, _)| replica).collect()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct PendingTable {
+    slots: Vec<Option<Pending>>,
+    /// Parallel to `slots`: the current tag and the tick of its timer. Most timers are stale, and checking them
+    /// touches only this small array.
+    timers: Vec<(u64, u64)>,
+    free_tags: Vec<u64>,
+}
+
+const GENERATION_STEP: u64 = 1 << 32;
+
+fn get_slot_index(tag: u64) -> usize {
+    (tag % GENERATION_STEP) as usize
+}
+
+impl PendingTable {
+    /// Returns the number of allocated tags.
+    pub fn get_count(&self) -> usize {
+        self.slots.len() - self.free_tags.len()
+    }
+
+    pub fn allocate_tag(&mut self) -> u64 {
+        self.free_tags.pop().unwrap_or_else(|| {
+            let tag = self.slots.len() as u64;
+            self.slots.push(None);
+            self.timers.push((tag, 0));
+            tag
+        })
+    }
+
+    /// The submission must have been taken.
+    pub fn release_tag(&mut self, tag: u64) {
+        let next_tag = tag.wrapping_add(GENERATION_STEP);
+        self.timers[get_slot_index(tag)] = (next_tag, 0);
+        self.free_tags.push(next_tag);
+    }
+
+    /// Returns `None` if the submission has completed. The caller stores it again or releases its tag.
+    pub fn take_pending(&mut self, tag: u64) -> Option<Pending> {
+        self.slots[get_slot_index(tag)].take_if(|pending| pending.tag == tag)
+    }
+
+    pub fn store_pending(&mut self, pending: Pending) {
+        let slot_index = get_slot_index(pending.tag);
+        self.slots[slot_index] = Some(pending);
+    }
+
+    /// Makes the tag's earlier timers stale.
+    pub fn set_timer(&mut self, tag: u64, tick: u64) {
+        self.timers[get_slot_index(tag)] = (tag, tick);
+    }
+
+    pub fn take_if_due(&mut self, tag: u64, tick: u64) -> Option<Pending> {
+        (self.timers[get_slot_index(tag)] == (tag, tick)).then(|| self.take_pending(tag))?
+    }
+}
+
+/// Limits hedges to a small share of the traffic. An overload or a view change delays every receipt, and hedging
+/// them all would add load exactly when the group has none to spare.
+pub(crate) struct HedgeBudget {
+    balance: f64,
+    refilled_at: Instant,
+}
+
+impl HedgeBudget {
+    const PER_SUBMISSION: f64 = 0.02;
+    const PER_SECOND: f64 = 400.0;
+    const INITIAL_BALANCE: f64 = 2000.0;
+    const MAX_BALANCE: f64 = 10_000.0;
+    /// A hedge without evidence that the group is saving messages costs this many ordinary ones.
+    const BLIND_COST: f64 = 8.0;
+    /// Blind hedges leave this much for the others.
+    const RESERVE: f64 = 1000.0;
+
+    pub fn new(now: Instant) -> Self {
+        Self { balance: Self::INITIAL_BALANCE, refilled_at: now }
+    }
+
+    pub fn refill_balance(&mut self, now: Instant, submission_count: usize) {
+        let elapsed: Duration = now - std::mem::replace(&mut self.refilled_at, now);
+        let earned =
+            elapsed.as_secs_f64() * Self::PER_SECOND + submission_count as f64 * Self::PER_SUBMISSION;
+        self.balance = (self.balance + earned).min(Self::MAX_BALANCE);
+    }
+
+    pub fn try_consume(&mut self, is_blind: bool) -> bool {
+        let (cost, reserve) = if is_blind { (Self::BLIND_COST, Self::RESERVE) } else { (1.0, 0.0) };
+        let is_available = self.balance >= cost + reserve;
+        if is_available {
+            self.balance -= cost;
+        }
+        is_available
+    }
+}

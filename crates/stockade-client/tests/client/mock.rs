@@ -1,0 +1,357 @@
+//! Four gRPC servers over one in-memory log with real certificates.
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard},
+    time::Duration,
+};
+
+use stockade_client::{
+    Client, ClientConfig, ErrorCode,
+    proto::{
+        self, MessageState,
+        stockade_server::{Stockade, StockadeServer},
+    },
+};
+use stockade_types::{testing::TestGroup, *};
+use tokio_stream::StreamExt;
+use tonic::{
+    Request, Response, Status, Streaming,
+    codegen::BoxStream,
+    transport::{Server, server::TcpIncoming},
+};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Behavior {
+    Honest,
+    /// Saves the message and claims the neighboring index.
+    WrongIndex,
+    /// Claims a position in a later block, which skipped the message as a duplicate.
+    SkippedDuplicate,
+    /// Proves the message in a block that no quorum signed.
+    UnorderedFork,
+    /// Keeps streams open and never answers.
+    Stall,
+    Refuse(ErrorCode),
+    SaveAndRefuse(ErrorCode),
+    OmitFirstMessage,
+    OmitLastMessageOfBlock,
+    AlterPayload,
+    /// Claims that the log is empty and that every message has expired.
+    HideLog,
+}
+
+pub struct Block {
+    messages: Vec<Message>,
+    tree: MerkleTree,
+    proof: BlockProof,
+}
+
+pub struct Log {
+    /// Its membership and keys sign new blocks.
+    pub signers: TestGroup,
+    blocks: Vec<Block>,
+    pub behaviors: [Behavior; 4],
+    pub submission_counts: [usize; 4],
+}
+
+impl Log {
+    fn create_block(&self, messages: Vec<Message>, digest: Digest) -> Block {
+        let tree = MerkleTree::from_leaves(messages.iter().map(Message::get_id).collect());
+        let (parent, height) =
+            (self.blocks.last().map(|block| block.proof.summaries[0]), self.blocks.len() as u64 + 1);
+        let summary = DeliverySummary {
+            previous: parent.map_or(self.signers.membership.group_id, |parent| parent.compute_digest()),
+            height,
+            block: digest,
+            timestamp_ms: 1000 * height,
+            first_index: parent.map_or(0, |parent| parent.get_end_index()),
+            message_count: messages.len() as u32,
+            root: tree.get_root(),
+        };
+        let block = BlockRef { epoch: self.signers.membership.epoch.number, view: 0, height, digest };
+        let certificate = self.signers.create_certificate(block, summary.compute_digest());
+        Block { messages, tree, proof: BlockProof { summaries: vec![summary], certificate } }
+    }
+
+    /// Appends a block of `count` other clients' messages, followed by `messages`.
+    pub fn append_block(&mut self, count: u8, messages: &[Message]) {
+        let group_id = self.signers.membership.group_id;
+        let create_other =
+            |nonce| Message::new(group_id, &[nonce], self.blocks.len() as u64, b"other").unwrap();
+        let messages = (0..count).map(create_other).chain(messages.iter().cloned()).collect();
+        self.blocks.push(self.create_block(messages, Digest::ZERO));
+    }
+
+    /// Closes the epoch; every member has a new key in the next one.
+    pub fn replace_keys(&mut self) {
+        let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
+        let keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([index; 32])).collect();
+        let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
+        epoch
+            .members
+            .iter_mut()
+            .zip(&keys)
+            .for_each(|(member, key)| member.public_key = key.get_public_key());
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: old.group_id,
+            epoch: 0,
+            view: 0,
+            height,
+            parent: Digest::ZERO,
+            timestamp_ms: 0,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block = self.create_block(Vec::new(), closing_header.compute_digest());
+        let certificate = block.proof.certificate.clone();
+        self.blocks.push(block);
+        self.signers
+            .epochs
+            .append_proof(Arc::new(EpochProof { closing_header, certificate, epoch }))
+            .unwrap();
+        (self.signers.membership, self.signers.keys) = (self.signers.epochs.get_newest().clone(), keys);
+    }
+
+    pub fn list_messages(&self) -> Vec<Message> {
+        self.blocks.iter().flat_map(|block| block.messages.clone()).collect()
+    }
+
+    fn find_message(&self, id: Digest) -> Option<(&Block, u32)> {
+        let find_leaf = |block: &Block| block.messages.iter().position(|message| message.get_id() == id);
+        self.blocks.iter().find_map(|block| Some((block, find_leaf(block)? as u32)))
+    }
+
+    fn answer_submission(
+        &mut self,
+        replica: usize,
+        submission: &proto::Submission,
+        results: &mut proto::ResultBatch,
+    ) {
+        self.submission_counts[replica] += 1;
+        let (behavior, tags) = (self.behaviors[replica], vec![submission.tag]);
+        let group_id = self.signers.membership.group_id;
+        let message =
+            Message::new(group_id, submission.nonce(), submission.expires_at_ms(), &submission.payload)
+                .unwrap();
+        let is_saving = !matches!(behavior, Behavior::Stall | Behavior::Refuse(_) | Behavior::UnorderedFork);
+        if is_saving && self.find_message(message.get_id()).is_none() {
+            self.append_block(2, std::slice::from_ref(&message));
+        }
+        let mut fork = self.create_block(vec![message.clone()], Digest::ZERO);
+        fork.proof.certificate.signatures.truncate(1);
+        let (block, leaf_index) = match behavior {
+            Behavior::Stall => return,
+            Behavior::Refuse(code) | Behavior::SaveAndRefuse(code) => {
+                let message = "refused".into();
+                return results.refusals.push(proto::Refusal {
+                    tags,
+                    code: code.into(),
+                    message,
+                    retry_after_ms: 20,
+                });
+            }
+            Behavior::UnorderedFork => (&fork, 0),
+            Behavior::WrongIndex => {
+                self.find_message(message.get_id()).map(|(block, leaf)| (block, leaf - 1)).unwrap()
+            }
+            Behavior::SkippedDuplicate => {
+                self.append_block(3, &[]);
+                (self.blocks.last().unwrap(), 2)
+            }
+            _ => self.find_message(message.get_id()).unwrap(),
+        };
+        results.saved.push(proto::SavedGroup {
+            height: block.proof.summaries[0].height,
+            block_proof: encode(&block.proof).into(),
+            tags,
+            leaf_indexes: vec![leaf_index],
+            siblings: proto::encode_digests(&block.tree.get_multiproof([leaf_index])),
+        });
+    }
+
+    /// Returns at most two blocks.
+    fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
+        let behavior = self.behaviors[replica];
+        let start_index = from_index + u64::from(behavior == Behavior::OmitFirstMessage);
+        let unread =
+            self.blocks.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
+        let blocks: Vec<_> = unread.take(2).collect();
+        let Some(last) = blocks.last().filter(|_| behavior != Behavior::HideLog) else {
+            return proto::Page::default();
+        };
+        let sections = blocks.iter().map(|block| {
+            let summary = block.proof.summaries[0];
+            let end = summary.message_count - u32::from(behavior == Behavior::OmitLastMessageOfBlock);
+            let leaves = start_index.saturating_sub(summary.first_index) as u32..end;
+            let messages = leaves.clone().map(|leaf| &block.messages[leaf as usize]).map(|message| {
+                proto::StoredMessage {
+                    payload: if behavior == Behavior::AlterPayload {
+                        "altered".into()
+                    } else {
+                        message.get_payload()
+                    },
+                    nonce: message.get_nonce().to_vec().into(),
+                    expires_at_ms: message.get_expiry_ms(),
+                }
+            });
+            let siblings = proto::encode_digests(&block.tree.get_multiproof(leaves));
+            proto::PageSection { height: summary.height, messages: messages.collect(), siblings }
+        });
+        let summaries = blocks.iter().map(|block| block.proof.summaries[0]).collect();
+        let block_proof =
+            encode(&BlockProof { summaries, certificate: last.proof.certificate.clone() }).into();
+        proto::Page { first_index: from_index, sections: sections.collect(), block_proof }
+    }
+}
+
+#[derive(Clone)]
+struct MockReplica {
+    index: usize,
+    log: Arc<Mutex<Log>>,
+}
+
+type Reply<T> = Result<Response<T>, Status>;
+
+#[tonic::async_trait]
+impl Stockade for MockReplica {
+    type SubmitStreamStream = BoxStream<proto::ResultBatch>;
+    type SubscribeStream = BoxStream<proto::Page>;
+
+    async fn submit_stream(
+        &self,
+        request: Request<Streaming<proto::SubmissionBatch>>,
+    ) -> Reply<Self::SubmitStreamStream> {
+        let replica = self.clone();
+        Ok(Response::new(Box::pin(request.into_inner().map(move |batch| {
+            let (mut results, mut log) = (proto::ResultBatch::default(), replica.log.lock().unwrap());
+            batch?
+                .submissions
+                .iter()
+                .for_each(|submission| log.answer_submission(replica.index, submission, &mut results));
+            Ok(results)
+        }))))
+    }
+
+    async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::Page> {
+        Ok(Response::new(self.log.lock().unwrap().read_page(self.index, request.get_ref().from_index)))
+    }
+
+    async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
+        let (replica, mut next_index) = (self.clone(), request.get_ref().from_index);
+        let pages = tokio_stream::iter(0..).throttle(Duration::from_millis(10)).map(move |_: u64| {
+            let page = replica.log.lock().unwrap().read_page(replica.index, next_index);
+            next_index += page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
+            Ok(page)
+        });
+        Ok(Response::new(Box::pin(pages)))
+    }
+
+    async fn lookup(&self, request: Request<proto::LookupRequest>) -> Reply<proto::LookupResponse> {
+        let (log, message_id) =
+            (self.log.lock().unwrap(), Digest(request.get_ref().message_id[..].try_into().unwrap()));
+        let (state, receipt) = match (log.behaviors[self.index], log.find_message(message_id)) {
+            (Behavior::HideLog, _) => (MessageState::Expired, Vec::new()),
+            (_, None) => (MessageState::Unknown, Vec::new()),
+            (behavior, Some((block, leaf_index))) => {
+                let leaf_index = leaf_index - u32::from(behavior == Behavior::WrongIndex);
+                let inclusion = Inclusion {
+                    message_id: block.messages[leaf_index as usize].get_id(),
+                    index: block.proof.summaries[0].first_index + u64::from(leaf_index),
+                    path: block.tree.get_path(leaf_index as usize),
+                };
+                let receipt =
+                    Receipt { format_version: FORMAT_VERSION, inclusion, proof: block.proof.clone().into() };
+                (MessageState::Saved, encode(&receipt))
+            }
+        };
+        Ok(Response::new(proto::LookupResponse {
+            state: state.into(),
+            receipt: receipt.into(),
+            ..Default::default()
+        }))
+    }
+
+    async fn get_epochs(&self, _: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
+        let proofs = self
+            .log
+            .lock()
+            .unwrap()
+            .signers
+            .epochs
+            .get_proofs()
+            .iter()
+            .map(|proof| encode(proof).into())
+            .collect();
+        Ok(Response::new(proto::EpochsResponse { proofs, ..Default::default() }))
+    }
+
+    async fn submit(&self, _: Request<proto::Submission>) -> Reply<proto::SubmitResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn read_ids(&self, _: Request<proto::ReadRequest>) -> Reply<proto::IdPage> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn get_status(&self, _: Request<proto::StatusRequest>) -> Reply<proto::StatusResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn get_block(&self, _: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn get_evidence(&self, _: Request<proto::EvidenceRequest>) -> Reply<proto::EvidenceResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn get_proposals(&self, _: Request<proto::ProposalsRequest>) -> Reply<proto::ProposalsResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn submit_record(&self, _: Request<proto::RecordRequest>) -> Reply<proto::RecordResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+}
+
+pub const FIRST_REPLICA: ReplicaId = ReplicaId::from_index(0);
+
+pub struct MockGroup {
+    log: Arc<Mutex<Log>>,
+    api_addresses: BTreeMap<ReplicaId, String>,
+}
+
+impl MockGroup {
+    /// The first replicas get `behaviors`; the others are honest.
+    pub fn start(behaviors: &[Behavior]) -> Self {
+        let behaviors =
+            std::array::from_fn(|index| behaviors.get(index).copied().unwrap_or(Behavior::Honest));
+        let log =
+            Log { signers: TestGroup::new(4), blocks: Vec::new(), behaviors, submission_counts: [0; 4] };
+        let log = Arc::new(Mutex::new(log));
+        let start_replica = |index| {
+            let incoming =
+                TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_nodelay(Some(true));
+            let address = incoming.local_addr().unwrap().to_string();
+            let service = StockadeServer::new(MockReplica { index, log: log.clone() });
+            tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
+            (ReplicaId::from_index(index), address)
+        };
+        Self { api_addresses: (0..4).map(start_replica).collect(), log }
+    }
+
+    pub fn lock_log(&self) -> MutexGuard<'_, Log> {
+        self.log.lock().unwrap()
+    }
+
+    /// The client knows only the first epoch.
+    pub fn create_client(&self, config: ClientConfig) -> Client {
+        Client::new(
+            TestGroup::new(4).epochs,
+            ClientConfig { api_addresses: self.api_addresses.clone(), ..config },
+        )
+    }
+}

@@ -1,0 +1,77 @@
+use stockade_client::{ClientConfig, ClientError, Lookup};
+use stockade_types::{Digest, Message};
+
+use crate::mock::{Behavior, FIRST_REPLICA, MockGroup};
+
+const FORGERIES: [Behavior; 3] =
+    [Behavior::OmitFirstMessage, Behavior::OmitLastMessageOfBlock, Behavior::AlterPayload];
+
+fn start_with_history(behaviors: &[Behavior]) -> (MockGroup, Vec<Message>) {
+    let group = MockGroup::start(behaviors);
+    [5, 3, 4, 2].into_iter().for_each(|count| group.lock_log().append_block(count, &[]));
+    let messages = group.lock_log().list_messages();
+    (group, messages)
+}
+
+#[tokio::test]
+async fn forged_pages_are_never_returned() {
+    for behavior in FORGERIES {
+        let (group, expected) = start_with_history(&[behavior; 4]);
+        let client = group.create_client(ClientConfig::default());
+        assert!(matches!(client.read_messages(1, 0).await, Err(ClientError::Unavailable(_))), "{behavior:?}");
+        group.lock_log().behaviors[3] = Behavior::Honest;
+        let page = client.read_messages(1, 0).await.unwrap();
+        assert_eq!(page.into_iter().map(|entry| entry.message).collect::<Vec<_>>(), expected[1..8]);
+    }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_hide_the_log() {
+    let (group, expected) = start_with_history(&[Behavior::HideLog]);
+    let client = group.create_client(ClientConfig::default());
+    for _ in 0..40 {
+        assert_eq!(client.read_messages(2, 1).await.unwrap()[0].message, expected[2]);
+        let lookup = client.lookup_message(expected[6].get_id(), None).await.unwrap();
+        assert!(matches!(lookup, Lookup::Saved(receipt) if receipt.inclusion.index == 6));
+        assert_eq!(client.lookup_message(Digest::ZERO, None).await, Ok(Lookup::Unknown));
+    }
+    assert_eq!(client.read_messages(14, 1).await, Ok(Vec::new()));
+    group.lock_log().behaviors = [Behavior::HideLog; 4];
+    assert_eq!(client.lookup_message(Digest::ZERO, None).await, Ok(Lookup::Expired));
+}
+
+#[tokio::test]
+async fn lookup_rejects_the_valid_receipt_of_another_message() {
+    let (group, expected) = start_with_history(&[Behavior::WrongIndex; 4]);
+    let result =
+        group.create_client(ClientConfig::default()).lookup_message(expected[6].get_id(), None).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn subscription_fails_over_without_a_gap_or_a_repeat() {
+    for behavior in FORGERIES.into_iter().chain([Behavior::HideLog]) {
+        let (group, _) = start_with_history(&[]);
+        let client = group.create_client(ClientConfig::default());
+        let (mut subscription, mut received) =
+            (client.subscribe(3).with_preferred_replica(FIRST_REPLICA), Vec::new());
+        while subscription.get_next_index() < 14 {
+            received.extend(subscription.receive_messages().await.unwrap());
+        }
+        {
+            let mut log = group.lock_log();
+            log.behaviors[0] = behavior;
+            log.replace_keys();
+            log.append_block(4, &[]);
+            log.append_block(2, &[]);
+        }
+        while subscription.get_next_index() < 20 {
+            received.extend(subscription.receive_messages().await.unwrap());
+        }
+        let expected: Vec<_> = (0..).zip(group.lock_log().list_messages()).skip(3).collect();
+        assert_eq!(
+            received.into_iter().map(|entry| (entry.index, entry.message)).collect::<Vec<_>>(),
+            expected
+        );
+    }
+}

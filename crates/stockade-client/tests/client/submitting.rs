@@ -1,0 +1,161 @@
+use std::{sync::mpsc, time::Duration};
+
+use stockade_client::{
+    Client, ClientConfig, ClientError, ErrorCode, SubmitOptions, SubmitOutcome,
+    load::{ConstantLoad, ScheduledMessage, start_load},
+};
+use stockade_types::{ReplicaId, testing::TestGroup};
+
+use crate::mock::{Behavior, FIRST_REPLICA, MockGroup};
+
+async fn submit_to_first_replica(client: &Client) -> SubmitOutcome {
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    client.submit_with_callback(client.create_message(b"payload").unwrap(), options, |outcome| {
+        sender.send(outcome).unwrap()
+    });
+    receiver.await.unwrap()
+}
+
+/// Checks that the outcome has a valid receipt for the only index that the log gives the message.
+fn assert_saved_once(group: &MockGroup, outcome: &SubmitOutcome) {
+    let (saved, log) = (outcome.result.as_ref().unwrap(), group.lock_log());
+    let copies = (0..).zip(log.list_messages()).filter(|(_, message)| *message == outcome.message);
+    assert_eq!(copies.map(|(index, _)| index).collect::<Vec<u64>>(), [saved.index]);
+    let receipt = saved.to_receipt();
+    receipt.verify(&log.signers.epochs).unwrap();
+    assert_eq!(
+        (receipt.inclusion.message_id, receipt.inclusion.index),
+        (outcome.message.get_id(), saved.index)
+    );
+}
+
+#[tokio::test]
+async fn forged_receipts_are_rejected_and_another_replica_answers() {
+    for behavior in [Behavior::WrongIndex, Behavior::SkippedDuplicate, Behavior::UnorderedFork] {
+        let group = MockGroup::start(&[behavior]);
+        let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
+        assert_saved_once(&group, &outcome);
+        assert_eq!(outcome.refusals, [(FIRST_REPLICA, ErrorCode::Unspecified)], "{behavior:?}");
+    }
+}
+
+#[tokio::test]
+async fn false_refusal_of_a_saved_message_yields_its_only_receipt() {
+    for code in [ErrorCode::Expired, ErrorCode::Busy, ErrorCode::Invalid, ErrorCode::OutcomeUnknown] {
+        let group = MockGroup::start(&[Behavior::SaveAndRefuse(code)]);
+        let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
+        assert_saved_once(&group, &outcome);
+        assert_eq!(outcome.refusals, [(FIRST_REPLICA, code)]);
+    }
+}
+
+#[tokio::test]
+async fn refusal_is_final_after_one_honest_member_confirms_it() {
+    for code in [ErrorCode::Expired, ErrorCode::Busy, ErrorCode::Invalid] {
+        let group = MockGroup::start(&[Behavior::Refuse(code); 4]);
+        let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
+        assert_eq!(outcome.refusals.len(), 2);
+        assert!(outcome.result.unwrap_err().to_string().starts_with(code.get_name()));
+    }
+}
+
+#[tokio::test]
+async fn unconfirmed_expiry_ends_as_outcome_unknown() {
+    let unavailable = Behavior::Refuse(ErrorCode::Unavailable);
+    let group =
+        MockGroup::start(&[Behavior::Refuse(ErrorCode::Expired), unavailable, unavailable, Behavior::Stall]);
+    let client = group
+        .create_client(ClientConfig { submit_timeout: Duration::from_millis(500), ..Default::default() });
+    assert!(matches!(submit_to_first_replica(&client).await.result, Err(ClientError::OutcomeUnknown { .. })));
+}
+
+#[tokio::test]
+async fn waiting_client_is_saved_once_the_overload_ends() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Busy); 4]);
+    let client = group.create_client(ClientConfig { retries_busy: true, ..Default::default() });
+    let end_overload = async {
+        while group.lock_log().submission_counts.iter().sum::<usize>() < 8 {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        group.lock_log().behaviors = [Behavior::Honest; 4];
+    };
+    assert_saved_once(&group, &tokio::join!(submit_to_first_replica(&client), end_overload).0);
+}
+
+#[tokio::test]
+async fn replica_that_serves_and_then_stalls_is_hedged_and_avoided() {
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    assert_eq!(submit_to_first_replica(&client).await.first_entry, Some(FIRST_REPLICA));
+    group.lock_log().behaviors[0] = Behavior::Stall;
+    let mut stalled_count = 0;
+    // A hedge that is answered unusually fast counts as a late receipt, not as a stall.
+    loop {
+        let outcome = submit_to_first_replica(&client).await;
+        assert_saved_once(&group, &outcome);
+        if outcome.first_entry != Some(FIRST_REPLICA) {
+            break;
+        }
+        stalled_count += 1;
+        assert!(outcome.attempt_count > 1 && stalled_count < 20);
+    }
+    assert!(stalled_count > 0);
+}
+
+#[tokio::test]
+async fn receipt_of_a_later_epoch_makes_the_client_fetch_that_epoch() {
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    group.lock_log().replace_keys();
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
+    assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
+}
+
+#[tokio::test]
+async fn unreachable_group_fails_with_the_cause() {
+    // Bound sockets that do not listen refuse connections and keep their ports from other tests.
+    let sockets = [(); 4].map(|()| tokio::net::TcpSocket::new_v4().unwrap());
+    let api_addresses = sockets.iter().enumerate().map(|(index, socket)| {
+        socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+        (ReplicaId::from_index(index), socket.local_addr().unwrap().to_string())
+    });
+    let config = ClientConfig { api_addresses: api_addresses.collect(), ..Default::default() };
+    let client = Client::new(TestGroup::new(4).epochs, config);
+    for error in [
+        submit_to_first_replica(&client).await.result.unwrap_err(),
+        client.read_messages(0, 1).await.unwrap_err(),
+        client.subscribe(0).receive_messages().await.unwrap_err(),
+    ] {
+        assert!(matches!(&error, ClientError::Unavailable(text) if text.contains("refused")), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn load_reports_every_scheduled_message_once() {
+    let duration = Duration::from_millis(100);
+    let load =
+        ConstantLoad { rate_per_s: 1000.0, duration, payload_bytes: 64, zipf_exponent: Some(1.0), seed: 1 };
+    let members = TestGroup::new(4).membership.members;
+    let create_schedule =
+        || load.into_schedule(members).map(|next| ScheduledMessage { duplicate_count: 1, ..next });
+
+    let (group, (sender, outcomes)) = (MockGroup::start(&[Behavior::Stall]), mpsc::channel());
+    let client = group.create_client(ClientConfig::default());
+    let run = start_load(&client, create_schedule(), move |outcome| sender.send(outcome.clone()).unwrap());
+    let report = run.wait_until_finished().await;
+    assert_eq!((report.offered_count, report.saved_count, report.pending_count), (100, 100, 0));
+    let mut sequences = Vec::new();
+    for outcome in outcomes.try_iter() {
+        assert_saved_once(&group, &outcome.outcome);
+        sequences.push(outcome.sequence);
+    }
+    sequences.sort_unstable();
+    assert_eq!(sequences, (0..100).collect::<Vec<_>>());
+
+    group.lock_log().behaviors = [Behavior::Refuse(ErrorCode::Busy); 4];
+    let report = start_load(&group.create_client(ClientConfig::default()), create_schedule(), |_| {})
+        .wait_until_finished()
+        .await;
+    assert_eq!((report.busy_count, report.saved_count, report.p50_ms), (100, 0, f64::INFINITY));
+}
