@@ -12,6 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use hyper::body::{Body, Frame, Incoming, SizeHint};
+use stockade_client::proto::{ErrorCode, MAX_REQUEST_BYTES};
 use tokio::time::{Instant, Sleep};
 use tonic::Status;
 
@@ -41,6 +42,17 @@ impl BodyMeter {
         let mut unconsumed = lock(&self.0);
         unconsumed.charge.release_all();
         unconsumed.deadline = None;
+    }
+
+    /// Charges the received bytes that follow a consumed message, and restarts their timeout.
+    fn retain_received(&self, byte_count: usize, timeout: Duration) -> Result<(), ApiError> {
+        self.release_received();
+        if byte_count == 0 {
+            return Ok(());
+        }
+        let mut unconsumed = lock(&self.0);
+        unconsumed.deadline = Some(Instant::now() + timeout);
+        unconsumed.charge.try_increase(byte_count)
     }
 }
 
@@ -98,6 +110,67 @@ impl Body for RequestBody {
     }
 }
 
+/// Splits a request body into gRPC messages. Unlike the gRPC library's decoder, it holds no buffer between
+/// messages, so an idle stream costs nothing and a partial message is always charged and timed.
+pub(super) struct MessageReader {
+    body: RequestBody,
+    /// The rest of the newest frame.
+    unread: Bytes,
+    /// The start of a message that spans frames.
+    partial: Vec<u8>,
+}
+
+/// A compression flag and a big-endian length.
+const GRPC_PREFIX_BYTES: usize = 5;
+
+/// Returns the length of the message, prefix included, that `bytes` starts with; at least that of the prefix.
+fn read_framed_length(bytes: &[u8]) -> Result<usize, ApiError> {
+    let Some(&[flag, ref length @ ..]) = bytes.first_chunk::<GRPC_PREFIX_BYTES>() else {
+        return Ok(GRPC_PREFIX_BYTES);
+    };
+    match u32::from_be_bytes(*length) as usize {
+        _ if flag != 0 => Err(ApiError::invalid(format!("compression flag {flag} is not supported"))),
+        length if length > MAX_REQUEST_BYTES => Err(ApiError::new(
+            ErrorCode::TooLarge,
+            format!("a gRPC message of {length} bytes exceeds the limit of {MAX_REQUEST_BYTES} bytes"),
+        )),
+        length => Ok(GRPC_PREFIX_BYTES + length),
+    }
+}
+
+impl MessageReader {
+    pub fn new(body: RequestBody) -> Self {
+        body.meter.release_received();
+        Self { body, unread: Bytes::new(), partial: Vec::new() }
+    }
+
+    /// Yields `None` at the end of the body.
+    pub fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Result<Option<Bytes>, ApiError>> {
+        let framed = loop {
+            let length =
+                read_framed_length(if self.partial.is_empty() { &self.unread } else { &self.partial })?;
+            if self.partial.is_empty() && self.unread.len() >= length {
+                break self.unread.split_to(length);
+            } else if self.partial.len() == length {
+                break std::mem::take(&mut self.partial).into();
+            } else if !self.unread.is_empty() {
+                let copied_count = self.unread.len().min(length - self.partial.len());
+                self.partial.extend_from_slice(&self.unread.split_to(copied_count));
+                continue;
+            }
+            self.unread = Bytes::new();
+            match ready!(Pin::new(&mut self.body).poll_frame(context)) {
+                Some(Ok(frame)) => self.unread = frame.into_data().unwrap_or_default(),
+                Some(Err(status)) => return Poll::Ready(Err(ApiError::from_decoder_status(&status))),
+                None if self.partial.is_empty() => return Poll::Ready(Ok(None)),
+                None => return Poll::Ready(Err(ApiError::invalid("the request ends inside a gRPC message"))),
+            }
+        };
+        self.body.meter.retain_received(self.unread.len(), self.body.timeout)?;
+        Poll::Ready(Ok(Some(framed.slice(GRPC_PREFIX_BYTES..))))
+    }
+}
+
 /// Marks a request as active, from its headers to the end of its response.
 pub(super) struct ActiveRequest {
     connection: Arc<Connection>,
@@ -140,10 +213,10 @@ impl Drop for UnsentChunk {
 }
 
 pub(super) struct ResponseBody {
-    pub inner: tonic::body::Body,
-    pub request: ActiveRequest,
+    inner: tonic::body::Body,
+    request: ActiveRequest,
     /// Covers a complete body that the HTTP library has not asked for yet.
-    pub unpolled_charge: Charge,
+    unpolled_charge: Charge,
 }
 
 impl ResponseBody {

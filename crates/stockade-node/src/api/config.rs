@@ -25,6 +25,7 @@ pub struct ApiConfig {
     pub client_max_unsent_bytes: usize,
     /// Storage reads that run at a time for one client; further ones wait.
     pub client_max_reads: usize,
+    pub max_subscriptions: usize,
     pub client_max_subscriptions: usize,
     /// A submission without a receipt by then gets `outcome_unknown`.
     pub submit_timeout_ms: u64,
@@ -57,6 +58,7 @@ impl Default for ApiConfig {
             max_unsent_bytes: 48 << 20,
             client_max_unsent_bytes: 24 << 20,
             client_max_reads: 2,
+            max_subscriptions: 128,
             client_max_subscriptions: 64,
             submit_timeout_ms: 10_000,
             request_timeout_ms: 10_000,
@@ -78,6 +80,7 @@ impl ApiConfig {
             ("max_unsent_bytes", self.max_unsent_bytes as u64, min_bytes, max_bytes),
             ("client_max_unsent_bytes", self.client_max_unsent_bytes as u64, min_bytes, max_bytes),
             ("client_max_reads", self.client_max_reads as u64, 1, 64),
+            ("max_subscriptions", self.max_subscriptions as u64, 0, 1 << 20),
             ("client_max_subscriptions", self.client_max_subscriptions as u64, 0, 1 << 20),
             ("submit_timeout_ms", self.submit_timeout_ms, 1, 50_000),
             ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
@@ -99,10 +102,11 @@ impl ApiConfig {
         }
     }
 
-    /// Returns the memory that clients can make the API hold.
+    /// Returns the memory that clients can make the API hold under a valid configuration.
     pub fn get_memory_bound_bytes(&self) -> u64 {
-        let connection_bytes = self.max_connections.saturating_mul(super::connection::CONNECTION_BYTES);
-        (self.max_in_flight_bytes.saturating_add(self.max_unsent_bytes).saturating_add(connection_bytes))
-            as u64
+        let connection_bytes = self.max_connections * super::connection::CONNECTION_BYTES;
+        // The gRPC encoder of a subscription keeps the buffer of its largest page.
+        let subscription_bytes = self.max_subscriptions * stockade_client::proto::MAX_RESPONSE_BYTES;
+        (self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + subscription_bytes) as u64
     }
 }

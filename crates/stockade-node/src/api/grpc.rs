@@ -1,22 +1,19 @@
 //! The gRPC services: Stockade, health and reflection.
 //!
-//! Invariant: both streams work only while the HTTP library polls them, so a client that stops reading stops
+//! Invariant: a subscription reads only while the HTTP library polls it, so a client that stops reading stops
 //! its own stream and nothing queues for it.
 
 use std::{
-    pin::Pin,
-    sync::Arc,
-    task::{Context, Poll, ready},
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
-use futures_util::{Stream, StreamExt, stream};
+use futures_util::{StreamExt, stream};
 use stockade_client::proto::{
     self, ErrorCode, MessageState,
     stockade_server::{SERVICE_NAME, Stockade, StockadeServer},
 };
-use stockade_types::{Digest, Message, encode};
-use tokio::sync::mpsc;
+use stockade_types::{Digest, encode};
 use tonic::{Code, Request, Response, Status, Streaming, body::Body, codegen::Service};
 use tonic_health::{
     ServingStatus,
@@ -27,24 +24,25 @@ use tower::{ServiceExt, util::BoxCloneSyncService};
 
 use super::{
     Api,
-    body::{BodyMeter, RequestBody},
+    body::{BodyMeter, MessageReader, RequestBody},
     error::ApiError,
     history::{History, Section},
     json::encode_json,
     queries::Lookup,
     quota::ClientQuota,
+    result_stream::ResultStream,
     submit::SavedMessage,
-    waiters::{Refusals, Reply, Session},
 };
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Pause of a subscription whose client has too many unsent bytes.
 const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// A result batch ends after the reply that reaches this size.
-const MAX_RESULT_BATCH_BYTES: usize = 256 << 10;
+const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
 
+/// The body of a submission stream, which bypasses the gRPC library as a request extension.
+type StreamInput = Arc<Mutex<MessageReader>>;
 type BoxedService =
-    BoxCloneSyncService<hyper::Request<RequestBody>, hyper::Response<Body>, std::convert::Infallible>;
+    BoxCloneSyncService<hyper::Request<Body>, hyper::Response<Body>, std::convert::Infallible>;
 type GrpcResult<T> = Result<Response<T>, Status>;
 
 pub(super) struct GrpcRouter {
@@ -53,11 +51,7 @@ pub(super) struct GrpcRouter {
 
 fn box_service<S>(service: S) -> (&'static str, BoxedService)
 where
-    S: Service<
-            hyper::Request<RequestBody>,
-            Response = hyper::Response<Body>,
-            Error = std::convert::Infallible,
-        >,
+    S: Service<hyper::Request<Body>, Response = hyper::Response<Body>, Error = std::convert::Infallible>,
     S: tonic::server::NamedService + Clone + Send + Sync + 'static,
     S::Future: Send,
 {
@@ -112,6 +106,14 @@ impl GrpcRouter {
         };
         let meter = request.body().meter.clone();
         request.extensions_mut().insert(Caller { client, meter });
+        let (mut head, body) = request.into_parts();
+        let body = if uri.path() == SUBMIT_STREAM_PATH {
+            head.extensions.insert(StreamInput::new(Mutex::new(MessageReader::new(body))));
+            Body::empty()
+        } else {
+            Body::new(body)
+        };
+        let request = hyper::Request::from_parts(head, body);
         let Ok(response) = service.clone().oneshot(request).await;
         // Failures of the gRPC library itself lack an error code.
         let is_library_failure =
@@ -151,6 +153,8 @@ impl Stockade for GrpcService {
 
     async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
         let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
+        // The copy lets the request's buffer be freed while the call waits.
+        let nonce = nonce.map(Vec::from);
         let SavedMessage { receipt, nonce, expires_at_ms } =
             self.0.save_message(&caller.client, payload, nonce.as_deref(), expires_at_ms).await?;
         Ok(Response::new(proto::SubmitResponse {
@@ -165,17 +169,12 @@ impl Stockade for GrpcService {
 
     async fn submit_stream(
         &self,
-        request: Request<Streaming<proto::SubmissionBatch>>,
+        mut request: Request<Streaming<proto::SubmissionBatch>>,
     ) -> GrpcResult<ResultStream> {
-        let (Caller { client, meter }, batches) = split_request(request);
-        let (session, replies) = Session::new(client);
-        Ok(Response::new(ResultStream {
-            api: self.0.clone(),
-            meter,
-            input: Some((batches, session)),
-            replies,
-            failure: None,
-        }))
+        let input = request.extensions_mut().remove::<StreamInput>().and_then(Arc::into_inner);
+        let reader =
+            input.and_then(|input| input.into_inner().ok()).expect("the router inserts the only reference");
+        Ok(Response::new(ResultStream::new(self.0.clone(), split_request(request).0.client, reader)))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
@@ -333,102 +332,6 @@ async fn wait_for_page(
         match api.read_large(client, move |history| read_page(history, request)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
             result => return result,
-        }
-    }
-}
-
-/// The response of a submission stream. Polling it also reads and submits the request's batches.
-struct ResultStream {
-    api: Arc<Api>,
-    meter: BodyMeter,
-    /// `None` once the request has ended. The replies then end with the last waiter.
-    input: Option<(Streaming<proto::SubmissionBatch>, Arc<Session>)>,
-    replies: mpsc::UnboundedReceiver<Reply>,
-    /// Why the request ended early; reported after the results of the earlier batches.
-    failure: Option<ApiError>,
-}
-
-fn submit_batch(api: &Api, session: &Arc<Session>, batch: proto::SubmissionBatch) -> Result<(), ApiError> {
-    if batch.submissions.len() > proto::MAX_BATCH_SUBMISSIONS {
-        let message = format!("a batch has more than {} submissions", proto::MAX_BATCH_SUBMISSIONS);
-        return Err(ApiError::new(ErrorCode::TooLarge, message));
-    }
-    let (mut messages, mut refusals) = (Vec::with_capacity(batch.submissions.len()), Refusals::default());
-    for proto::Submission { payload, nonce, expires_at_ms, tag } in batch.submissions {
-        let message = match nonce.zip(expires_at_ms) {
-            Some((nonce, expiry_ms)) => {
-                Message::new(api.group_id, &nonce, expiry_ms, &payload).map_err(ApiError::from)
-            }
-            None => Err(ApiError::invalid("a streamed submission needs nonce and expires_at_ms")),
-        };
-        match message {
-            Ok(message) => messages.push((tag, message)),
-            Err(error) => refusals.add_refusal(session, tag, &error),
-        }
-    }
-    api.submit_messages(session, messages);
-    Ok(())
-}
-
-impl ResultStream {
-    fn collect_results(&mut self, first: Reply) -> proto::ResultBatch {
-        let (mut batch, mut size_bytes, mut next) = (proto::ResultBatch::default(), 0, Some(first));
-        while let Some(reply) = next {
-            match reply {
-                Reply::Saved { proof, leaves } => {
-                    size_bytes += proof.encoding.len() + 16 * leaves.tags.len() + 32 * leaves.siblings.len();
-                    batch.saved.push(proto::SavedGroup {
-                        height: proof.proof.summaries[0].height,
-                        block_proof: proof.encoding.clone(),
-                        tags: leaves.tags,
-                        leaf_indexes: leaves.leaf_indexes,
-                        siblings: proto::encode_digests(&leaves.siblings),
-                    });
-                }
-                Reply::Refused { tags, error } => {
-                    size_bytes += error.message.len() + 16 * tags.len();
-                    let (code, retry_after_ms) = (error.code.into(), error.get_retry_after_ms());
-                    batch.refusals.push(proto::Refusal {
-                        tags,
-                        code,
-                        message: error.message,
-                        retry_after_ms,
-                    });
-                }
-            }
-            next = if size_bytes < MAX_RESULT_BATCH_BYTES { self.replies.try_recv().ok() } else { None };
-        }
-        batch
-    }
-}
-
-impl Stream for ResultStream {
-    type Item = Result<proto::ResultBatch, Status>;
-
-    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        let this = self.get_mut();
-        loop {
-            match this.replies.poll_recv(context) {
-                Poll::Ready(Some(reply)) => return Poll::Ready(Some(Ok(this.collect_results(reply)))),
-                Poll::Ready(None) => return Poll::Ready(this.failure.take().map(|error| Err(error.into()))),
-                Poll::Pending => {}
-            }
-            let Some((batches, session)) = &mut this.input else { return Poll::Pending };
-            // A client that always has another batch ready must not keep the thread.
-            let turn = ready!(tokio::task::coop::poll_proceed(context));
-            let received = ready!(batches.poll_next_unpin(context));
-            turn.made_progress();
-            this.meter.release_received();
-            let result = received.map(|batch| {
-                submit_batch(
-                    &this.api,
-                    session,
-                    batch.map_err(|status| ApiError::from_decoder_status(&status))?,
-                )
-            });
-            if result != Some(Ok(())) {
-                (this.input, this.failure) = (None, result.and_then(Result::err));
-            }
         }
     }
 }

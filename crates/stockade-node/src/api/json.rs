@@ -3,7 +3,7 @@
 //! Invariant: every failure, including an unknown route, has the documented error shape, and an unknown field or
 //! query parameter is an error, so a mistyped name never silently selects a default.
 
-use std::{borrow::Cow, fmt::Display, str::FromStr, sync::Arc, time::Duration};
+use std::{borrow::Cow, fmt::Display, num::NonZeroUsize, str::FromStr, sync::Arc, time::Duration};
 
 use base64::{
     Engine,
@@ -55,8 +55,30 @@ pub(super) fn encode_json(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("API documents have string keys")
 }
 
-pub(super) fn parse_value<T: FromStr<Err: Display>>(name: &str, text: &str) -> Result<T, ApiError> {
-    text.parse().map_err(|error| ApiError::invalid(format!("{name} {text:?} is not valid: {error}")))
+/// A type that a path, a query or a header can contain.
+pub(super) trait TextValue: FromStr {
+    const EXPECTED: &str;
+}
+
+impl TextValue for Digest {
+    const EXPECTED: &str = "64 hexadecimal digits";
+}
+
+impl TextValue for u64 {
+    const EXPECTED: &str = "an integer from 0 to 2^64 - 1";
+}
+
+impl TextValue for NonZeroUsize {
+    const EXPECTED: &str = "a positive integer";
+}
+
+impl TextValue for bool {
+    const EXPECTED: &str = "true or false";
+}
+
+pub(super) fn parse_value<T: TextValue>(name: &str, text: &str) -> Result<T, ApiError> {
+    let value = text.to_ascii_lowercase().parse();
+    value.map_err(|_| ApiError::invalid(format!("{name} must be {}, but is {text:?}", T::EXPECTED)))
 }
 
 /// The query parameters of a request, checked against those that its route accepts.
@@ -77,7 +99,7 @@ impl<'a> Query<'a> {
         Ok(Self(pairs))
     }
 
-    fn get_value<T: FromStr<Err: Display>>(&self, name: &str) -> Result<Option<T>, ApiError> {
+    fn get_value<T: TextValue>(&self, name: &str) -> Result<Option<T>, ApiError> {
         self.0.iter().find(|pair| pair.0 == name).map(|(_, text)| parse_value(name, text)).transpose()
     }
 }
@@ -330,7 +352,7 @@ async fn lookup_message(
 
 async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) -> Result<String, ApiError> {
     let from_index = query.get_value("from_index")?.unwrap_or(0);
-    let limit = query.get_value::<std::num::NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
+    let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
     let (has_proofs, readiness) = (query.get_value("proofs")?.unwrap_or(false), api.check_ready());
     let read = move |history: &History| {
         let (json, next_index) = encode_page(history, from_index, limit, has_proofs)?;

@@ -12,7 +12,10 @@ mod history;
 mod json;
 mod queries;
 mod quota;
+mod result_stream;
 mod submit;
+#[cfg(test)]
+mod tests;
 mod tls;
 mod waiters;
 

@@ -117,6 +117,7 @@ pub(super) struct Quotas {
     in_flight_bytes: Arc<Budget>,
     pub lane_bytes: Arc<Budget>,
     unsent_bytes: Arc<Budget>,
+    subscriptions: Arc<Budget>,
     clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
 }
 
@@ -128,6 +129,7 @@ impl Quotas {
             in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
             lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
+            subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
             clients: Mutex::default(),
         }
     }
@@ -155,7 +157,11 @@ impl Quotas {
                 config.client_max_unsent_bytes,
                 Some(&self.unsent_bytes),
             ),
-            subscriptions: Budget::new("client_max_subscriptions", config.client_max_subscriptions, None),
+            subscriptions: Budget::new(
+                "client_max_subscriptions",
+                config.client_max_subscriptions,
+                Some(&self.subscriptions),
+            ),
             reads: Arc::new(Semaphore::new(config.client_max_reads)),
         });
         clients.insert(key, Arc::downgrade(&client));

@@ -231,7 +231,7 @@ impl Api {
                     Ok(())
                 };
                 if let Err(error) = api.read_history(&session.client, read).await {
-                    session.send_reply(Reply::Refused { tags, error });
+                    session.send_reply(Reply::Refused { tags, error: describe_history_failure(error) });
                 }
             });
         }
@@ -242,6 +242,14 @@ pub(super) struct SavedMessage {
     pub receipt: Receipt,
     pub nonce: Vec<u8>,
     pub expires_at_ms: u64,
+}
+
+/// The message may be saved, so `unavailable`, which means not admitted, would be wrong.
+fn describe_history_failure(error: ApiError) -> ApiError {
+    match error.code {
+        ErrorCode::Pruned => error,
+        _ => ApiError::new(ErrorCode::OutcomeUnknown, format!("{error}; retry with the same inputs")),
+    }
 }
 
 /// Replies to waiters of one session.
@@ -266,15 +274,15 @@ fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
                 ApiError::new(ErrorCode::Expired, message)
             }
             Ok(Location::Absent) => {
-                ApiError::new(ErrorCode::Unavailable, "stored history has not reached the expiry")
+                ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")
             }
-            Err(error) => error,
+            Err(error) => describe_history_failure(error),
         };
         refusals.add_refusal(session, waiter.tag, &error);
     }
     for (height, mut leaves) in leaves_by_height {
         leaves.sort_unstable();
-        match history.read_proven_tree(height) {
+        match history.read_proven_tree(height).map_err(describe_history_failure) {
             Ok((proof, tree)) => {
                 let first_index = proof.proof.summaries[0].first_index;
                 let leaves: Vec<_> =
