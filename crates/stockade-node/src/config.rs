@@ -193,7 +193,8 @@ impl NodeConfig {
         self.transport.peer_datagrams_per_s = Some(1_000_000);
         self.transport.sync_bytes_per_s = Some(2_000_000_000);
         self.transport.queue_bytes = Some(32 << 20);
-        self.transport.window_bytes = Some(16 << 20);
+        self.transport.window_bytes = Some(4 << 20);
+        self.transport.max_queue_delay_ms = Some(500);
         self.transport.socket_buffer_bytes = Some(16 << 20);
         self.api.max_in_flight_bytes = 1 << 30;
         self.api.client_max_in_flight_bytes = 1 << 30;

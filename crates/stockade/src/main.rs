@@ -19,6 +19,10 @@ use std::process::ExitCode;
 use clap::{Parser, Subcommand};
 use client::block_on;
 
+/// Uses about 5% less CPU than glibc's allocator; see `journal/event-loop.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A messaging layer for Byzantine replica groups.
 #[derive(Parser)]
 #[command(version, after_help = "Example:\n  stockade dev --replicas 13 --rate 4000")]
