@@ -1,5 +1,6 @@
 //! The deterministic, sans-I/O replica. The server and the simulator drive it through [`Protocol`].
 
+mod cadence;
 mod history;
 mod outbox;
 mod peer;

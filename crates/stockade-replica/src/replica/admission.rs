@@ -13,10 +13,11 @@ use stockade_types::{
 };
 
 use super::{Replica, durability::Effect};
-use crate::{Admission, RecordRejection, ReplicaConfig};
+use crate::{Admission, RecordRejection, ReplicaConfig, cadence::Cadence};
 
 /// While the group carries messages, an idle lane seals an empty batch this often, to measure the leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
+
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
@@ -30,6 +31,9 @@ pub(super) struct OwnLanes {
     pub delivered_at: Option<Instant>,
     rate: TokenBucket,
     sealed_at: Instant,
+    /// When the pending messages are sealed, unless they fill a batch earlier.
+    seal_due_at: Instant,
+    pub cadence: Cadence,
 }
 
 fn create_rate_limit(config: &ReplicaConfig, membership: &Membership) -> TokenBucket {
@@ -49,6 +53,8 @@ impl OwnLanes {
             delivered_at: None,
             rate: create_rate_limit(config, membership),
             sealed_at: Instant::default(),
+            seal_due_at: Instant::default(),
+            cadence: Cadence::default(),
         }
     }
 
@@ -94,9 +100,26 @@ impl Replica {
         if lane.is_bulk() {
             writer.seal_fragments(&message).into_iter().for_each(|fragment| self.store_own_batch(fragment));
         } else {
+            let is_first = !writer.has_pending_messages();
             writer.queue_message(message);
+            if is_first {
+                self.own_lanes.seal_due_at = self.choose_seal_time();
+            }
         }
         Admission::Admitted
+    }
+
+    /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
+    fn choose_seal_time(&self) -> Instant {
+        let (now, leader, sealed_at) = (self.now.instant, self.get_leader(), self.own_lanes.sealed_at);
+        let interval = self.get_block_interval();
+        if leader == self.id {
+            return self.proposer.interval_start + interval;
+        }
+        let round_trip = self.get_peer(leader).round_trip;
+        let slot =
+            self.own_lanes.cadence.find_slot(now, now.max(sealed_at + interval / 2), round_trip, interval);
+        slot.unwrap_or(sealed_at + interval)
     }
 
     pub(super) fn admit_record(&mut self, source: ReplicaId, encoding: &[u8]) -> Result<(), RecordRejection> {
@@ -111,15 +134,15 @@ impl Replica {
         Ok(())
     }
 
-    /// Seals at once when the lane was idle or a batch is full, and otherwise once per block interval.
+    /// Seals a full batch at once, and other pending messages once per block interval.
     pub(super) fn seal_batches(&mut self) {
-        let now = self.now.instant;
+        let (now, leader) = (self.now.instant, self.get_leader());
         let final_tip = self.get_lane(LaneId::main_of(self.id)).get_final_tip();
-        let interval = Duration::from_millis(self.membership.epoch.parameters.block_interval_ms);
+
         while let Some(writer) = &mut self.own_lanes.writer
             && writer.has_room_for_batch(final_tip, &self.membership.epoch.parameters)
         {
-            let sealed_at = self.own_lanes.sealed_at;
+            let (sealed_at, seal_due_at) = (self.own_lanes.sealed_at, self.own_lanes.seal_due_at);
             let is_group_active = self
                 .own_lanes
                 .delivered_at
@@ -138,20 +161,26 @@ impl Replica {
             let batch = if let Some(record) = record {
                 writer.seal_record(record)
             } else if writer.has_full_batch()
-                || (writer.has_pending_messages() && now >= sealed_at + interval)
+                || (writer.has_pending_messages() && now >= seal_due_at)
                 || (is_group_active
                     && self.is_ready
                     && now >= sealed_at.max(self.suspicion.probed_at) + PROBE_INTERVAL)
             {
-                // A probe must not delay the message that follows it.
-                if writer.has_pending_messages() {
+                // Neither a probe nor a full batch delays the messages that follow it.
+                if writer.has_pending_messages() && now >= seal_due_at {
                     self.own_lanes.sealed_at = now;
+                    let round_trip = self.peers[leader.to_index()].round_trip;
+                    self.own_lanes.cadence.expect_proposal(
+                        now,
+                        writer.get_tips()[0].sequence + 1,
+                        round_trip,
+                    );
                 }
                 self.suspicion.probed_at = now;
                 writer.seal_messages()
             } else {
                 if writer.has_pending_messages() {
-                    self.is_due(sealed_at + interval);
+                    self.is_due(seal_due_at);
                 }
                 return;
             };

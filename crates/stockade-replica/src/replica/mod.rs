@@ -109,6 +109,10 @@ impl Replica {
         self.membership.get_leader(self.voter.get_view())
     }
 
+    fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.membership.epoch.parameters.block_interval_ms)
+    }
+
     fn get_lane(&self, lane: LaneId) -> &Lane {
         &self.lanes[lane.to_index()]
     }

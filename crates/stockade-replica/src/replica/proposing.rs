@@ -20,7 +20,7 @@ pub(super) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
 pub(super) struct Proposer {
     scheduler: CutScheduler,
     /// The start of the block interval in which the last block was proposed.
-    interval_start: Instant,
+    pub interval_start: Instant,
     /// Batches that are not proposed before the given time; at most one entry per unordered batch.
     delayed_batches: Vec<(Instant, LaneId, u64)>,
 }
@@ -90,7 +90,7 @@ impl Replica {
             return;
         }
         let (now, interval_start) = (self.now.instant, self.proposer.interval_start);
-        let interval = Duration::from_millis(self.membership.epoch.parameters.block_interval_ms);
+        let interval = self.get_block_interval();
         if !is_first_in_view
             && (self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH || !self.is_due(interval_start + interval))
         {

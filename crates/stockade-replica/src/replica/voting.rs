@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use stockade_consensus::{BlockId, MAX_CLOCK_SKEW_MS, PathError, Phase, Vote, VoteTable};
-use stockade_types::{LogRecord, PrepareStatement, Proposal, Reason, ReplicaId};
+use stockade_types::{LaneId, LogRecord, PrepareStatement, Proposal, Reason, ReplicaId};
 
 use super::{Replica, durability::Effect, ingress::Verdict};
 use crate::{Output, Role, outbox::VOTES_PER_PHASE, pipeline::CommitVote};
@@ -39,7 +39,14 @@ impl Replica {
             && (peer, proposal.view) == (self.get_leader(), view)
             && self.is_height_in_window(height)
             && !self.get_peer(peer).is_hostile;
-        if is_expected { self.accept_proposal(proposal) } else { Ok(()) }
+        if !is_expected {
+            return Ok(());
+        }
+        if height > self.pipeline.end.height {
+            let interval = self.get_block_interval();
+            self.own_lanes.cadence.observe_proposal(self.now.instant, proposal.header.timestamp_ms, interval);
+        }
+        self.accept_proposal(proposal)
     }
 
     /// Stores a proposal that the leader sent or that the replica requested.
@@ -146,6 +153,9 @@ impl Replica {
         }
         if kept_count < self.pipeline.blocks.len() {
             self.measure_turnaround();
+            let own_tip = self.pipeline.end.lane_tips[LaneId::main_of(self.id).to_index()];
+            let interval = self.get_block_interval();
+            self.own_lanes.cadence.observe_proposed_sequence(self.now.instant, own_tip.sequence, interval);
         }
         self.pipeline.execute_held_blocks(&mut self.ledger, &self.membership);
     }

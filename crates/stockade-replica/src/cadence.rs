@@ -1,0 +1,90 @@
+//! Estimates when the leader proposes, so that a batch can be sealed just in time for a block.
+//!
+//! Rationale: a message otherwise waits up to one block interval for its batch and another for its block. With
+//! aligned batches it waits only once, and the batches of all lanes arrive together and share one sync.
+//! A wrong estimate costs at most the second wait again.
+//! Memory: one entry per aligned batch that is not proposed yet, which the lane window bounds.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::Instant;
+
+/// The offset estimate is a minimum that rises by this much per block, so that it follows a slower path.
+const OFFSET_RISE_US: i128 = 50;
+
+/// The margin covers two syncs and the jitter of the path. The ratio of its steps makes 1 batch in 200 miss its block.
+const INITIAL_MARGIN: Duration = Duration::from_millis(9);
+const MARGIN_INCREASE: Duration = Duration::from_millis(2);
+const MARGIN_DECREASE: Duration = Duration::from_micros(10);
+
+#[derive(Debug)]
+pub(crate) struct Cadence {
+    margin: Duration,
+    /// The sequence of each aligned batch, and when the proposal that names it should arrive.
+    expectations: VecDeque<(u64, Instant)>,
+    timestamp_ms: u64,
+    /// The smallest recent difference between a proposal's arrival and its timestamp.
+    offset_us: i128,
+    /// Until when the leader is expected to propose once per block interval.
+    regular_until: Instant,
+}
+
+impl Default for Cadence {
+    fn default() -> Self {
+        Self {
+            margin: INITIAL_MARGIN,
+            expectations: VecDeque::new(),
+            timestamp_ms: 0,
+            offset_us: 0,
+            regular_until: Instant::default(),
+        }
+    }
+}
+
+impl Cadence {
+    pub fn expect_proposal(&mut self, now: Instant, sequence: u64, round_trip: Duration) {
+        if now < self.regular_until {
+            self.expectations.push_back((sequence, now + round_trip + self.margin));
+        }
+    }
+
+    /// Adapts the margin, given that the proposals so far name the own lane up to `sequence`.
+    pub fn observe_proposed_sequence(&mut self, now: Instant, sequence: u64, interval: Duration) {
+        while let Some((_, expected_at)) =
+            self.expectations.pop_front_if(|expectation| expectation.0 <= sequence)
+        {
+            if now - expected_at > interval * 2 / 3 {
+                self.margin = (self.margin + MARGIN_INCREASE).min(interval * 2 / 3);
+                // The batches in flight were sealed with the old margin.
+                self.expectations.clear();
+            } else {
+                self.margin = self.margin.saturating_sub(MARGIN_DECREASE);
+            }
+        }
+    }
+    pub fn observe_proposal(&mut self, now: Instant, timestamp_ms: u64, interval: Duration) {
+        let step_ms = timestamp_ms.wrapping_sub(self.timestamp_ms);
+        let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
+        let is_continuous =
+            now < self.regular_until && offset_us - self.offset_us < 4 * interval.as_micros() as i128;
+        self.offset_us =
+            if is_continuous { offset_us.min(self.offset_us + OFFSET_RISE_US) } else { offset_us };
+        self.timestamp_ms = timestamp_ms;
+        self.regular_until =
+            if Duration::from_millis(step_ms) < interval + interval / 4 { now + 3 * interval } else { now };
+    }
+
+    /// Returns the first time from `earliest` on at which a batch just reaches a block, if the leader is regular.
+    pub fn find_slot(
+        &self,
+        now: Instant,
+        earliest: Instant,
+        round_trip: Duration,
+        interval: Duration,
+    ) -> Option<Instant> {
+        let slot_us = i128::from(self.timestamp_ms) * 1_000 + self.offset_us
+            - (round_trip + self.margin).as_micros() as i128;
+        let wait_us = (slot_us - i128::from(earliest.0)).rem_euclid(interval.as_micros() as i128);
+        (now < self.regular_until).then(|| earliest + Duration::from_micros(wait_us as u64))
+    }
+}
