@@ -122,6 +122,7 @@ impl Replica {
             .get_distrusted()
             .iter()
             .for_each(|forger| self.blame_member(forger, Reason::InvalidSignature));
+        let mut is_any_link_lossy = false;
         for member in self.get_other_members().iter() {
             let (vote_lag, counters) = (self.get_vote_lag(member), self.fetcher.get_counters(member));
             let peer = &mut self.peers[member.to_index()];
@@ -130,6 +131,7 @@ impl Replica {
             {
                 link.missing_frame_count = link.credit.get_missing_count();
                 peer.lossy_until = now + LOSSY_DURATION;
+                is_any_link_lossy = true;
             }
             let (excused_height, stall_baseline) = &mut self.complaints.baselines[member.to_index()];
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
@@ -141,6 +143,9 @@ impl Replica {
             } else if vote_lag.min(height - *excused_height) > MAX_VOTE_LAG_BLOCKS {
                 self.reporter.report_misbehavior(self.now, member, Reason::MissingVotes);
             }
+        }
+        if is_any_link_lossy {
+            self.make_adverts_prompt();
         }
     }
 }

@@ -3,16 +3,13 @@
 //! Invariant: [`Effect`]s are the only way in which a signature of this replica reaches the network.
 //! Memory: one sync is outstanding; the waiting effects are bounded by the pipeline and the lane windows.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc};
 
 use stockade_consensus::{Report, Vote};
 use stockade_types::{Instant, LaneId, LaneTip, Proposal};
 
 use super::Replica;
 use crate::Output;
-
-/// Received batches wait this long for a sync that a vote needs anyway, before they get their own.
-const ADVERT_SYNC_INTERVAL: Duration = Duration::from_millis(12);
 
 #[derive(Debug)]
 pub(super) enum Effect {
@@ -56,7 +53,7 @@ impl Replica {
         let Durability { waiting, in_flight, requested_at, unsynced_lanes, .. } = &self.durability;
         if in_flight.is_some()
             || (waiting.is_empty()
-                && (unsynced_lanes.is_empty() || !self.is_due(*requested_at + ADVERT_SYNC_INTERVAL)))
+                && (unsynced_lanes.is_empty() || !self.is_due(*requested_at + self.get_advert_delay())))
         {
             return;
         }

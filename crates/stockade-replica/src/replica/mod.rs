@@ -97,6 +97,7 @@ pub struct Replica {
     suspicion: suspicion::SuspicionState,
     views: views::ViewState,
     repeated_at: Instant,
+    prompt_adverts_until: Instant,
 }
 
 impl Replica {

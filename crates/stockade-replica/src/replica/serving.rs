@@ -36,6 +36,9 @@ fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) ->
 impl Replica {
     pub(super) fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
         let now = self.now.instant;
+        if matches!(artifact, Artifact::Batches { .. }) {
+            self.make_adverts_prompt();
+        }
         let has_quota = self.peers[peer.to_index()].repair_budget.try_consume(now, REQUEST_CHARGE_BYTES);
         let (channel, body) = match artifact {
             Artifact::History(request) => {

@@ -115,6 +115,7 @@ impl Replica {
             suspicion: Default::default(),
             views: ViewState::default(),
             repeated_at: now.instant,
+            prompt_adverts_until: now.instant,
             rejoin,
             ledger,
             membership,

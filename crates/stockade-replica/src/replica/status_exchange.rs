@@ -13,10 +13,12 @@ use crate::{
     wire::{Control, Frame, MAX_LANE_CREDITS, Position, Status, get_advert_identity},
 };
 
-/// The longest wait of a new advert for a datagram with a vote.
-const ADVERT_DELAY: Duration = Duration::from_millis(20);
-/// The interval between the three transmissions of a vote on a lossy link.
-const LOSSY_REPEAT_INTERVAL: Duration = Duration::from_millis(7);
+/// While members lack batches, a new advert waits at most this long for a sync, and for a datagram, of a vote.
+const PROMPT_ADVERT_DELAY: Duration = Duration::from_millis(8);
+/// Adverts stay prompt for this long after a member lacked a batch.
+const PROMPT_ADVERT_DURATION: Duration = Duration::from_secs(30);
+/// The intervals between the three transmissions of a vote on a lossy link. The second outlasts a burst of loss.
+const LOSSY_REPEAT_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(7)];
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader's silence ends its view, so it is heard more often.
 const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(30);
@@ -45,6 +47,20 @@ impl Replica {
         }
     }
 
+    /// Notes that some member lacks batches, so that its votes depend on the others' adverts.
+    pub(super) fn make_adverts_prompt(&mut self) {
+        self.prompt_adverts_until = self.now.instant + PROMPT_ADVERT_DURATION;
+    }
+
+    /// Returns how long an advert may wait for a vote's sync or datagram. Under load those come twice per block.
+    pub(super) fn get_advert_delay(&self) -> Duration {
+        if self.now.instant < self.prompt_adverts_until {
+            PROMPT_ADVERT_DELAY
+        } else {
+            self.get_block_interval()
+        }
+    }
+
     pub(super) fn send_statuses(&mut self) {
         let now = self.now.instant;
         if now - self.repeated_at >= REFRESH_INTERVAL {
@@ -64,9 +80,9 @@ impl Replica {
             let interval = if link.sent_versions[0] < urgent_version {
                 Duration::ZERO
             } else if peer.is_lossy(now) && link.sent_versions[2] < urgent_version {
-                LOSSY_REPEAT_INTERVAL
+                LOSSY_REPEAT_INTERVALS[usize::from(link.sent_versions[1] >= urgent_version)]
             } else if link.sent_versions[0] < version {
-                ADVERT_DELAY
+                self.get_advert_delay()
             } else {
                 heartbeat
             };
@@ -115,8 +131,9 @@ impl Replica {
         if !statuses.into_iter().all(|status| self.send_control(peer_id, Control::Status(status))) {
             self.send_frame(peer_id, Channel::Datagram, Frame::Credit(credit).encode());
         }
-        if is_lossy {
-            self.is_due(now + LOSSY_REPEAT_INTERVAL);
+        let urgent_version = self.outbox.get_urgent_version();
+        if is_lossy && second_version < urgent_version {
+            self.is_due(now + LOSSY_REPEAT_INTERVALS[usize::from(last_version >= urgent_version)]);
         }
     }
 
