@@ -22,6 +22,34 @@ second, an honest request is adopted within 30 s. One member that asks continuou
 A member in backoff could join an epoch change that happens anyway, at no cost in pauses. It does not, because each rejoin
 erases the complaints about it. Operator changes are not limited, since they need a quorum.
 
+On real processes, a reinstated member took 18.7 s to vote again, because it rejoins after the reinstatement and two earlier
+rejoins had emptied the bucket. An operator change now refills it. Voting directly in the new incarnation would save the
+second epoch, but a member is usually reinstated after a stale disk, which is when it must not trust its signing state.
+
+## The pause
+
+With 7 processes on loopback at 4,000 messages/s, p99 rose from about 60 ms to about 190 ms in most seconds that contained an
+epoch change, although a one-way delay there is nearly zero. The first guess, a stale epoch list in the API, was wrong: block
+timestamps showed the gap between the closing block and the next. The code had two races. A member that finalized the closing
+block dropped its own commit vote if that was not sent yet, and a member that was slightly behind dropped the next epoch's first
+proposal. A member without a certificate waited for a history request, which starts after 100 ms.
+
+Each member now sends the closing certificate to those still in the old epoch, and the receiver enters the next epoch before
+it reads the next frame. The two parts were not measured separately. Twelve operator changes per run, on a loaded machine:
+
+| Version | Stopped members | Gap after the closing block | p99 of the run |
+|---|---|---|---|
+| before | 0 | 25 ms six times, 74 to 115 ms six times | 161 ms |
+| after | 0 | 25 ms, the block interval, twelve times | 57 ms |
+| after, two runs | 2 | 25 ms twelve times | 58 and 59 ms |
+
+Both runs of the old version with two stopped members were aborted, because `member propose` had read an outdated epoch from
+the members that were behind.
+
+The simulator did not show the races: with 4 of 13 silent and a round trip of 100 ms, the slowest message of a run with one
+epoch change took 416 to 429 ms before and 415 to 429 ms after (8 seeds), and 411 to 444 ms with 1% loss. At 40 members with 13
+silent it took 420 to 427 ms (5 seeds, before). There, a member's own vote is ready long before the others' arrive.
+
 ## Replay protection for approvals
 
 | Option | Outcome |

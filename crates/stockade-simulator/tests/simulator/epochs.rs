@@ -2,6 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
+use stockade_consensus::Phase;
 use stockade_replica::wire::{Artifact, Control, Frame};
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::sign_proposal};
 use stockade_types::{
@@ -102,4 +103,23 @@ fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
     simulation.verify_recovery()?;
     assert!(simulation.get_throttled().contains(to_replica(3)));
     Ok(())
+}
+
+#[test]
+fn enters_the_next_epoch_without_commit_votes_or_history_responses() -> TestResult {
+    let mut simulation = start_group(Config::new(4, 0))?;
+    let closing_digest = RefCell::new(None);
+    FrameLog::install(&mut simulation, move |_, receiver, frame| {
+        if let Frame::Proposal(proposal) = frame
+            && proposal.header.next_epoch.is_some()
+        {
+            closing_digest.replace(Some(proposal.digest));
+        }
+        let Some(closing) = *closing_digest.borrow() else { return true };
+        let has_closing_commit = has_vote(frame, |phase, digest| (phase, digest) == (Phase::Commit, closing));
+        receiver != 3 || !(has_closing_commit || matches!(frame, Frame::Response { .. }))
+    });
+    change_membership(&mut simulation, MembershipChange::Add(to_replica(4)))?;
+    simulation
+        .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.epoch == 1))
 }

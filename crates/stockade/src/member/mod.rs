@@ -203,7 +203,16 @@ impl Signer {
             client_config.api_addresses.insert(replica, config.api_listen_address.to_string());
         }
         let client = Client::new(stored_epochs, client_config);
-        let epochs = client.refresh_epochs().await?;
+        client.refresh_epochs().await?;
+        let entry_replica = choose_replica(&client, options.replica, Some(replica)).await?;
+        // The members that answer first may not have entered the entry replica's epoch yet.
+        let entry_epoch = fetch_report(&client, entry_replica).await?.epoch;
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        while client.get_epochs().get_membership(entry_epoch).is_none() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            client.refresh_epochs().await?;
+        }
+        let epochs = client.get_epochs();
         let epoch = &epochs.get_newest().epoch;
         ensure!(
             epoch.get_member(replica).is_some_and(|member| member.public_key == key.get_public_key()),
@@ -211,7 +220,6 @@ impl Signer {
             options.config.display(),
             epoch.number
         );
-        let entry_replica = choose_replica(&client, options.replica, Some(replica)).await?;
         Ok(Self { options, replica, key, epochs, client, entry_replica })
     }
 

@@ -4,5 +4,6 @@ mod bad_input;
 mod dev;
 mod faults;
 mod harness;
+mod membership;
 mod messages;
 mod setup;

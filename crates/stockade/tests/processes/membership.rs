@@ -1,0 +1,97 @@
+//! Operator changes, and a conviction with its reinstatement.
+
+use std::{
+    fs,
+    net::{TcpListener, UdpSocket},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use nix::sys::signal::Signal;
+use serde_json::json;
+use stockade_node::read_key_file;
+use stockade_types::{BlockRef, Digest, PrepareStatement, Proof, Record, ReplicaId, encode};
+
+use crate::harness::{
+    Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
+};
+
+/// Checks that `changes` take effect with the approval of the last of `quorum` members, and not before.
+fn adopt_changes(group: &Group, changes: &str, quorum: usize) {
+    let path = group.get_path();
+    let mut result =
+        run_json_command(path, &format!("member propose --config replica-0/config.toml {changes}"));
+    for approver in 1..quorum {
+        assert_eq!(result["state"], "pending", "{result}");
+        let id = result["id"].as_str().unwrap();
+        result =
+            run_json_command(path, &format!("member approve --config replica-{approver}/config.toml {id}"));
+    }
+    assert_eq!(result["state"], "adopted", "{result}");
+}
+
+fn create_prepare_proof(group: &Group, culprit: usize) -> Record {
+    let key = read_key_file(&group.get_path().join(format!("replica-{culprit}/replica.key"))).unwrap();
+    let [first, second] = [1, 2].map(|digest_byte| {
+        let statement = PrepareStatement {
+            block: BlockRef { epoch: 0, view: 0, height: 1, digest: Digest([digest_byte; 32]) },
+        };
+        (statement, key.sign_statement(group.read_epochs().get_group_id(), &statement))
+    });
+    Record::Proof(Proof::Prepare { signer: ReplicaId::from_index(culprit), first, second })
+}
+
+#[test]
+fn operators_reinstate_rekey_add_and_remove_members() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    let wait_for_state = |group: &Group, replica: usize, state: &str| {
+        wait_until(state, || group.get(0, "/v1/status").1["members"][replica]["state"] == state);
+    };
+    let save_through_replica_3 = |group: &Group, epoch: u64| {
+        wait_until("replica 3 is ready in the new epoch", || {
+            let (_, status) = group.get(3, "/v1/status");
+            status["epoch"] == epoch && status["is_ready"] == true
+        });
+        group.save_message(3, &create_request(b"message"));
+    };
+    let generate_key =
+        |name: &str| run_command(&path, &format!("keygen --output-file {name}.key")).trim().to_owned();
+    assert_command_fails(&path, "member propose --config replica-0/config.toml --remove 3", "member count 3");
+
+    let proof =
+        json!({"record": BASE64_STANDARD.encode(encode(&create_prepare_proof(&group, 3)))}).to_string();
+    assert_eq!(group.send_request(0, "/v1/records", Some(proof.as_bytes())).0, 200);
+    wait_for_state(&group, 3, "disconnected");
+    fs::write(path.join("sanction.json"), group.get(0, "/v1/evidence").1["sanctions"][0].to_string())
+        .unwrap();
+    assert_eq!(run_json_command(&path, "verify --group group.toml sanction.json")["replica"], 3);
+
+    // The reinstatement is epoch 1, and the rejoin that follows it is epoch 2.
+    adopt_changes(&group, "--reinstate 3", 3);
+    save_through_replica_3(&group, 2);
+    assert_eq!(group.send_request(0, "/v1/records", Some(proof.as_bytes())).0, 400);
+
+    adopt_changes(&group, &format!("--rekey 3,{}", generate_key("second")), 3);
+    assert_command_fails(
+        &path,
+        "member propose --config replica-3/config.toml --reinstate 1",
+        "not the key of a member",
+    );
+    group.stop_replica(3, Signal::SIGTERM);
+    fs::remove_dir_all(path.join("replica-3")).unwrap();
+    run_command(&path, "group update --group group.toml");
+    run_command(&path, "replica init --group group.toml --key-file second.key --output-directory replica-3");
+    group.start_replica(3);
+    save_through_replica_3(&group, 3);
+
+    // The added member does not run, so the quorum of four needs the vote of the new key.
+    let (peer_socket, api_listener) =
+        (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
+    let addresses = format!("{},{}", peer_socket.local_addr().unwrap(), api_listener.local_addr().unwrap());
+    adopt_changes(&group, &format!("--add 4,{},{addresses}", generate_key("added")), 3);
+    save_through_replica_3(&group, 4);
+    adopt_changes(&group, "--remove 4", 4);
+    wait_for_state(&group, 4, "removed");
+    assert_eq!(run_json_command(&path, "member pending --group group.toml")["proposals"], json!([]));
+    group.read_common_log(3);
+}
