@@ -4,4 +4,7 @@ pub mod adversary;
 pub mod clock;
 pub mod emulator;
 pub mod histogram;
+pub mod measurements;
 pub mod ports;
+pub mod report;
+pub mod scenario;

@@ -1,0 +1,205 @@
+//! A self-contained HTML report: inline SVG charts and tables, with no script and no external asset.
+//!
+//! Invariant: all text from a scenario or a replica is escaped.
+
+use super::{
+    Figures, Report,
+    text::{Table, create_tables, create_verdict_lines},
+};
+use crate::measurements::RunKind;
+
+const WIDTH: f64 = 1040.0;
+const HEIGHT: f64 = 220.0;
+const LEFT: f64 = 64.0;
+const RIGHT: f64 = WIDTH - 16.0;
+const TOP: f64 = 20.0;
+const BOTTOM: f64 = HEIGHT - 26.0;
+const STYLE: &str = "body{font:14px system-ui,sans-serif;color:#1c2430;max-width:1040px;margin:24px auto;padding:0 16px}\
+h2{font-size:16px;margin:26px 0 4px}h2 small{font-weight:400;color:#5b6675}svg{width:100%;font-size:11px}\
+table{border-collapse:collapse;width:100%}td,th{padding:3px 10px 3px 0;border-bottom:1px solid #e3e7ec;text-align:left}\
+.number{text-align:right;font-variant-numeric:tabular-nums}.verdict{padding:8px 14px;border-radius:6px;background:#e3f4e6}\
+.verdict.failed{background:#fde7e5}.verdict p{margin:4px 0}";
+
+struct Chart {
+    title: &'static str,
+    note: &'static str,
+    is_logarithmic: bool,
+    get_value: fn(&Figures) -> f64,
+    get_dashed_value: Option<fn(&Figures) -> f64>,
+}
+
+const CHARTS: [Chart; 4] = [
+    Chart {
+        title: "Latency, ms",
+        note: "p99, and p50 dashed, by scheduled time; the top edge means never saved",
+        is_logarithmic: true,
+        get_value: |figures| figures.p99_ms,
+        get_dashed_value: Some(|figures| figures.p50_ms),
+    },
+    Chart {
+        title: "Throughput, messages/s",
+        note: "saved, and offered dashed",
+        is_logarithmic: false,
+        get_value: |figures| figures.saved_per_s,
+        get_dashed_value: Some(|figures| figures.offered_per_s),
+    },
+    Chart {
+        title: "Memory, MiB",
+        note: "resident set of the largest honest replica",
+        is_logarithmic: false,
+        get_value: |figures| figures.peak_rss_bytes as f64 / f64::from(1 << 20),
+        get_dashed_value: None,
+    },
+    Chart {
+        title: "CPU, cores",
+        note: "mean per honest replica",
+        is_logarithmic: false,
+        get_value: |figures| figures.cpu_cores_per_replica,
+        get_dashed_value: None,
+    },
+];
+
+fn escape_text(text: &str) -> String {
+    text.replace('&', "&amp;").replace('<', "&lt;").replace('>', "&gt;").replace('"', "&quot;")
+}
+
+fn get_color(kind: RunKind) -> &'static str {
+    match kind {
+        RunKind::Baseline => "#1f6feb",
+        RunKind::Attack => "#d1242f",
+        RunKind::Control => "#8a6d00",
+    }
+}
+
+/// Returns the numbers 1, 2 and 5 times a power of ten, in ascending order.
+fn iter_round_values() -> impl DoubleEndedIterator<Item = f64> {
+    (-3..13).flat_map(|exponent| [1.0, 2.0, 5.0].map(|digit| digit * 10f64.powi(exponent)))
+}
+
+/// Returns at most `max_step_count` round steps from 0 to at least `maximum`.
+fn create_linear_ticks(maximum: f64, max_step_count: f64) -> Vec<f64> {
+    let step = iter_round_values().find(|step| step * max_step_count >= maximum).unwrap_or(maximum);
+    (0..=(maximum / step).ceil().max(1.0) as u32).map(|index| f64::from(index) * step).collect()
+}
+
+/// Returns each fault, overload and strategy as its label, start and end.
+fn list_marks(report: &Report) -> Vec<(String, f64, f64)> {
+    let disturbances = report.runs.values().take(1).flat_map(|run| &run.groups[run.worst_group].disturbances);
+    let strategies =
+        report.scenario.get_strategies().iter().filter(|_| report.runs.contains_key(&RunKind::Attack));
+    let duration_s = report.scenario.duration_s;
+    (disturbances
+        .map(|disturbance| (disturbance.description.clone(), disturbance.start_s, disturbance.end_s)))
+    .chain(strategies.map(|strategy| {
+        (format!("attack: {}", strategy.name), strategy.start_s, strategy.end_s.unwrap_or(duration_s))
+    }))
+    .collect()
+}
+
+fn render_chart(report: &Report, chart: &Chart) -> String {
+    let accessors = [(Some(chart.get_value), "none"), (chart.get_dashed_value, "4 3")];
+    let accessors = || accessors.into_iter().filter_map(|(accessor, dashes)| Some((accessor?, dashes)));
+    let points = report.runs.values().flat_map(|run| &run.timeline);
+    let values = points.flat_map(|point| accessors().map(|(get_value, _)| get_value(&point.figures)));
+    let (minimum, maximum) = (values.filter(|value| value.is_finite() && *value > 0.0))
+        .fold((f64::MAX, 0.001f64), |(minimum, maximum), value| (minimum.min(value), maximum.max(value)));
+    let ticks = if chart.is_logarithmic {
+        let lowest = iter_round_values().rfind(|&value| value < minimum.min(maximum)).unwrap_or(0.0005);
+        let highest = iter_round_values().find(|&value| value > maximum).unwrap_or(maximum);
+        [lowest]
+            .into_iter()
+            .chain(iter_round_values().filter(|&value| value > lowest && value <= highest))
+            .collect()
+    } else {
+        create_linear_ticks(maximum, 5.0)
+    };
+    let transform = |value: f64| if chart.is_logarithmic { value.ln() } else { value };
+    let (low, high) = (transform(ticks[0]), transform(ticks[ticks.len() - 1]));
+    let get_y =
+        |value: f64| BOTTOM - (BOTTOM - TOP) * ((transform(value) - low) / (high - low)).clamp(0.0, 1.0);
+    let duration_s = report.scenario.duration_s;
+    let get_x = |time_s: f64| LEFT + (RIGHT - LEFT) * (time_s / duration_s).min(1.0);
+
+    let mut svg = String::new();
+    for (index, (label, start_s, end_s)) in list_marks(report).into_iter().enumerate() {
+        let (x, width, number) = (get_x(start_s), (get_x(end_s) - get_x(start_s)).max(1.5), index + 1);
+        svg += &format!(
+            "<rect x='{x:.1}' y='{TOP}' width='{width:.1}' height='{}' fill='#f0883e' opacity='.18'><title>{}</title></rect>\
+             <text x='{x:.1}' y='{}' fill='#9a4a00'>{number}</text>",
+            BOTTOM - TOP,
+            escape_text(&label),
+            TOP - 5.0
+        );
+    }
+    for &tick in &ticks {
+        let (y, label) = (get_y(tick), (tick * 1000.0).round() / 1000.0);
+        svg += &format!(
+            "<path d='M{LEFT} {y:.1}H{RIGHT}' stroke='#e3e7ec'/><text x='{}' y='{:.1}' text-anchor='end'>{label}</text>",
+            LEFT - 6.0,
+            y + 4.0
+        );
+    }
+    for tick_s in create_linear_ticks(duration_s, 12.0).into_iter().filter(|&tick_s| tick_s <= duration_s) {
+        svg += &format!(
+            "<text x='{:.1}' y='{}' text-anchor='middle'>{tick_s} s</text>",
+            get_x(tick_s),
+            BOTTOM + 16.0
+        );
+    }
+    for ((&kind, run), (get_value, dashes)) in
+        report.runs.iter().flat_map(|run| accessors().map(move |accessor| (run, accessor)))
+    {
+        let points = run.timeline.iter().map(|point| {
+            let time_s = (point.interval.start_s + point.interval.end_s) as f64 / 2.0;
+            format!("{:.1},{:.1} ", get_x(time_s), get_y(get_value(&point.figures)))
+        });
+        svg += &format!(
+            "<polyline points='{}' fill='none' stroke='{}' stroke-width='1.5' stroke-dasharray='{dashes}'/>",
+            points.collect::<String>(),
+            get_color(kind)
+        );
+    }
+    format!(
+        "<h2>{} <small>{}</small></h2><svg viewBox='0 0 {WIDTH} {HEIGHT}' role='img'>{svg}</svg>",
+        chart.title, chart.note
+    )
+}
+
+fn render_table(table: &Table) -> String {
+    let render_row = |tag: &str, cells: &mut dyn Iterator<Item = &str>| {
+        let cells = cells.enumerate().map(|(column, cell)| {
+            let class = if column < table.text_column_count { "" } else { " class='number'" };
+            format!("<{tag}{class}>{}</{tag}>", escape_text(cell))
+        });
+        format!("<tr>{}</tr>", cells.collect::<String>())
+    };
+    let rows: String =
+        table.rows.iter().map(|row| render_row("td", &mut row.iter().map(String::as_str))).collect();
+    format!(
+        "<h2>{}</h2><table>{}{rows}</table>",
+        table.title,
+        render_row("th", &mut table.headers.iter().copied())
+    )
+}
+
+pub fn render_html(report: &Report) -> String {
+    let (name, description) = (escape_text(&report.scenario.name), escape_text(&report.scenario.description));
+    let class = if report.violations.is_empty() && report.is_valid() { "verdict" } else { "verdict failed" };
+    let verdict: String =
+        create_verdict_lines(report).iter().map(|line| format!("<p>{}</p>", escape_text(line))).collect();
+    let runs = report
+        .runs
+        .keys()
+        .map(|&kind| format!("<b style='color:{}'>&#9473; {kind}</b> &nbsp; ", get_color(kind)));
+    let marks = (list_marks(report).into_iter().enumerate()).map(|(index, (label, ..))| {
+        format!("<b style='color:#9a4a00'>{}</b>&nbsp;{} &nbsp; ", index + 1, escape_text(&label))
+    });
+    let legend: String = runs.chain(marks).collect();
+    let charts: String = CHARTS.iter().map(|chart| render_chart(report, chart)).collect();
+    let tables: String = create_tables(report).iter().map(render_table).collect();
+    format!(
+        "<!doctype html><html lang='en'><meta charset='utf-8'><meta name='viewport' content='width=device-width'>\
+         <title>{name}: Stockade testbed</title><style>{STYLE}</style><h1>{name}</h1><p>{description}</p>\
+         <div class='{class}'>{verdict}</div><p>{legend}</p>{charts}{tables}</html>\n"
+    )
+}

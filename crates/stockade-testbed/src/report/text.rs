@@ -1,0 +1,168 @@
+//! The report as tables, which the text and HTML outputs share, and the text output.
+
+use super::{Figures, GroupReport, Report, RunReport};
+
+/// Longer lists are cut in the tables; the JSON report has all of them.
+const MAX_LIST_ROWS: usize = 40;
+const FIGURE_HEADERS: [&str; 8] =
+    ["saved/s", "p50 ms", "p99 ms", "busy", "unsaved", "cores", "RSS MiB", "peer kB/s"];
+
+pub(super) struct Table {
+    pub title: &'static str,
+    pub headers: Vec<&'static str>,
+    /// Columns up to this index hold text, and the rest numbers.
+    pub text_column_count: usize,
+    pub rows: Vec<Vec<String>>,
+}
+
+fn format_figures(labels: Vec<String>, figures: &Figures) -> Vec<String> {
+    let cells = [
+        format!("{:.0}", figures.saved_per_s),
+        format!("{:.1}", figures.p50_ms),
+        format!("{:.1}", figures.p99_ms),
+        figures.busy_count.to_string(),
+        figures.unsaved_count.to_string(),
+        format!("{:.3}", figures.cpu_cores_per_replica),
+        format!("{:.0}", figures.peak_rss_bytes as f64 / f64::from(1 << 20)),
+        (figures.peak_peer_bytes_per_s / 1000).to_string(),
+    ];
+    labels.into_iter().chain(cells).collect()
+}
+
+/// Returns the only group, or the median and the worst one, each with its label.
+fn select_groups(report: &Report) -> Vec<(String, &GroupReport)> {
+    let mut groups = Vec::new();
+    for (kind, RunReport { groups: all, median_group, worst_group, .. }) in &report.runs {
+        match &all[..] {
+            [only] => groups.push((kind.to_string(), only)),
+            _ => groups.extend(
+                [("median", median_group), ("worst", worst_group)]
+                    .map(|(rank, &index)| (format!("{kind}, {rank} group ({index})"), &all[index])),
+            ),
+        }
+    }
+    groups
+}
+
+pub(super) fn create_tables(report: &Report) -> Vec<Table> {
+    let create_table = |title, text_headers: &[&'static str], number_headers: &[&'static str]| Table {
+        title,
+        headers: [text_headers, number_headers].concat(),
+        text_column_count: text_headers.len(),
+        rows: Vec::new(),
+    };
+    let mut figures = create_table("Figures", &["run", "window"], &FIGURE_HEADERS);
+    let mut ratios =
+        create_table("Ratios", &["run", "comparison"], &["p99 ms", "reference", "p99", "throughput", "CPU"]);
+    let mut faults =
+        create_table("Faults", &["run", "fault", "replicas"], &["start s", "end s", "gap ms", "recovery s"]);
+    let mut details = create_table("Details", &["run", "detail"], &[]);
+    for (kind, run) in &report.runs {
+        figures.rows.push(format_figures(vec![kind.to_string(), "all".into()], &run.figures));
+        for window in run.windows.iter().filter(|_| !report.scenario.windows.is_empty()) {
+            figures.rows.push(format_figures(vec![kind.to_string(), window.name.clone()], &window.figures));
+        }
+        let machine = &run.machine;
+        let mut detail = format!(
+            "generator lag p99 {:.1} ms, CPU pressure {:.0}%, steal {:.1}%",
+            machine.generator_lag_p99_ms,
+            machine.cpu_pressure_percent.unwrap_or(f64::NAN),
+            machine.steal_percent
+        );
+        if let Some(emulator) = &machine.emulator {
+            detail += &format!(
+                ", emulator {:.0} packets/s, p99 {:.2} ms late",
+                emulator.packets_per_s, emulator.lateness_p99_ms
+            );
+        }
+        details.rows.push(vec![kind.to_string(), detail]);
+    }
+    for (label, group) in select_groups(report) {
+        if report.scenario.groups > 1 {
+            figures.rows.push(format_figures(vec![label.clone(), "all".into()], &group.figures));
+        }
+        ratios.rows.extend(group.comparisons.iter().map(|comparison| {
+            vec![
+                label.clone(),
+                comparison.name.clone(),
+                format!("{:.1}", comparison.p99_ms),
+                format!("{:.1}", comparison.reference_p99_ms),
+                format!("{:.2}", comparison.p99_ratio),
+                format!("{:.3}", comparison.throughput_ratio),
+                format!("{:.2}", comparison.cpu_ratio),
+            ]
+        }));
+        faults.rows.extend(group.disturbances.iter().map(|disturbance| {
+            let ids: Vec<_> = disturbance.replicas.iter().map(ToString::to_string).collect();
+            vec![
+                label.clone(),
+                disturbance.description.clone(),
+                if ids.len() > 5 { format!("{} members", ids.len()) } else { ids.join(",") },
+                format!("{:.1}", disturbance.start_s),
+                format!("{:.1}", disturbance.end_s),
+                disturbance.longest_receipt_gap_ms.to_string(),
+                disturbance.recovery_s.map_or("-".into(), |recovery_s| recovery_s.to_string()),
+            ]
+        }));
+        let summary = format!(
+            "longest gap {} ms, {} view changes, epoch {}, {} logs audited, disk {} MiB, log output {} KiB",
+            group.longest_receipt_gap_ms,
+            group.view_change_count,
+            group.newest_epoch,
+            group.audited_replica_count,
+            group.peak_disk_bytes >> 20,
+            group.peak_log_bytes >> 10
+        );
+        let sanctions: Vec<_> = group.sanctions.iter().map(|(id, state)| format!("{id} {state}")).collect();
+        let counters: Vec<_> =
+            group.adversary_counters.iter().map(|(name, value)| format!("{name} {value:.0}")).collect();
+        let lines =
+            [summary, sanctions.join(", "), counters.join(", ")].into_iter().filter(|line| !line.is_empty());
+        details.rows.extend(lines.map(|line| vec![label.clone(), line]));
+    }
+    [figures, ratios, faults, details].into_iter().filter(|table| !table.rows.is_empty()).collect()
+}
+
+/// Returns one line per violation and per cause of an invalid run, or one line that says there is none.
+pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
+    let invalid_lines = (report.runs.iter()).flat_map(|(kind, run)| {
+        run.invalid_causes.iter().map(move |cause| format!("INVALID {kind}: {cause}"))
+    });
+    let violation_lines = report.violations.iter().map(|violation| {
+        format!(
+            "VIOLATION {}, group {}, {:?}: {}",
+            violation.run, violation.group, violation.promise, violation.message
+        )
+    });
+    let mut lines = Vec::new();
+    for mut list in [invalid_lines.collect::<Vec<_>>(), violation_lines.collect()] {
+        if list.len() > MAX_LIST_ROWS {
+            let omitted_count = list.drain(MAX_LIST_ROWS..).count();
+            list.push(format!("and {omitted_count} more in the JSON report"));
+        }
+        lines.extend(list);
+    }
+    if report.violations.is_empty() {
+        lines.push("No violations.".into());
+    }
+    lines
+}
+
+pub fn render_text(report: &Report) -> String {
+    let mut lines = Vec::new();
+    for table in create_tables(report) {
+        let headers: Vec<_> = table.headers.iter().map(ToString::to_string).collect();
+        let rows: Vec<_> = [&headers].into_iter().chain(&table.rows).collect();
+        let get_width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
+        for row in &rows {
+            let cells = row.iter().enumerate().map(|(column, cell)| match column < table.text_column_count {
+                true => format!("{cell:<0$}", get_width(column)),
+                false => format!("{cell:>0$}", get_width(column)),
+            });
+            lines.push(cells.collect::<Vec<_>>().join("  ").trim_end().to_string());
+        }
+        lines.push(String::new());
+    }
+    lines.extend(create_verdict_lines(report));
+    lines.join("\n")
+}

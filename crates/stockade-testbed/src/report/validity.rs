@@ -1,0 +1,101 @@
+//! Decides whether a run measured the group, or the limits of the testbed and its machine.
+
+use serde::Serialize;
+
+use crate::{
+    histogram::DurationHistogram,
+    measurements::{GroupMeasurements, HostMeasurements, RunKind},
+    scenario::Scenario,
+};
+
+#[derive(Debug, Serialize)]
+pub struct MachineReport {
+    pub host_count: usize,
+    pub core_count: usize,
+    /// The mean over the hosts, like `steal_percent`.
+    pub cpu_pressure_percent: Option<f64>,
+    pub steal_percent: f64,
+    pub generator_lag_p99_ms: f64,
+    pub emulator: Option<EmulatorReport>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct EmulatorReport {
+    pub packets_per_s: f64,
+    pub lateness_p50_ms: f64,
+    pub lateness_p99_ms: f64,
+    pub kernel_drop_percent: f64,
+    pub queue_drop_count: u64,
+    pub oversized_count: u64,
+}
+
+impl MachineReport {
+    pub(super) fn new(scenario: &Scenario, hosts: &[HostMeasurements]) -> Self {
+        let machines = || hosts.iter().map(|host| &host.machine);
+        let mut generator_lag = DurationHistogram::default();
+        machines().for_each(|machine| generator_lag.add_histogram(&machine.generator_lag));
+        let host_count = hosts.len() as f64;
+        Self {
+            host_count: hosts.len(),
+            core_count: machines().map(|machine| machine.core_count).sum(),
+            cpu_pressure_percent: machines()
+                .map(|machine| Some(machine.cpu_pressure_percent? / host_count))
+                .sum(),
+            steal_percent: machines().map(|machine| machine.steal_percent / host_count).sum(),
+            generator_lag_p99_ms: generator_lag.get_quantile_ms(0.99),
+            emulator: machines().find_map(|machine| machine.emulator.as_ref()).map(|emulator| {
+                EmulatorReport {
+                    packets_per_s: emulator.packet_count as f64
+                        / scenario.get_measured_interval().get_length_s() as f64,
+                    lateness_p50_ms: emulator.lateness.get_quantile_ms(0.5),
+                    lateness_p99_ms: emulator.lateness.get_quantile_ms(0.99),
+                    kernel_drop_percent: 100.0 * emulator.kernel_drop_count as f64
+                        / emulator.packet_count.max(1) as f64,
+                    queue_drop_count: emulator.queue_drop_count,
+                    oversized_count: emulator.oversized_count,
+                }
+            }),
+        }
+    }
+}
+
+pub(super) fn find_invalid_causes(
+    scenario: &Scenario,
+    kind: RunKind,
+    machine: &MachineReport,
+    groups: &[GroupMeasurements],
+) -> Vec<String> {
+    let (limits, emulator, mut causes) = (&scenario.validity, machine.emulator.as_ref(), Vec::new());
+    for (name, value, limit) in [
+        ("generator_lag_p99_ms", Some(machine.generator_lag_p99_ms), limits.max_generator_lag_p99_ms),
+        (
+            "emulator_lateness_p99_ms",
+            emulator.map(|emulator| emulator.lateness_p99_ms),
+            limits.max_emulator_lateness_p99_ms,
+        ),
+        (
+            "emulator_drop_percent",
+            emulator.map(|emulator| emulator.kernel_drop_percent),
+            limits.max_emulator_drop_percent,
+        ),
+        ("cpu_pressure_percent", machine.cpu_pressure_percent, limits.max_cpu_pressure_percent),
+        ("steal_percent", Some(machine.steal_percent), limits.max_steal_percent),
+    ] {
+        if let Some(value) = value.filter(|&value| scenario.expect.check_performance && value > limit) {
+            causes.push(format!("{name} {value:.2} exceeds validity.max_{name} {limit}"));
+        }
+    }
+    let needs_adversary =
+        kind == RunKind::Attack && scenario.get_strategies().iter().any(|strategy| !strategy.is_silent());
+    for (index, group) in groups.iter().enumerate() {
+        causes.extend(group.invalid_causes.iter().map(|cause| format!("group {index}: {cause}")));
+        let missing_count = scenario.get_member_count(index).saturating_sub(group.replicas.len());
+        if missing_count > 0 {
+            causes.push(format!("group {index}: the measurements of {missing_count} members are missing"));
+        }
+        if needs_adversary && !group.adversaries.iter().any(|result| result.attack_took_place) {
+            causes.push(format!("group {index}: no hostile member reports that the attack took place"));
+        }
+    }
+    causes
+}

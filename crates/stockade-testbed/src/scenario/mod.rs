@@ -1,0 +1,281 @@
+//! Scenario files.
+//!
+//! Invariant: a loaded scenario has only known keys, and every value, time and selector is valid for every group.
+
+mod expectations;
+mod fault;
+mod load;
+mod overrides;
+mod selector;
+mod timeline;
+
+use std::path::Path;
+
+use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
+use stockade_types::{Digest, MAX_MEMBERS, MIN_MEMBERS, Parameters};
+
+pub use expectations::{Expectations, Validity};
+pub use fault::{Disk, Fault, FaultKind};
+pub use load::{Load, LoadPhase};
+pub use overrides::merge_tables;
+pub use selector::{GroupLayout, OneOrMany, Selection};
+pub use timeline::Interval;
+
+use crate::{adversary::plan::SILENT_STRATEGY, emulator::Network};
+
+const MAX_DURATION_S: f64 = 86_400.0;
+const MAX_GROUPS: usize = 10_000;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Scenario {
+    /// Defaults to the file's stem.
+    pub name: String,
+    pub description: String,
+    pub seed: u64,
+    pub groups: usize,
+    /// Members per group. Groups take the values of a list in turn.
+    pub replicas: OneOrMany<usize>,
+    pub duration_s: f64,
+    /// The start of the load that no figure or comparison includes.
+    pub warmup_s: f64,
+    /// Multiplies the duration and the times of all phases, strategies, faults and windows.
+    pub time_scale: f64,
+    /// Time for the processes to start, where the start of the load is fixed in advance.
+    pub startup_s: f64,
+    /// Time after the load's last reply within which every honest replica must have caught up.
+    pub settle_s: f64,
+    pub storage: Storage,
+    pub network: Network,
+    pub parameters: Parameters,
+    /// Merged into every replica's `config.toml`.
+    pub config: toml::Table,
+    pub load: Load,
+    pub hostile: Option<Hostile>,
+    pub faults: Vec<Fault>,
+    pub windows: Vec<Window>,
+    pub expect: Expectations,
+    pub validity: Validity,
+}
+
+impl Default for Scenario {
+    fn default() -> Self {
+        Self {
+            name: String::new(),
+            description: String::new(),
+            seed: 1,
+            groups: 1,
+            replicas: OneOrMany(vec![MIN_MEMBERS]),
+            duration_s: 60.0,
+            warmup_s: 2.0,
+            time_scale: 1.0,
+            startup_s: 8.0,
+            settle_s: 60.0,
+            storage: Storage::Disk,
+            network: Network::default(),
+            parameters: Parameters::default(),
+            config: toml::Table::new(),
+            load: Load::default(),
+            hostile: None,
+            faults: Vec::new(),
+            windows: Vec::new(),
+            expect: Expectations::default(),
+            validity: Validity::default(),
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Storage {
+    Disk,
+    Tmpfs,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hostile {
+    #[serde(default = "Selection::get_last_faulty")]
+    pub members: Selection,
+    /// Puts the hostile members first in the leader order, in all runs. Otherwise the order is that of the ids.
+    #[serde(default)]
+    pub leads: bool,
+    pub strategies: Vec<Strategy>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Strategy {
+    pub name: String,
+    #[serde(default)]
+    pub start_s: f64,
+    /// If absent, the strategy lasts until the replicas are stopped.
+    pub end_s: Option<f64>,
+    #[serde(default = "Selection::get_honest")]
+    pub targets: Selection,
+    #[serde(default = "get_true")]
+    pub votes: bool,
+    #[serde(default)]
+    pub parameters: serde_json::Map<String, serde_json::Value>,
+}
+
+fn get_true() -> bool {
+    true
+}
+
+impl Strategy {
+    pub fn is_silent(&self) -> bool {
+        self.name == SILENT_STRATEGY
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Window {
+    pub name: String,
+    pub start_s: f64,
+    /// Defaults to the end of the load.
+    pub end_s: Option<f64>,
+}
+
+pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) -> anyhow::Result<()> {
+    ensure!(
+        (minimum..=maximum).contains(&value),
+        "{name} {value} is outside the range {minimum} to {maximum}"
+    );
+    Ok(())
+}
+
+impl Scenario {
+    /// Reads the file at `path` and applies each `KEY=VALUE` of `overrides`.
+    pub fn read_from(path: &Path, overrides: &[String]) -> anyhow::Result<Self> {
+        let read_scenario = || Self::from_toml(&std::fs::read_to_string(path)?, overrides);
+        let mut scenario = read_scenario().with_context(|| format!("scenario {}", path.display()))?;
+        if scenario.name.is_empty() {
+            scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into();
+        }
+        Ok(scenario)
+    }
+
+    pub fn from_toml(text: &str, overrides: &[String]) -> anyhow::Result<Self> {
+        // Parsing the text itself gives errors their line numbers.
+        let mut scenario: Self = toml::from_str(text)?;
+        let mut document: toml::Value = toml::from_str(text)?;
+        for assignment in overrides {
+            let mut apply =
+                || anyhow::Ok(overrides::assign_value(&mut document, assignment)?.clone().try_into()?);
+            scenario = apply().with_context(|| format!("--set {assignment}"))?;
+        }
+        check_range("time_scale", scenario.time_scale, 0.01, 1000.0)?;
+        scenario.scale_times();
+        scenario.validate()?;
+        Ok(scenario)
+    }
+
+    /// Identifies the scenario, so that hosts that ran different ones are not merged.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::of_value("stockade/scenario", &serde_json::to_vec(self).expect("all keys are strings"))
+    }
+
+    /// Returns 32 bytes that depend only on the seed, `purpose`, `group` and `index`.
+    pub fn derive_seed(&self, purpose: &str, group: usize, index: usize) -> [u8; 32] {
+        Digest::of_value("stockade/testbed-seed", &(self.seed, purpose, group, index)).0
+    }
+
+    pub fn get_member_count(&self, group: usize) -> usize {
+        self.replicas.0[group % self.replicas.0.len()]
+    }
+
+    pub fn get_strategies(&self) -> &[Strategy] {
+        self.hostile.as_ref().map_or(&[], |hostile| &hostile.strategies)
+    }
+
+    fn check_times(&self, name: &str, start_s: f64, end_s: Option<f64>) -> anyhow::Result<()> {
+        let duration_s = self.duration_s;
+        ensure!(
+            (0.0..duration_s).contains(&start_s),
+            "{name}.start_s {start_s} is not between 0 and duration_s {duration_s}; time_scale shortens a whole scenario"
+        );
+        check_range(&format!("{name}.end_s"), end_s.unwrap_or(start_s), start_s, MAX_DURATION_S)
+    }
+
+    fn validate(&self) -> anyhow::Result<()> {
+        check_range("groups", self.groups as f64, 1.0, MAX_GROUPS as f64)?;
+        ensure!(!self.replicas.0.is_empty(), "replicas is an empty list");
+        for &member_count in &self.replicas.0 {
+            check_range("replicas", member_count as f64, MIN_MEMBERS as f64, MAX_MEMBERS as f64)?;
+        }
+        check_range("duration_s", self.duration_s, 1.0, MAX_DURATION_S)?;
+        check_range("warmup_s", self.warmup_s, 0.0, self.duration_s - 1.0)?;
+        check_range("startup_s", self.startup_s, 1.0, 3600.0)?;
+        check_range("settle_s", self.settle_s, 1.0, 3600.0)?;
+        check_range("expect.recovery_s", self.expect.recovery_s, 0.0, MAX_DURATION_S)?;
+        self.network.validate()?;
+        self.load.validate()?;
+        for (index, phase) in self.load.phases.iter().enumerate() {
+            self.check_times(&format!("load.phases.{index}"), phase.start_s, Some(phase.end_s))?;
+        }
+        for (index, window) in self.windows.iter().enumerate() {
+            self.check_times(&format!("windows.{index}"), window.start_s, window.end_s)?;
+            let Interval { start_s, end_s } = self.get_window_interval(window);
+            ensure!(start_s < end_s, "windows.{index} ({}) is shorter than a second", window.name);
+        }
+        ensure!(self.hostile.is_none() || !self.get_strategies().is_empty(), "hostile.strategies is empty");
+        for (index, strategy) in self.get_strategies().iter().enumerate() {
+            self.check_times(&format!("hostile.strategies.{index}"), strategy.start_s, strategy.end_s)?;
+        }
+        for (index, fault) in self.faults.iter().enumerate() {
+            self.check_times(&format!("faults.{index}"), fault.start_s, None)?;
+            fault.validate(self).with_context(|| format!("faults.{index}"))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_the_cause_of_each_invalid_scenario() {
+        for (text, expected) in [
+            ("replica = 4", "unknown field `replica`"),
+            ("replicas = 3", "replicas 3 is outside"),
+            ("load.rate = 1", "unknown field `rate`"),
+            ("load.rate_per_s = nan", "load.rate_per_s NaN"),
+            ("network = { emulated = false, rtt_ms = 5 }", "network.emulated is false"),
+            ("network = { regions = ['a', 'b'], rtt_matrix_ms = [[1]] }", "needs 2 rows"),
+            ("faults = [{ kind = 'kil', start_s = 1, targets = 1 }]", "unknown variant `kil`"),
+            (
+                "faults = [{ kind = 'pause', start_s = 1, targets = 1, disk = 'empty' }]",
+                "unknown field `disk`",
+            ),
+            ("faults = [{ kind = 'kill', start_s = 61, targets = 1 }]", "faults.0.start_s 61"),
+            ("faults = [{ kind = 'kill', start_s = 1, targets = 'leeder' }]", "leeder"),
+        ] {
+            let error = format!("{:#}", Scenario::from_toml(text, &[]).unwrap_err());
+            assert!(error.contains(expected), "{text}: {error}");
+        }
+    }
+
+    #[test]
+    fn applies_overrides_and_the_time_scale_to_a_file_with_bom_and_crlf() {
+        let text = "\u{feff}replicas = 40\r\n[[faults]]\r\nkind = 'pause'\r\nstart_s = 10\r\ntargets = 1\r\n";
+        let overrides = [
+            "replicas=13",
+            "network.loss_percent=1",
+            "faults.0.start_s=20",
+            "storage=tmpfs",
+            "time_scale=0.5",
+        ];
+        let scenario = Scenario::from_toml(text, &overrides.map(String::from)).unwrap();
+        assert_eq!((scenario.get_member_count(0), scenario.network.loss_percent), (13, 1.0));
+        assert_eq!(
+            (scenario.duration_s, scenario.faults[0].start_s, scenario.storage),
+            (30.0, 10.0, Storage::Tmpfs)
+        );
+        let error = format!("{:#}", Scenario::from_toml(text, &["network.los=1".into()]).unwrap_err());
+        assert!(error.contains("--set network.los=1") && error.contains("unknown field `los`"), "{error}");
+    }
+}
