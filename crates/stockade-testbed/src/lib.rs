@@ -2,9 +2,12 @@
 
 pub mod adversary;
 pub mod clock;
+pub mod commands;
 pub mod emulator;
 pub mod histogram;
+pub mod inventory;
 pub mod measurements;
 pub mod ports;
 pub mod report;
+pub mod runner;
 pub mod scenario;

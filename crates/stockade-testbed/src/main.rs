@@ -1,5 +1,33 @@
-//! Command line of the testbed.
+//! The `stockade-testbed` command line. Results go to standard output; progress and errors go to standard error.
 
-fn main() -> anyhow::Result<()> {
-    stockade_testbed::emulator::serve_standard_streams()
+use std::process::ExitCode;
+
+use clap::Parser;
+use stockade_testbed::{commands, emulator};
+
+const ERROR_EXIT_CODE: u8 = 2;
+
+/// Checks Stockade's promises from outside, with real replica processes.
+#[derive(Parser)]
+#[command(version, after_help = "Example:\n  stockade-testbed run scenarios/ci.toml --report ci.json")]
+enum Command {
+    Run(commands::RunArguments),
+    Merge(commands::MergeArguments),
+    Placement(commands::PlacementArguments),
+    /// The link emulator, which `run` starts and controls through standard input
+    #[command(hide = true)]
+    Emulate,
+}
+
+fn main() -> ExitCode {
+    let result = match Command::parse() {
+        Command::Run(arguments) => commands::run_scenario(&arguments),
+        Command::Merge(arguments) => commands::merge_measurements(&arguments),
+        Command::Placement(arguments) => commands::print_placement(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Emulate => emulator::serve_standard_streams().map(|()| ExitCode::SUCCESS),
+    };
+    result.unwrap_or_else(|error| {
+        eprintln!("error: {error:#}");
+        ERROR_EXIT_CODE.into()
+    })
 }

@@ -129,6 +129,8 @@ pub struct LoadBin {
     pub busy_count: u64,
     /// Those messages that ended with neither a receipt nor an explicit refusal.
     pub unanswered_count: u64,
+    /// Those messages whose first receipt came from another replica, after a duplicate, a hedge or a failover.
+    pub redirected_count: u64,
     /// Receipts that were verified during the bin, whenever their messages were scheduled.
     pub saved_count: u64,
 }
@@ -177,6 +179,7 @@ impl LoadBin {
         self.latency.add_histogram(&other.latency);
         self.busy_count += other.busy_count;
         self.unanswered_count += other.unanswered_count;
+        self.redirected_count += other.redirected_count;
         self.saved_count += other.saved_count;
     }
 }

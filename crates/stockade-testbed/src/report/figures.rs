@@ -54,6 +54,8 @@ pub struct Figures {
     /// Messages that got neither a receipt nor an explicit refusal.
     pub unanswered_count: u64,
     pub busy_count: u64,
+    /// Messages whose first receipt came from a replica other than their entry replica.
+    pub redirected_count: u64,
     /// The mean over the running honest replicas.
     pub cpu_cores_per_replica: f64,
     pub peak_rss_bytes: u64,
@@ -110,6 +112,7 @@ impl Figures {
             unsaved_count: latency.get_count() - latency.get_finite_count(),
             unanswered_count: load.unanswered_count,
             busy_count: load.busy_count,
+            redirected_count: load.redirected_count,
             cpu_cores_per_replica: resources.cpu_ms as f64 / 1000.0 / running_s,
             peak_rss_bytes: resources.rss_bytes,
             peak_peer_bytes_per_s: resources.peer_bytes_per_s,

@@ -4,8 +4,8 @@ use super::{Figures, GroupReport, Report, RunReport};
 
 /// Longer lists are cut in the tables; the JSON report has all of them.
 const MAX_LIST_ROWS: usize = 40;
-const FIGURE_HEADERS: [&str; 8] =
-    ["saved/s", "p50 ms", "p99 ms", "busy", "unsaved", "cores", "RSS MiB", "peer kB/s"];
+const FIGURE_HEADERS: [&str; 9] =
+    ["saved/s", "p50 ms", "p99 ms", "busy", "unsaved", "redirected", "cores", "RSS MiB", "peer kB/s"];
 
 pub(super) struct Table {
     pub title: &'static str,
@@ -22,6 +22,7 @@ fn format_figures(labels: Vec<String>, figures: &Figures) -> Vec<String> {
         format!("{:.1}", figures.p99_ms),
         figures.busy_count.to_string(),
         figures.unsaved_count.to_string(),
+        figures.redirected_count.to_string(),
         format!("{:.3}", figures.cpu_cores_per_replica),
         format!("{:.0}", figures.peak_rss_bytes as f64 / f64::from(1 << 20)),
         (figures.peak_peer_bytes_per_s / 1000).to_string(),

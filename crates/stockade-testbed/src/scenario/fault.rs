@@ -60,7 +60,8 @@ pub enum FaultKind {
     ClockOffset { offset_s: f64 },
     /// Has the other members approve the removal of the targets and, after `duration_s`, their reinstatement.
     RemoveMember {},
-    /// Kills the targets, and has the other members approve a new key for each, which starts with an empty disk.
+    /// Kills the targets. After `duration_s` the other members approve a new key for each, which starts with an
+    /// empty disk.
     ReplaceMember {},
     /// Marks an interval in which something other than the runner disturbs the targets.
     External {},
@@ -146,7 +147,10 @@ impl Fault {
         let needs_duration = self.get_disk() != Disk::Intact
             || matches!(
                 self.kind,
-                FaultKind::Restart { .. } | FaultKind::RollingRestart {} | FaultKind::External {}
+                FaultKind::Restart { .. }
+                    | FaultKind::ReplaceMember {}
+                    | FaultKind::RollingRestart {}
+                    | FaultKind::External {}
             );
         ensure!(self.duration_s.is_some() || !needs_duration, "{kind} needs duration_s");
         let needs_emulator = matches!(self.kind, FaultKind::Partition { .. } | FaultKind::Delay { .. });

@@ -22,7 +22,7 @@ pub struct Load {
     pub client_skew: f64,
     /// Share of the messages that are also sent to a second replica.
     pub duplicate_percent: f64,
-    /// A client gives a message up after this time. It is also the message's lifetime.
+    /// A client gives a message up after this time. The message expires after three quarters of it.
     pub timeout_s: f64,
     /// Payload that is saved before the run starts.
     pub preload_bytes: u64,

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use stockade_types::{Digest, MAX_MEMBERS, MIN_MEMBERS, Parameters};
 
 pub use expectations::{Expectations, Validity};
-pub use fault::{Disk, Fault, FaultKind};
+pub use fault::{Direction, Disk, Fault, FaultKind};
 pub use load::{Load, LoadPhase};
 pub use overrides::merge_tables;
 pub use selector::{GroupLayout, OneOrMany, Selection};

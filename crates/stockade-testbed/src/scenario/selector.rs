@@ -3,7 +3,7 @@
 use std::{fmt, marker::PhantomData};
 
 use anyhow::{Context, bail, ensure};
-use rand::{SeedableRng, rngs::SmallRng, seq::SliceRandom};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 use serde::{Deserialize, Deserializer, Serialize, de};
 use stockade_types::{MemberSet, ReplicaId, Thresholds};
 
@@ -109,7 +109,7 @@ impl GroupLayout {
         layout.entries =
             layout.select_initially(&scenario.load.entries).context("load.entries")?.iter().collect();
         ensure!(!layout.entries.is_empty(), "load.entries selects no member");
-        layout.entries.shuffle(&mut SmallRng::from_seed(scenario.derive_seed("entries", group, 0)));
+        layout.entries.shuffle(&mut Xoshiro256PlusPlus::from_seed(scenario.derive_seed("entries", group, 0)));
         Ok(layout)
     }
 

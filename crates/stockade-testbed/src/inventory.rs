@@ -1,0 +1,132 @@
+//! A host inventory, and the placement of a scenario's replicas that every host derives from it.
+//!
+//! Invariant: the members of a group are on distinct hosts, and the hosts' replica counts differ by at most one.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::Path,
+};
+
+use anyhow::{Context, bail, ensure};
+use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+
+use crate::scenario::Scenario;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Host {
+    pub name: String,
+    /// An IPv4 address or a host name, by which the other hosts reach it.
+    pub address: String,
+    pub region: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Inventory {
+    pub hosts: Vec<Host>,
+}
+
+/// Where one member runs.
+#[derive(Clone, Debug)]
+pub struct Assignment {
+    pub host: Host,
+    /// UDP for peers, and TCP for clients.
+    pub port: u16,
+}
+
+impl Inventory {
+    pub fn read_from(path: &Path) -> anyhow::Result<Self> {
+        let read_inventory = || Self::from_text(&std::fs::read_to_string(path)?);
+        read_inventory().with_context(|| format!("inventory {}", path.display()))
+    }
+
+    /// Parses lines of `NAME [ADDRESS [REGION]]`. A `#` starts a comment.
+    pub fn from_text(text: &str) -> anyhow::Result<Self> {
+        let (mut hosts, mut seen) = (Vec::new(), BTreeSet::new());
+        for (line, number) in text.trim_start_matches('\u{feff}').lines().zip(1..) {
+            let fields: Vec<_> = line.split('#').next().unwrap_or_default().split_whitespace().collect();
+            let (name, address, region) = match fields[..] {
+                [] => continue,
+                [name] => (name, name, "main"),
+                [name, address] => (name, address, "main"),
+                [name, address, region] => (name, address, region),
+                _ => bail!("line {number} has {} fields; expected NAME [ADDRESS [REGION]]", fields.len()),
+            };
+            for (field, value) in [("name", name), ("address", address)] {
+                ensure!(
+                    value.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-_".contains(&byte)),
+                    "line {number}: {field} {value:?} has a character other than letters, digits, '.', '-' and '_'"
+                );
+                ensure!(
+                    seen.insert((field, value.to_ascii_lowercase())),
+                    "line {number}: {field} {value} is repeated"
+                );
+            }
+            hosts.push(Host { name: name.into(), address: address.into(), region: region.into() });
+        }
+        Ok(Self { hosts })
+    }
+
+    /// Returns the assignment of each member of each group. Consecutive members are in different regions.
+    pub fn assign_members(
+        &self,
+        scenario: &Scenario,
+        base_port: u16,
+    ) -> anyhow::Result<Vec<Vec<Assignment>>> {
+        let mut regions = BTreeMap::<_, Vec<_>>::new();
+        self.hosts.iter().for_each(|host| regions.entry(&host.region).or_default().push(host));
+        let mut random = Xoshiro256PlusPlus::from_seed(scenario.derive_seed("placement", 0, 0));
+        let mut ranked_hosts = Vec::new();
+        for hosts in regions.values_mut() {
+            hosts.sort_by_key(|host| &host.name);
+            hosts.shuffle(&mut random);
+            // The rank spreads each region evenly over the order, whatever its size.
+            ranked_hosts
+                .extend(hosts.iter().enumerate().map(|(index, &host)| ((index << 20) / hosts.len(), host)));
+        }
+        ranked_hosts.sort_by_key(|&(rank, _)| rank);
+        let mut free_slots = (base_port..=u16::MAX).flat_map(|port| {
+            ranked_hosts.iter().map(move |&(_, host)| Assignment { host: host.clone(), port })
+        });
+        let assign_group = |group| {
+            let (member_count, host_count) = (scenario.get_member_count(group), self.hosts.len());
+            ensure!(
+                member_count <= host_count,
+                "group {group} needs {member_count} distinct hosts, but the inventory has {host_count}"
+            );
+            let members: Vec<_> = free_slots.by_ref().take(member_count).collect();
+            ensure!(members.len() == member_count, "base_port {base_port} leaves too few ports");
+            Ok(members)
+        };
+        (0..scenario.groups).map(assign_group).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn spreads_each_group_over_distinct_hosts_and_all_regions() {
+        let text: String =
+            (0..45).map(|index| format!("h{index} 10.0.0.{index} r{}\r\n", index / 15)).collect();
+        let scenario = Scenario::from_toml("groups = 9\nreplicas = [13, 40]", &[]).unwrap();
+        let groups = Inventory::from_text(&text).unwrap().assign_members(&scenario, 9000).unwrap();
+        let addresses: BTreeSet<_> =
+            groups.iter().flatten().map(|member| (&member.host.name, member.port)).collect();
+        assert_eq!(addresses.len(), 5 * 13 + 4 * 40);
+        assert!(addresses.iter().all(|&(_, port)| port < 9005));
+        for members in &groups {
+            assert_eq!(
+                members.iter().map(|member| &member.host.name).collect::<BTreeSet<_>>().len(),
+                members.len()
+            );
+            assert!(
+                members.iter().filter(|member| member.host.region == "r1").count()
+                    <= members.len().div_ceil(3)
+            );
+        }
+        assert!(
+            Inventory::from_text("a\nA b").unwrap_err().to_string().contains("line 2: name A is repeated")
+        );
+    }
+}

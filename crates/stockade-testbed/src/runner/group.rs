@@ -1,0 +1,263 @@
+//! One group's share of a run on this host: its files, processes and measurements.
+
+use std::{
+    collections::BTreeMap,
+    fs,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use serde::Deserialize;
+use stockade_client::{Client, ClientConfig};
+use stockade_node::{NodeConfig, initialize_replica, write_group_file, write_key_file};
+use stockade_types::{Digest, Epoch, EpochChain, FORMAT_VERSION, GroupFile, Member, MemberSet, ReplicaId};
+
+use super::{
+    POLL_INTERVAL, Run, Timeline, disk, faults, hostile, load::LoadRecorder, lock, members::derive_key,
+    placement::GroupPlacement, process::ReplicaProcess, records, resume,
+};
+use crate::{
+    emulator::MAX_UDP_PAYLOAD_BYTES,
+    measurements::{GroupMeasurements, MemberState, Promise, ReplicaMeasurements, ResourceBin, RunKind},
+    scenario::{Scenario, merge_tables},
+};
+
+pub(super) struct Group {
+    pub run: Arc<Run>,
+    pub placement: GroupPlacement,
+    pub directory: PathBuf,
+    /// The members that misbehave in this run.
+    pub hostile: MemberSet,
+    /// The members on this host.
+    pub replicas: BTreeMap<ReplicaId, Arc<ReplicaProcess>>,
+    /// For status requests and probes. The load has its own clients.
+    pub client: Client,
+    /// The leader of the newest (epoch, view) that a local honest replica reported.
+    pub leader: Mutex<((u64, u64), ReplicaId)>,
+    pub load: Mutex<LoadRecorder>,
+    /// Without the load, which [`Self::copy_measurements`] adds.
+    pub measurements: Mutex<GroupMeasurements>,
+    /// Held during a membership change.
+    pub membership_lock: tokio::sync::Mutex<()>,
+    /// By second and replica.
+    pub samples: Mutex<BTreeMap<(u64, ReplicaId), records::Sample>>,
+}
+
+/// The fields of `GET /v1/status` that the runner uses.
+#[derive(Deserialize)]
+pub(super) struct Status {
+    pub is_ready: bool,
+    pub epoch: u64,
+    pub view: u64,
+    pub leader: ReplicaId,
+    pub message_count: u64,
+    pub members: Vec<records::MemberStatus>,
+}
+
+fn create_genesis(run: &Run, placement: &GroupPlacement) -> Epoch {
+    let (scenario, group) = (&run.scenario, placement.index);
+    let members = placement.layout.members.iter().zip(&placement.members).map(|(replica, member)| Member {
+        replica,
+        public_key: derive_key(run, group, replica, 0).get_public_key(),
+        peer_address: member.peer_address.clone(),
+        api_address: member.api_address.clone(),
+        incarnation: 0,
+        rejoin_nonce: None,
+    });
+    // Each run has its own group id, so a process of an earlier run cannot join it.
+    let run_id = run.options.fleet.as_ref().map_or_else(rand::random, |fleet| fleet.start_unix_ms);
+    Epoch {
+        format_version: FORMAT_VERSION,
+        name: format!("testbed-{group}"),
+        number: 0,
+        previous: Digest::of_value("stockade/testbed-run", &run_id),
+        leader_order: placement.layout.leader_order.clone(),
+        parameters: scenario.parameters.clone(),
+        members: members.collect(),
+    }
+}
+
+fn apply_config_overrides(scenario: &Scenario, mut config: NodeConfig) -> anyhow::Result<NodeConfig> {
+    for key in [
+        "group_id",
+        "replica",
+        "group_file",
+        "key_file",
+        "data_directory",
+        "peer_listen_address",
+        "api_listen_address",
+    ] {
+        anyhow::ensure!(!scenario.config.contains_key(key), "config.{key} is chosen by the runner");
+    }
+    config.transport.max_udp_payload_bytes =
+        scenario.network.emulated.then_some(MAX_UDP_PAYLOAD_BYTES as u16);
+    let mut table = toml::Table::try_from(config)?;
+    merge_tables(&mut table, &scenario.config);
+    NodeConfig::from_toml(&table.to_string()).context("the scenario's [config] table")
+}
+
+impl Group {
+    /// Writes the files of the local members. A resumed run keeps those that exist.
+    pub fn create(run: Arc<Run>, placement: GroupPlacement) -> anyhow::Result<Self> {
+        let (scenario, layout) = (&run.scenario, &placement.layout);
+        let directory = run.directory.path.join(format!("group-{}", placement.index));
+        let group_file = GroupFile { epochs: EpochChain::from_genesis(create_genesis(&run, &placement))? };
+        if !directory.join("group.toml").exists() {
+            write_group_file(&directory.join("group.toml"), &group_file)?;
+        }
+        let hostile = if run.kind == RunKind::Baseline { MemberSet::EMPTY } else { layout.hostile };
+        let mut measurements = GroupMeasurements {
+            member_count: layout.members.len(),
+            hostile: layout.hostile.iter().collect(),
+            ..Default::default()
+        };
+        let mut replicas = BTreeMap::new();
+        for (id, member) in layout.members.iter().zip(&placement.members) {
+            let Some(address) = member.listen_address else { continue };
+            let config = apply_config_overrides(
+                scenario,
+                NodeConfig::new(group_file.epochs.get_group_id(), id, address, address),
+            )?;
+            let replica = ReplicaProcess::new(
+                id,
+                directory.join(format!("replica-{id}")),
+                run.options.stockade_binary.clone().into(),
+            );
+            if !replica.get_config_path().exists() {
+                write_key_file(
+                    &replica.directory.join(&config.key_file),
+                    &derive_key(&run, placement.index, id, 0),
+                )?;
+                initialize_replica(&replica.get_config_path(), &config)?;
+                if run.is_resumed {
+                    // This key may have signed on a disk that is gone, so it must not get a voting disk.
+                    disk::empty_directory(&replica.get_data_directory())?;
+                }
+            }
+            let limit = scenario
+                .expect
+                .max_peer_bytes_per_s
+                .unwrap_or(config.peer_bytes_per_s.saturating_add(config.peer_bytes_per_s / 10));
+            let bins = vec![ResourceBin::default(); run.bin_edges_s.len() - 1];
+            let measured = ReplicaMeasurements { bins, peer_bytes_per_s_limit: limit, ..Default::default() };
+            measurements.replicas.insert(id, (!hostile.contains(id)).then_some(measured));
+            replicas.insert(id, Arc::new(replica));
+        }
+        let group = Self {
+            client: Client::new(group_file.epochs, ClientConfig::default()),
+            leader: Mutex::new(((0, 0), layout.leader_order[0])),
+            load: Mutex::new(LoadRecorder::new(run.bin_edges_s.clone())),
+            measurements: Mutex::new(measurements),
+            samples: Mutex::default(),
+            membership_lock: tokio::sync::Mutex::default(),
+            run,
+            placement,
+            directory,
+            hostile,
+            replicas,
+        };
+        faults::prepare_faults(&group)?;
+        records::open_records(&group)?;
+        resume::restore_state(&group)?;
+        Ok(group)
+    }
+
+    pub fn iter_honest_replicas(&self) -> impl Iterator<Item = &Arc<ReplicaProcess>> {
+        self.replicas.values().filter(|replica| !self.hostile.contains(replica.id))
+    }
+
+    pub fn record_violation(&self, promise: Promise, message: String) {
+        eprintln!("{}: group {}: {message}", self.run.kind, self.placement.index);
+        lock(&self.measurements).violations.push((promise, message));
+    }
+
+    /// Changes the measurements of `id`, unless it is hostile or on another host.
+    pub fn update_replica(&self, id: ReplicaId, update: impl FnOnce(&mut ReplicaMeasurements)) {
+        lock(&self.measurements).replicas.get_mut(&id).and_then(Option::as_mut).map(update);
+    }
+
+    pub fn copy_measurements(&self) -> GroupMeasurements {
+        let mut measurements = lock(&self.measurements).clone();
+        let recorder = lock(&self.load);
+        measurements.load = recorder.measurements.clone();
+        measurements
+            .violations
+            .extend(recorder.conflict.clone().map(|message| (Promise::Durability, message)));
+        measurements
+    }
+
+    /// Asks the honest replica `id` for its status, and notes its leader and sanctions.
+    pub async fn fetch_status(&self, id: ReplicaId) -> anyhow::Result<Status> {
+        let mut status: Status =
+            serde_json::from_value(self.client.get_status(id).await?).context("malformed status")?;
+        status.members.retain(|member| member.state != MemberState::Active);
+        let (mut measurements, mut leader) = (lock(&self.measurements), lock(&self.leader));
+        status.members.iter().for_each(|member| measurements.record_state(member.replica, member.state));
+        measurements.record_view(status.epoch, status.view);
+        if (status.epoch, status.view) >= leader.0 {
+            *leader = ((status.epoch, status.view), status.leader);
+        }
+        Ok(status)
+    }
+
+    /// Waits until `replica` is a caught-up voter whose log has at least `message_count` messages.
+    pub async fn wait_until_ready(
+        &self,
+        replica: &ReplicaProcess,
+        message_count: u64,
+        deadline: Instant,
+    ) -> anyhow::Result<()> {
+        loop {
+            if let Some(description) = replica.poll_unexpected_exit()? {
+                bail!(description);
+            }
+            let cause = match self.fetch_status(replica.id).await {
+                Ok(status) if status.is_ready && status.message_count >= message_count => return Ok(()),
+                Ok(status) => format!(
+                    "is_ready is {}, with {} of {message_count} messages",
+                    status.is_ready, status.message_count
+                ),
+                Err(error) => format!("{error:#}"),
+            };
+            anyhow::ensure!(
+                Instant::now() < deadline && replica.is_active(),
+                "replica {} did not become ready: {cause}",
+                replica.id
+            );
+            tokio::time::sleep(2 * POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn wait_until_all_ready(&self, timeout_s: f64) -> anyhow::Result<()> {
+        let deadline = Instant::now() + Duration::from_secs_f64(timeout_s.max(0.0));
+        for replica in self.iter_honest_replicas() {
+            self.wait_until_ready(replica, 0, deadline).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes the last measurements, and completes the records.
+    pub async fn finish(&self, timeline: Timeline) -> anyhow::Result<()> {
+        hostile::collect_results(self).await?;
+        for replica in self.iter_honest_replicas() {
+            let disk_bytes = disk::measure_disk_bytes(&replica.get_data_directory())?;
+            let log_bytes = fs::metadata(replica.get_log_path())?.len();
+            self.update_replica(replica.id, |measured| {
+                (measured.disk_bytes, measured.log_bytes) = (disk_bytes, log_bytes)
+            });
+        }
+        records::finish_records(self, timeline)
+    }
+
+    pub fn copy_logs(&self) -> anyhow::Result<()> {
+        let Some(logs_directory) = &self.run.options.logs_directory else { return Ok(()) };
+        let directory = logs_directory.join(format!("{}/group-{}", self.run.kind, self.placement.index));
+        fs::create_dir_all(&directory)?;
+        for replica in self.replicas.values().filter(|replica| replica.get_log_path().exists()) {
+            fs::copy(replica.get_log_path(), directory.join(format!("replica-{}.log", replica.id)))?;
+        }
+        Ok(())
+    }
+}

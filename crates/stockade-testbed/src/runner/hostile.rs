@@ -1,0 +1,118 @@
+//! Starts the hostile members of a run, silences them, and collects what they achieved.
+
+use std::{ffi::OsString, fs};
+
+use anyhow::Context;
+use nix::sys::signal::Signal;
+
+use super::{Run, Timeline, group::Group, lock, process::ReplicaProcess};
+use crate::{
+    adversary::plan::{AdversaryPlan, PlannedStrategy},
+    measurements::RunKind,
+    scenario::Strategy,
+};
+
+/// The `end_s` of a strategy that has none; later than the end of any run.
+const UNLIMITED_END_S: f64 = 1e6;
+
+pub(super) fn needs_adversary(run: &Run) -> bool {
+    run.kind == RunKind::Attack && !run.scenario.get_strategies().iter().all(Strategy::is_silent)
+}
+
+fn is_always_silent(run: &Run) -> bool {
+    let is_permanent =
+        |strategy: &Strategy| strategy.is_silent() && strategy.start_s == 0.0 && strategy.end_s.is_none();
+    run.kind == RunKind::Control || run.scenario.get_strategies().iter().any(is_permanent)
+}
+
+fn iter_hostile_replicas(group: &Group) -> impl Iterator<Item = &ReplicaProcess> {
+    group.replicas.values().map(AsRef::as_ref).filter(|replica| group.hostile.contains(replica.id))
+}
+
+/// Returns whether a fault may start the process of `replica`.
+pub(super) fn may_run(group: &Group, replica: &ReplicaProcess) -> bool {
+    !(group.hostile.contains(replica.id) && is_always_silent(&group.run))
+}
+
+fn create_plan(group: &Group, start_unix_ms: u64) -> anyhow::Result<AdversaryPlan> {
+    let scenario = &group.run.scenario;
+    let strategies =
+        scenario.get_strategies().iter().filter(|strategy| !strategy.is_silent()).map(|strategy| {
+            let targets = group.placement.layout.select_initially(&strategy.targets);
+            anyhow::Ok(PlannedStrategy {
+                name: strategy.name.clone(),
+                start_s: strategy.start_s,
+                end_s: strategy.end_s.unwrap_or(UNLIMITED_END_S),
+                targets: targets
+                    .with_context(|| format!("targets of strategy {}", strategy.name))?
+                    .iter()
+                    .collect(),
+                votes: strategy.votes,
+                parameters: strategy.parameters.clone(),
+            })
+        });
+    let (colluders, strategies) = (group.hostile.iter().collect(), strategies.collect::<Result<_, _>>()?);
+    Ok(AdversaryPlan { seed: scenario.seed, start_unix_ms, colluders, strategies })
+}
+
+/// A member that is always silent is not started, and one that is only silent at times is an ordinary replica.
+pub(super) fn start_hostile_members(group: &Group, start_unix_ms: Option<u64>) -> anyhow::Result<()> {
+    for replica in iter_hostile_replicas(group).filter(|replica| may_run(group, replica)) {
+        if let Some(start_unix_ms) = start_unix_ms.filter(|_| needs_adversary(&group.run)) {
+            let (plan_path, result_path) =
+                (replica.directory.join("plan.json"), replica.directory.join("result.json"));
+            fs::write(&plan_path, serde_json::to_vec(&create_plan(group, start_unix_ms)?)?)?;
+            let options =
+                [("--config", replica.get_config_path()), ("--plan", plan_path), ("--result", result_path)];
+            let options = options.into_iter().flat_map(|(name, path)| [OsString::from(name), path.into()]);
+            replica.set_command_line(
+                [group.run.options.testbed_binary.clone().into(), "adversary".into()]
+                    .into_iter()
+                    .chain(options)
+                    .collect(),
+            );
+        }
+        replica.start()?;
+    }
+    Ok(())
+}
+
+/// Pauses the hostile members during each timed `silent` strategy.
+pub(super) async fn apply_silence(group: &Group, timeline: Timeline) -> anyhow::Result<()> {
+    let scenario = &group.run.scenario;
+    let intervals: Vec<_> = (scenario.get_strategies().iter().filter(|strategy| strategy.is_silent()))
+        .map(|strategy| strategy.start_s..strategy.end_s.unwrap_or(UNLIMITED_END_S))
+        .collect();
+    let mut edges_s: Vec<_> = intervals.iter().flat_map(|interval| [interval.start, interval.end]).collect();
+    edges_s.sort_by(f64::total_cmp);
+    for edge_s in edges_s.into_iter().filter(|&edge_s| edge_s <= scenario.duration_s) {
+        timeline.sleep_until(edge_s).await;
+        let signal = if intervals.iter().any(|interval| interval.contains(&edge_s)) {
+            Signal::SIGSTOP
+        } else {
+            Signal::SIGCONT
+        };
+        iter_hostile_replicas(group).try_for_each(|replica| replica.send_signal(signal))?;
+    }
+    Ok(())
+}
+
+pub(super) async fn collect_results(group: &Group) -> anyhow::Result<()> {
+    if !needs_adversary(&group.run) {
+        return Ok(());
+    }
+    iter_hostile_replicas(group).try_for_each(|replica| replica.send_signal(Signal::SIGTERM))?;
+    for replica in iter_hostile_replicas(group) {
+        replica.stop(Signal::SIGCONT).await?;
+        let read_result =
+            || anyhow::Ok(serde_json::from_slice(&fs::read(replica.directory.join("result.json"))?)?);
+        let mut measurements = lock(&group.measurements);
+        match read_result() {
+            Ok(result) => measurements.adversaries.push(result),
+            Err(error) => {
+                measurements.invalid_causes.push(format!("adversary {} left no result: {error}", replica.id))
+            }
+        }
+    }
+    Ok(())
+}

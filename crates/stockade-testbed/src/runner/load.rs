@@ -1,0 +1,253 @@
+//! Offers the scenario's load for this host's entry replicas, and records each outcome.
+//!
+//! Invariant: a message is attributed to the entry replica that the schedule chose, also if the client turned to
+//! another, so failing over does not hide a slow replica's cost.
+//! Memory: 32 bytes per index up to the greatest one that has a receipt.
+
+use std::{collections::VecDeque, fs::File, sync::Arc, time::Duration};
+
+use anyhow::Context;
+use nix::sys::signal::Signal;
+use rand::{
+    RngExt, SeedableRng,
+    distr::{Distribution, weighted::WeightedIndex},
+    rngs::SmallRng,
+};
+use stockade_client::{
+    Client, ClientConfig, ClientError, ErrorCode, SubmitOptions,
+    load::{MessageOutcome, ScheduledMessage, start_load},
+};
+use stockade_types::{Digest, ReplicaId};
+
+use super::{Timeline, group::Group, lock, records::MessageWriter, resume};
+use crate::{
+    histogram::DurationHistogram,
+    measurements::{LoadBin, LoadMeasurements, find_bin},
+    scenario::Scenario,
+};
+
+/// Clients connect this long before the first message.
+const CONNECT_LEAD_S: f64 = 0.4;
+const PRELOAD_MESSAGE_BYTES: usize = 16 << 10;
+const PRELOAD_WINDOW_MESSAGES: usize = 512;
+
+#[derive(Default)]
+pub(super) struct LoadRecorder {
+    bin_edges_s: Vec<u64>,
+    pub measurements: LoadMeasurements,
+    pub generator_lag: DurationHistogram,
+    /// The message id of each index that has a receipt, and [`Digest::ZERO`] for the others.
+    pub receipts: Vec<Digest>,
+    /// Messages that the group declared to be expired, and so never saved.
+    pub expired_ids: Vec<Digest>,
+    /// Describes the first pair of receipts that share an index.
+    pub conflict: Option<String>,
+    /// Outcomes since the last progress line.
+    pub progress: LoadBin,
+    pub message_writer: Option<MessageWriter>,
+    pub receipt_journal: Option<File>,
+    /// The first failure to write a record.
+    pub write_error: Option<std::io::Error>,
+}
+
+impl LoadRecorder {
+    pub fn new(bin_edges_s: Vec<u64>) -> Self {
+        Self { bin_edges_s, ..Self::default() }
+    }
+
+    /// `index` comes from a verified receipt, so it is bounded by the length of the log.
+    pub fn record_receipt(&mut self, index: u64, message_id: Digest) {
+        self.measurements.end_index = self.measurements.end_index.max(index + 1);
+        self.receipts.resize(self.measurements.end_index as usize, Digest::ZERO);
+        let previous_id = std::mem::replace(&mut self.receipts[index as usize], message_id);
+        if previous_id != Digest::ZERO && previous_id != message_id {
+            self.conflict.get_or_insert_with(|| {
+                format!("messages {previous_id} and {message_id} both have a receipt for index {index}")
+            });
+        }
+        if let Some(Err(error)) =
+            self.receipt_journal.as_mut().map(|journal| resume::append_receipt(journal, index, message_id))
+        {
+            self.write_error.get_or_insert(error);
+        }
+    }
+
+    fn get_bin(&mut self, entry: ReplicaId, time_s: f64) -> Option<&mut LoadBin> {
+        let (index, bin_count) = (find_bin(&self.bin_edges_s, time_s as u64)?, self.bin_edges_s.len() - 1);
+        self.measurements
+            .entries
+            .entry(entry)
+            .or_insert_with(|| vec![LoadBin::default(); bin_count])
+            .get_mut(index)
+    }
+
+    fn record_outcome(&mut self, scheduled_s: f64, message: &MessageOutcome) {
+        let (outcome, entry) =
+            (&message.outcome, message.scheduled.entry.expect("the schedule names each entry"));
+        let completed_s = scheduled_s + message.latency.as_secs_f64();
+        let count_outcome = |bin: &mut LoadBin| {
+            bin.busy_count +=
+                outcome.refusals.iter().filter(|(_, code)| *code == ErrorCode::Busy).count() as u64;
+            bin.redirected_count +=
+                u64::from(outcome.result.as_ref().is_ok_and(|saved| saved.replica != entry));
+            match &outcome.result {
+                Ok(_) => bin.latency.record_us(message.latency.as_micros() as u64),
+                Err(error) => {
+                    bin.latency.record_infinite();
+                    bin.unanswered_count += u64::from(!matches!(error, ClientError::Busy { .. }));
+                }
+            }
+        };
+        count_outcome(&mut self.progress);
+        self.get_bin(entry, scheduled_s).map(count_outcome);
+        self.generator_lag.record_us(message.lateness.as_micros() as u64);
+        match &outcome.result {
+            Ok(saved) => {
+                self.record_receipt(saved.index, saved.message_id);
+                self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
+                self.get_bin(entry, completed_s).into_iter().for_each(|bin| bin.saved_count += 1);
+            }
+            Err(ClientError::Expired { message_id, .. }) => self.expired_ids.push(*message_id),
+            Err(_) => {}
+        }
+        if let Some(Err(error)) = self
+            .message_writer
+            .as_mut()
+            .map(|writer| writer.write_message(entry, scheduled_s, completed_s, outcome))
+        {
+            self.write_error.get_or_insert(error);
+        }
+    }
+}
+
+fn compute_zipf_shares(count: usize, exponent: f64) -> Vec<f64> {
+    let weights = || (1..=count).map(|rank| (rank as f64).powf(-exponent));
+    let total: f64 = weights().sum();
+    weights().map(|weight| weight / total).collect()
+}
+
+/// Returns Poisson arrivals from `origin_s` on, with offsets relative to it. `entries` has each entry replica's
+/// share of the group's rate, and must not be empty.
+fn create_schedule(
+    scenario: &Scenario,
+    entries: Vec<(ReplicaId, f64)>,
+    seed: [u8; 32],
+    origin_s: f64,
+) -> anyhow::Result<impl Iterator<Item = ScheduledMessage> + use<>> {
+    let (load, duration_s, mut random) =
+        (scenario.load.clone(), scenario.duration_s, SmallRng::from_seed(seed));
+    let entry_indexes = WeightedIndex::new(entries.iter().map(|&(_, share)| share))?;
+    let size_indexes = WeightedIndex::new(load.sizes.iter().map(|size| size.weight))?;
+    let (share, mut time_s) = (entry_indexes.total_weight(), origin_s.max(0.0));
+    Ok(std::iter::from_fn(move || {
+        while time_s < duration_s {
+            let (rate_per_s, next_change_s) = load.get_rate_at(time_s);
+            let arrival_s = time_s - (1.0 - random.random::<f64>()).ln() / (rate_per_s * share);
+            // Arrivals are memoryless, so the draw starts again where the rate changes.
+            time_s = arrival_s.min(next_change_s);
+            if arrival_s < next_change_s.min(duration_s) {
+                return Some(ScheduledMessage {
+                    offset: Duration::from_secs_f64(time_s - origin_s),
+                    entry: Some(entries[entry_indexes.sample(&mut random)].0),
+                    payload_bytes: load.sizes[size_indexes.sample(&mut random)].bytes,
+                    duplicate_count: random.random_bool(load.duplicate_percent / 100.0).into(),
+                });
+            }
+        }
+        None
+    }))
+}
+
+/// Returns once every message has its outcome.
+pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow::Result<()> {
+    let (scenario, entries) = (&group.run.scenario, &group.placement.layout.entries);
+    let shares = entries.iter().copied().zip(compute_zipf_shares(entries.len(), scenario.load.entry_skew));
+    let local_shares: Vec<_> = shares.filter(|(id, _)| group.replicas.contains_key(id)).collect();
+    let client_count = if local_shares.is_empty() { 0 } else { scenario.load.client_count };
+    timeline.sleep_until(-CONNECT_LEAD_S).await;
+    let submit_timeout = Duration::from_secs_f64(scenario.load.timeout_s);
+    let config =
+        ClientConfig { submit_timeout, message_lifetime: submit_timeout * 3 / 4, ..ClientConfig::default() };
+    let mut loads = Vec::new();
+    for (index, client_share) in
+        compute_zipf_shares(client_count, scenario.load.client_skew).into_iter().enumerate()
+    {
+        let client = Client::new(group.client.get_epochs(), config.clone());
+        let seed =
+            scenario.derive_seed(&format!("load of {}", local_shares[0].0), group.placement.index, index);
+        let shares = local_shares.iter().map(|&(id, share)| (id, share * client_share)).collect();
+        let (origin_s, group) = (timeline.get_time_s(), group.clone());
+        loads.push(start_load(&client, create_schedule(scenario, shares, seed, origin_s)?, move |message| {
+            lock(&group.load).record_outcome(origin_s + message.scheduled.offset.as_secs_f64(), message);
+        }));
+    }
+    timeline.sleep_until(scenario.duration_s).await;
+    for load in &loads {
+        load.wait_until_finished().await;
+    }
+    lock(&group.load).write_error.take().map_or(Ok(()), Err).context("cannot write the client records")
+}
+
+/// Saves `load.preload_bytes` with all members honest, then stops the hostile ones.
+pub(super) async fn preload_history(group: Arc<Group>) -> anyhow::Result<()> {
+    let scenario = &group.run.scenario;
+    group.replicas.values().try_for_each(|replica| replica.start())?;
+    group.wait_until_all_ready(scenario.settle_s).await?;
+    let client = Client::new(
+        group.client.get_epochs(),
+        ClientConfig { retries_busy: true, ..ClientConfig::default() },
+    );
+    let payload: Vec<u8> = rand::random_iter().take(PRELOAD_MESSAGE_BYTES).collect();
+    let message_count = scenario.load.preload_bytes.div_ceil(PRELOAD_MESSAGE_BYTES as u64);
+    let (mut pending, mut submitted_count) = (VecDeque::new(), 0);
+    for saved_count in 0..message_count {
+        while submitted_count < message_count && pending.len() < PRELOAD_WINDOW_MESSAGES {
+            pending
+                .push_back(client.submit_message(client.create_message(&payload)?, SubmitOptions::default()));
+            submitted_count += 1;
+        }
+        let saved =
+            pending.pop_front().expect("a message is pending").await.context("cannot preload the history")?;
+        lock(&group.load).record_receipt(saved.index, saved.message_id);
+        if saved_count % 8192 == 0 {
+            eprintln!("{}: preloaded {}% of the history", group.run.kind, 100 * saved_count / message_count);
+        }
+    }
+    for replica in group.replicas.values().filter(|replica| group.hostile.contains(replica.id)) {
+        replica.stop(Signal::SIGTERM).await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn schedule_follows_phases_shares_sizes_and_duplicates() {
+        let text = "duration_s = 30
+            [load]
+            rate_per_s = 2000
+            duplicate_percent = 10
+            sizes = [{ bytes = 1, weight = 3 }, { bytes = 2, weight = 1 }]
+            phases = [{ start_s = 10, end_s = 20, rate_multiplier = 0 }, { start_s = 20, end_s = 21, rate_multiplier = 11 }]";
+        let entries = vec![(ReplicaId::from_index(0), 0.4), (ReplicaId::from_index(1), 0.1)];
+        let schedule: Vec<_> =
+            create_schedule(&Scenario::from_toml(text, &[]).unwrap(), entries, [1; 32], -1.0)
+                .unwrap()
+                .collect();
+        let count = |is_counted: fn(&ScheduledMessage) -> bool| {
+            schedule.iter().filter(|message| is_counted(message)).count()
+        };
+        assert_eq!(count(|message| matches!(message.offset.as_secs(), 0 | 11..21 | 31..)), 0);
+        for (actual, expected) in [
+            (schedule.len(), 30_000),
+            (count(|message| message.offset.as_secs() == 21), 11_000),
+            (count(|message| message.entry == Some(ReplicaId::from_index(1))), 6000),
+            (count(|message| message.payload_bytes == 2), 7500),
+            (count(|message| message.duplicate_count == 1), 3000),
+        ] {
+            assert!(actual.abs_diff(expected) < expected / 20, "actual {actual}, expected {expected}");
+        }
+    }
+}

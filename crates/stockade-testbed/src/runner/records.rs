@@ -1,0 +1,211 @@
+//! Writes the records for an independent checker, in the format that `docs/testbed.md` specifies.
+//!
+//! Memory: one digest per distinct block proof.
+
+use std::{
+    collections::HashMap,
+    fs::{self, File},
+    io::{self, BufWriter, Write},
+    path::PathBuf,
+    sync::Arc,
+};
+
+use anyhow::{Context, ensure};
+use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
+use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
+use stockade_client::{ClientError, ErrorCode, SubmitOutcome, proto::encode_digests};
+use stockade_types::{BlockProof, Digest, ReplicaId, encode};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+
+use super::{Timeline, audit::list_audited_replicas, group::Group, lock};
+use crate::{measurements::MemberState, report::get_stable_intervals};
+
+const BUFFER_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct MemberStatus {
+    pub replica: ReplicaId,
+    pub state: MemberState,
+}
+
+#[derive(Default, Serialize)]
+pub(super) struct Sample {
+    pub rss_bytes: u64,
+    pub cpu_cores: f64,
+    pub peer_bytes_per_s: Option<u64>,
+    pub sanctioned: Option<Vec<MemberStatus>>,
+}
+
+pub(super) struct MessageWriter {
+    messages: BufWriter<File>,
+    proofs: BufWriter<File>,
+    proof_keys: HashMap<Digest, usize>,
+    /// Consecutive messages mostly share a proof, which then is not encoded again.
+    last_proof: Option<(Arc<BlockProof>, usize)>,
+}
+
+fn write_line(writer: &mut impl Write, value: &Value) -> io::Result<()> {
+    serde_json::to_writer(&mut *writer, value)?;
+    writer.write_all(b"\n")
+}
+
+impl MessageWriter {
+    fn store_proof(&mut self, proof: Arc<BlockProof>) -> io::Result<usize> {
+        if let Some((_, key)) = self.last_proof.as_ref().filter(|(last, _)| Arc::ptr_eq(last, &proof)) {
+            return Ok(*key);
+        }
+        let (bytes, new_key) = (encode(&proof), self.proof_keys.len());
+        let key = *self
+            .proof_keys
+            .entry(Digest::of_parts("stockade/testbed-proof", [&bytes[..]]))
+            .or_insert(new_key);
+        if key == new_key {
+            write_line(&mut self.proofs, &json!({"proof": key, "bytes": BASE64.encode(bytes)}))?;
+        }
+        self.last_proof = Some((proof, key));
+        Ok(key)
+    }
+
+    pub fn write_message(
+        &mut self,
+        entry: ReplicaId,
+        scheduled_s: f64,
+        completed_s: f64,
+        outcome: &SubmitOutcome,
+    ) -> io::Result<()> {
+        let refusals = outcome.refusals.iter().map(|&(replica, code)| {
+            (replica, if code == ErrorCode::Unspecified { "connection_failed" } else { code.get_name() })
+        });
+        let replies = refusals.chain(outcome.result.iter().map(|saved| (saved.replica, "saved")));
+        let (code, receipt) = match &outcome.result {
+            Ok(saved) => {
+                let receipt = saved.to_receipt();
+                (
+                    "saved",
+                    json!({"index": saved.index, "path": receipt.inclusion.path, "proof": self.store_proof(receipt.proof)?}),
+                )
+            }
+            Err(ClientError::Busy { .. }) => ("busy", Value::Null),
+            Err(ClientError::Expired { .. }) => ("expired", Value::Null),
+            Err(ClientError::Invalid(_)) => ("invalid", Value::Null),
+            Err(ClientError::TooLarge(_)) => ("too_large", Value::Null),
+            Err(ClientError::Unavailable(_)) => ("unavailable", Value::Null),
+            Err(_) => ("outcome_unknown", Value::Null),
+        };
+        let message = &outcome.message;
+        let line = json!({
+            "message_id": message.get_id(),
+            "nonce": BASE64.encode(message.get_nonce()),
+            "expires_at_ms": message.get_expiry_ms(),
+            "payload": BASE64.encode(message.get_payload()),
+            "entry": entry,
+            "scheduled_s": scheduled_s,
+            "completed_s": completed_s,
+            "outcome": code,
+            "replies": replies.map(|(replica, code)| json!({"replica": replica, "code": code})).collect::<Vec<_>>(),
+            "receipt": receipt,
+        });
+        write_line(&mut self.messages, &line)
+    }
+}
+
+fn get_directory(group: &Group) -> Option<PathBuf> {
+    let directory = group.run.options.records_directory.as_ref()?;
+    Some(directory.join(format!("{}/group-{}", group.run.kind, group.placement.index)))
+}
+
+pub(super) fn open_records(group: &Group) -> anyhow::Result<()> {
+    let Some(directory) = get_directory(group) else { return Ok(()) };
+    ensure!(!directory.exists(), "the records directory {} already exists", directory.display());
+    fs::create_dir_all(&directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    fs::copy(group.directory.join("group.toml"), directory.join("group.toml"))?;
+    let create_writer =
+        |name| File::create(directory.join(name)).map(|file| BufWriter::with_capacity(BUFFER_BYTES, file));
+    lock(&group.load).message_writer = Some(MessageWriter {
+        messages: create_writer("messages.jsonl")?,
+        proofs: create_writer("proofs.jsonl")?,
+        proof_keys: HashMap::new(),
+        last_proof: None,
+    });
+    Ok(())
+}
+
+/// Returns the body of a successful GET. HTTP/1.0 ends it by closing the connection.
+async fn fetch_body(address: &str, path: &str) -> anyhow::Result<String> {
+    let (mut stream, mut response) = (tokio::net::TcpStream::connect(address).await?, String::new());
+    stream.write_all(format!("GET {path} HTTP/1.0\r\nHost: {address}\r\n\r\n").as_bytes()).await?;
+    tokio::time::timeout(std::time::Duration::from_secs(30), stream.read_to_string(&mut response)).await??;
+    let (head, body) = response.split_once("\r\n\r\n").context("the response has no body")?;
+    ensure!(head.split(' ').nth(1) == Some("200"), "the response is {response:?}");
+    Ok(body.into())
+}
+
+pub(super) async fn write_replica_records(
+    group: &Group,
+    id: ReplicaId,
+    history: &[Digest],
+) -> anyhow::Result<()> {
+    let Some(directory) = get_directory(group).map(|directory| directory.join(format!("replica-{id}")))
+    else {
+        return Ok(());
+    };
+    fs::create_dir(&directory)?;
+    fs::write(directory.join("history.bin"), encode_digests(history))?;
+    for name in ["status", "evidence", "epochs"] {
+        let body =
+            fetch_body(&group.placement.members[id.to_index()].api_address, &format!("/v1/{name}")).await;
+        fs::write(
+            directory.join(format!("{name}.json")),
+            body.with_context(|| format!("GET /v1/{name} of replica {id}"))?,
+        )?;
+    }
+    Ok(())
+}
+
+pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Result<()> {
+    let (Some(directory), Some(mut writer)) = (get_directory(group), lock(&group.load).message_writer.take())
+    else {
+        return Ok(());
+    };
+    writer.messages.flush()?;
+    writer.proofs.flush()?;
+    let mut samples = BufWriter::new(File::create(directory.join("samples.jsonl"))?);
+    for (&(second, replica), sample) in lock(&group.samples).iter() {
+        let mut line = json!(sample);
+        (line["time_s"], line["replica"]) = (json!(second), json!(replica));
+        write_line(&mut samples, &line)?;
+    }
+    samples.flush()?;
+
+    let audited: Vec<_> = list_audited_replicas(group).iter().map(|replica| replica.id).collect();
+    let (scenario, measurements) = (&group.run.scenario, lock(&group.measurements));
+    let named_intervals =
+        scenario.windows.iter().map(|window| (window.name.as_str(), scenario.get_window_interval(window)));
+    let windows = [("stable", scenario.get_measured_interval())].into_iter().chain(named_intervals).flat_map(|(name, interval)| {
+        let parts = get_stable_intervals(scenario, &measurements, interval).into_iter();
+        parts.map(move |part| json!({"name": format!("{name} from {} s", part.start_s), "start_s": part.start_s, "end_s": part.end_s}))
+    });
+    let expect = &scenario.expect;
+    let description = json!({
+        "format_version": 1,
+        "scenario": scenario.name,
+        "run": group.run.kind,
+        "group": group.placement.index,
+        "start_unix_ms": timeline.start_unix_ms,
+        "duration_s": scenario.duration_s,
+        "hostile": group.hostile.iter().collect::<Vec<_>>(),
+        "audited": audited,
+        "removed_by_operators": measurements.get_removed_by_operators(),
+        "faults": measurements.faults.values().collect::<Vec<_>>(),
+        "windows": windows.collect::<Vec<_>>(),
+        "limits": {
+            "max_p99_ratio": expect.max_p99_ratio,
+            "min_throughput_ratio": expect.min_throughput_ratio,
+            "max_rss_bytes": expect.max_rss_bytes,
+            "max_peer_bytes_per_s": measurements.iter_measured_replicas().map(|(_, replica)| replica.peer_bytes_per_s_limit).max(),
+            "check_performance": expect.check_performance,
+        },
+    });
+    Ok(fs::write(directory.join("run.json"), serde_json::to_vec_pretty(&description)?)?)
+}
