@@ -22,7 +22,10 @@ const MAX_BULK_DELAY: Duration = Duration::from_secs(16);
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 4 << 20;
 /// The window shrinks while bulk responses take this much longer than a round trip.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(60);
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+/// Bulk probes are duplicates, so they may use only the inverse of this as a share of the delivered bytes.
+const DELIVERED_BYTES_PER_PROBE_BYTE: u64 = 32;
+const MAX_PROBE_CREDIT_BYTES: u64 = 4 << 20;
 
 pub(super) fn is_bulk(spec: &FetchSpec) -> bool {
     spec.urgency == Urgency::Background || spec.expected_bytes >= MIN_BULK_BYTES
@@ -41,6 +44,7 @@ pub(super) struct LatencyModel {
     /// The last bulk delivery, or the last increase of `idle_backoff`.
     idle_since: Instant,
     pub background_window_bytes: u64,
+    pub probe_credit_bytes: u64,
 }
 
 impl LatencyModel {
@@ -53,6 +57,7 @@ impl LatencyModel {
             idle_backoff: Duration::ZERO,
             idle_since: Instant::default(),
             background_window_bytes: INITIAL_WINDOW_BYTES,
+            probe_credit_bytes: 0,
         }
     }
 
@@ -68,6 +73,8 @@ impl LatencyModel {
     pub fn record_bulk_delivery(&mut self, now: Instant, sent_at: Instant, size_bytes: u64) -> Instant {
         self.idle_backoff = self.idle_backoff.min(now - sent_at) * 7 / 8;
         self.idle_since = now;
+        self.probe_credit_bytes = (self.probe_credit_bytes + size_bytes / DELIVERED_BYTES_PER_PROBE_BYTE)
+            .min(MAX_PROBE_CREDIT_BYTES);
         self.bulk_samples[self.next_sample_index] = (now - sent_at).min(MAX_BULK_DELAY);
         self.next_sample_index = (self.next_sample_index + 1) % BULK_SAMPLE_COUNT;
         let mut samples = self.bulk_samples;
@@ -75,7 +82,7 @@ impl LatencyModel {
         if self.bulk_median.max(self.idle_backoff) <= self.round_trip_cap + TARGET_QUEUE_DELAY {
             self.set_window(self.background_window_bytes + size_bytes);
         } else {
-            self.set_window(self.background_window_bytes.saturating_sub(size_bytes / 2));
+            self.set_window(self.background_window_bytes.saturating_sub(size_bytes / 4));
         }
         now + self.bulk_median.max(self.idle_backoff) / 2
     }

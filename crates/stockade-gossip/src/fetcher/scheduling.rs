@@ -112,11 +112,14 @@ impl<K: Ord + Clone> Fetcher<K> {
             self.send_request(now, peer, key, need, active_bytes);
             need.awaited.insert(peer);
         }
+        let probe_bytes = if is_bulk(&need.spec) { need.spec.expected_bytes } else { 0 };
         // A background probe may overdraw the window, which background needs otherwise keep full.
         if is_served_by_proven_holder
+            && probe_bytes <= self.latency.probe_credit_bytes
             && (need.spec.urgency == Urgency::Background || self.has_budget(&need.spec, *active_bytes))
             && let Some(peer) = self.select_probe(now, need)
         {
+            self.latency.probe_credit_bytes -= probe_bytes;
             self.holders[peer.to_index()].record_probe(now);
             self.send_request(now, peer, key, need, active_bytes);
         }

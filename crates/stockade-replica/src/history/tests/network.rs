@@ -117,12 +117,10 @@ fn completes_on_a_link_where_chunks_exceed_the_timeout() {
 #[test]
 #[ignore = "a measurement that needs 2 GiB of memory; run it with --release --nocapture"]
 fn measure_bandwidth_shares() {
-    for (member_count, block_count, payload_bytes) in
-        [(4, 10_000, 25_000), (13, 5_000, 15_000), (40, 5_000, 5_000)]
-    {
-        let mut history = History::new(member_count);
-        history.append_blocks(block_count, member_count, payload_bytes, 4);
-        for downlink_bytes_per_ms in [100_000, 10_000] {
+    for (member_count, block_count, payload_bytes) in [(4, 7_500, 25_000), (40, 4_000, 5_000)] {
+        for (downlink_bytes_per_ms, divisor) in [(100_000, 1), (10_000, 5), (1_000, 25)] {
+            let mut history = History::new(member_count);
+            history.append_blocks(block_count / divisor, member_count, payload_bytes, 4);
             for strategy in STRATEGIES {
                 let started_at = std::time::Instant::now();
                 let shares =
