@@ -22,7 +22,7 @@ const MAX_BULK_DELAY: Duration = Duration::from_secs(16);
 const MIN_WINDOW_BYTES: u64 = 1 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 4 << 20;
 /// The window shrinks while bulk responses take this much longer than a round trip.
-const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(100);
+const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// Bulk probes are duplicates, so they may use only the inverse of this as a share of the delivered bytes.
 const DELIVERED_BYTES_PER_PROBE_BYTE: u64 = 32;
 const MAX_PROBE_CREDIT_BYTES: u64 = 4 << 20;

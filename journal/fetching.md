@@ -1,0 +1,61 @@
+# Fetching from holders that may withhold
+
+## Problem
+
+A peer can advertise an artifact and then stall until the 2 s timeout. With 13 such peers among 39, two random
+holders are both hostile for 10% of the fetches, so random choice cannot protect the 99th percentile.
+
+## Experiment
+
+`cargo test -p stockade-gossip withholding -- --nocapture` runs one fetcher on a virtual clock: 39 advertisers, of
+which 13 collude, honest responses in 100 to 106 ms, and 6,000 needs at 50 per second, starting without any history.
+There is no loss and no bandwidth limit, and the figures are of one seed. The variants were temporary edits of
+`scheduling.rs`: *no hedging* sets `overdue_at` to 2 s, and *no ranking* chooses uniformly and sends no probes. Every
+variant keeps the per-holder slots.
+
+p99 / maximum in milliseconds. Without colluders, every variant gives 106 / 106.
+
+| Need | Colluders | Neither | Hedging only | Ranking only | Both |
+|---|---|---|---|---|---|
+| Blocking | stay silent | 4100 / 4105 | 229 / 352 | 106 / 2101 | 106 / 226 |
+| Blocking | answer after 1.9 s | 1900 / 1900 | 229 / 351 | 106 / 1900 | 106 / 226 |
+| Blocking | answer after 280 ms | 280 / 280 | 229 / 280 | 106 / 280 | 106 / 226 |
+| Blocking | inflate their round trip and stay silent | 4100 / 4105 | 229 / 352 | 106 / 106 | 106 / 106 |
+| Blocking | answer 20 requests in 5 ms, then stall one | 106 / 2100 | 106 / 106 | 106 / 2102 | 106 / 106 |
+| Early | stay silent | 4106 / 6105 | 352 / 475 | 106 / 2104 | 106 / 229 |
+| Early | answer after 1.9 s | 1900 / 1900 | 352 / 474 | 106 / 1900 | 106 / 229 |
+| Early | answer 20 requests in 5 ms, then stall one | 2005 / 4105 | 106 / 135 | 2005 / 4102 | 106 / 136 |
+
+Hedging alone still multiplies p99 by 2.2 to 3.3, and needs 1.56 requests per early need against silent colluders.
+Ranking alone looks sufficient until colluders earn a rank first (last row). Both together keep p99 at the honest
+value with 1.02 to 1.04 requests per early need. Refusing, corrupting and reconnecting also leave p99 at 106 ms.
+
+## Decisions
+
+These were reasoned from the attack in the second column and are covered by tests, but were not measured one by one.
+
+| Decision | Attack or failure that it answers |
+|---|---|
+| Holders that have delivered rank above untested ones. Untested and failed holders get *probes*: duplicates on which no need waits. | Exploring with the only request gives colluders a third of the trials. |
+| The hedge delay uses the holder's round trip, capped at the highest one after the slowest third is excluded. | Delayed acknowledgements would stretch the timer. |
+| The backoff is 0.5, 2, 8, then 24 s, and its level falls by one per minute. | A rank could be regained cheaply; a healed peer must return within 30 s. |
+| Failures during a backoff count once. | One outage fails many requests. |
+| `Missing` from an advertiser is a failure only while the artifact is needed. | Refusing must cost rank, but pruning must not. |
+| Ending a link with open requests is a failure, and ids and rates belong to the member. | A reconnect would erase the record. |
+| Each urgency has its own slots and bytes, and lower ones leave request tokens unused. | State sync would starve votes. |
+| A response after the timeout is used if it is still needed. | A slow link would never complete a large request. |
+| `Unrequested` needs an id that was never issued, or one that is known to be answered. Forgotten ids are `Late`. | A blamable complaint must be impossible for a correct peer. |
+
+## What failed
+
+The first version hedged large requests like small ones. On a saturated downlink that adds to the very delay that
+triggers it; [state-sync.md](state-sync.md) has the figures and the repair.
+
+## Limits
+
+- A colluder that is close and fast is preferred until it stalls, and then costs one hedge delay per backoff.
+- Refusals for artifacts that are no longer needed carry no penalty, so slow refusers are probed every 2 s
+  (1.13 requests per early need).
+- A pause of the local process makes the holders with open requests look late. They get the first backoff.
+- The replica-wide byte budget excludes overdue requests, or stallers could occupy it. Only the per-holder limits
+  bound those.

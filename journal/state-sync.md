@@ -1,0 +1,74 @@
+# Catch-up and state sync
+
+## Problem
+
+One mechanism has to end a lag of a few blocks in two round trips, and to move gigabytes at the speed of the downlink
+while `f` holders withhold or corrupt. Blocks are delivered in order, so one missing chunk blocks all later ones, and
+the buffer behind it must stay bounded.
+
+## Design
+
+The certified headers are the manifest. Ranges of about 32 headers each end in their own certificate, so they are
+verified independently and fetched in parallel. The tips' offsets give the size of each cut entry, from which chunks
+of up to 512 KiB are planned; the digest chain from each tip verifies them. 24 MiB are requested or buffered at once.
+
+Two alternatives were rejected without being built. A separately certified manifest needs an extra round of
+signatures for information that the headers already carry. Fetching whole blocks with their data saves a round trip,
+but a response then cannot be sized in advance or divided among holders.
+
+## Experiment
+
+`cargo test --release -p stockade-replica measure_bandwidth_shares -- --ignored --nocapture` runs the sync and the
+fetcher on a virtual clock with real encodings and verification. The round trip is 100 ms, and responses share one
+downlink in arrival order. There is no transport, disk or serving quota, and verification takes no virtual time. The
+`f` colluders also claim the greatest possible height. The history has about 3.3 GB at n = 40 and 1.5 GB at n = 4 for
+100 MB/s, a fifth of that for 10 MB/s, and a twenty-fifth for 1 MB/s.
+
+Each figure is the batch bytes delivered as a share of the downlink's capacity, start-up included, in the worst of
+three seeds. Each row adds one change to the row above. A cell is *all honest / worst strategy*, at n = 40.
+
+| Version | 100 MB/s | 10 MB/s | 1 MB/s |
+|---|---|---|---|
+| Hedge at twice the median response time; queueing target 150 ms | 0.977 / 0.917 | 0.612 / 0.500 | 0.168 / did not finish |
+| Timers follow the queue and back off while nothing arrives; target 60 ms | 0.919 / 0.859 | 0.846 / 0.659 | 0.469 / 0.444 |
+| Target 100 ms | 0.948 / 0.891 | 0.898 / 0.698 | 0.467 / 0.449 |
+| The window shrinks by a quarter of each late chunk instead of half | 0.977 / 0.899 | 0.945 / 0.787 | 0.467 / 0.449 |
+| Large probes use at most 1/32 of the delivered bytes | 0.979 / 0.895 | 0.950 / 0.867 | 0.820 / 0.808 |
+| Target 150 ms (chosen) | 0.979 / 0.890 | 0.972 / 0.900 | 0.820 / 0.800 |
+
+The chosen version by strategy:
+
+| Colluders | n = 40, 100 MB/s | n = 40, 10 MB/s | n = 4, 100 MB/s | n = 4, 10 MB/s |
+|---|---|---|---|---|
+| none | 0.979 | 0.972 | 0.973 | 0.971 |
+| stay silent | 0.974 | 0.944 | 0.933 | 0.970 |
+| answer after 1.8 s | 0.966 | 0.922 | 0.933 | 0.967 |
+| corrupt the last byte | 0.967 | 0.927 | 0.934 | 0.953 |
+| send at most 70 kB | 0.952 | 0.966 | 0.935 | 0.958 |
+| serve four requests, withhold one | 0.890 | 0.900 | 0.943 | 0.941 |
+
+A chunk becomes blocking once 4 MiB of later data have overtaken it. Against the last strategy at n = 40 and
+100 MB/s, with the 100 ms target, that gives 0.895; a threshold of 8 MiB gives 0.901, and never raising the urgency
+gives 0.826. At 10 MB/s the rule costs a little (0.867 against 0.891), and against the other strategies it gains
+nothing measurable, since ranking has removed those holders by then.
+
+One simulated sync of 3.3 GB took 1.7 to 1.8 s of wall time on one thread, serving and verification included.
+
+## Wrong guesses
+
+- **That a median of recent response times would prevent needless hedges.** It lags behind a growing queue, so
+  requests became overdue merely by waiting, and their duplicates lengthened the queue. At 200 kB/s the first version
+  had delivered 61 of 100 blocks after more than ten times the ideal duration. A request is now overdue only after the
+  responses to earlier requests have stopped arriving.
+- **That a lower queueing target would help.** It was lowered together with the repair above and cost 6 points at
+  100 MB/s: the window undershot after each overshoot.
+- **That probes are negligible.** A probe of 512 KiB per holder every 20 s is about 1 MB/s at n = 40.
+
+## Limits
+
+- Certified blocks must be at most 1,024 blocks and one frame of headers apart.
+- A block is delivered whole, so one block that exceeds the window is buffered whole.
+- Batch digests do not cover signatures, so a holder can alter the signature of a synced batch. Its content and
+  order are unaffected.
+- Certificates are checked with the keys of their own epoch. If a quorum of an old epoch's keys is compromised, a
+  replica that syncs that epoch can be given a forged branch of it, although it rejects any forged later epoch.
