@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use serde::Deserialize;
+use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use stockade_types::{
     Digest, EpochChain, EpochProof, EvidenceDocument, MAX_PAYLOAD_BYTES, Message, Receipt, ReceiptError,
@@ -64,49 +64,52 @@ struct EpochsDocument {
     proofs: Vec<EpochProof>,
 }
 
-fn read_json(path: &Path) -> anyhow::Result<Value> {
-    let bytes = read_input(path, MAX_DOCUMENT_BYTES)?;
-    let text = bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes);
-    serde_json::from_slice(text).with_context(|| format!("{} is not UTF-8 JSON", path.display()))
+/// Decodes from the text and not from a [`Value`], so that a repeated field is an error.
+fn decode_json<T: DeserializeOwned>(bytes: &[u8]) -> anyhow::Result<T> {
+    let mut deserializer =
+        serde_json::Deserializer::from_slice(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(bytes));
+    let value = serde_path_to_error::deserialize(&mut deserializer)?;
+    deserializer.end()?;
+    Ok(value)
 }
 
 fn decode_field(name: &str, text: &str) -> anyhow::Result<Vec<u8>> {
     BASE64_STANDARD.decode(text).with_context(|| format!("{name} is not base64"))
 }
 
-fn append_epochs(epochs: &mut EpochChain, document: Value) -> anyhow::Result<()> {
-    let proofs = EpochsDocument::deserialize(document)?.proofs;
+fn append_epochs(epochs: &mut EpochChain, path: &Path) -> anyhow::Result<()> {
+    let proofs = decode_json::<EpochsDocument>(&read_input(path, MAX_DOCUMENT_BYTES)?)?.proofs;
     Ok(proofs.into_iter().try_for_each(|proof| epochs.append_proof(Arc::new(proof)))?)
 }
 
 pub fn run_verify(arguments: VerifyArguments) -> anyhow::Result<()> {
     let mut epochs = arguments.group.read_epochs()?;
     if let Some(path) = &arguments.epochs {
-        append_epochs(&mut epochs, read_json(path)?)
-            .with_context(|| format!("--epochs {}", path.display()))?;
+        append_epochs(&mut epochs, path).with_context(|| format!("--epochs {}", path.display()))?;
     }
     let payload = match &arguments.payload_file {
         Some(path) => Some(read_input(path, MAX_PAYLOAD_BYTES)?),
         None => arguments.payload.map(String::into_bytes),
     };
-    let (result, text) =
-        verify_document(&read_json(&arguments.document)?, &epochs, payload).with_context(|| {
-            format!(
-                "{} does not verify with group file {}",
-                arguments.document.display(),
-                arguments.group.group.display()
-            )
-        })?;
+    let bytes = read_input(&arguments.document, MAX_DOCUMENT_BYTES)?;
+    let (result, text) = verify_document(&bytes, &epochs, payload).with_context(|| {
+        format!(
+            "{} does not verify with group file {}",
+            arguments.document.display(),
+            arguments.group.group.display()
+        )
+    })?;
     arguments.format.print_result(&result, text)
 }
 
 fn verify_document(
-    document: &Value,
+    bytes: &[u8],
     epochs: &EpochChain,
     payload: Option<Vec<u8>>,
 ) -> anyhow::Result<(Value, String)> {
+    let document = &decode_json::<Value>(bytes).context("it is not UTF-8 JSON")?;
     if document.get("receipt").is_some() {
-        return verify_receipt(ReceiptDocument::deserialize(document)?, epochs, payload);
+        return verify_receipt(decode_json(bytes)?, epochs, payload);
     }
     let evidence = document.get("document").unwrap_or(document);
     ensure!(
@@ -114,7 +117,7 @@ fn verify_document(
         r#"the document has neither a "receipt" nor an "evidence" field"#
     );
     ensure!(payload.is_none(), "--payload and --payload-file apply only to a receipt");
-    let verdict = EvidenceDocument::deserialize(evidence)?.verify(epochs)?;
+    let verdict = serde_path_to_error::deserialize::<_, EvidenceDocument>(evidence)?.verify(epochs)?;
     let Verdict { replica, public_key, epoch, class, reason, .. } = &verdict;
     let text = format!(
         "Valid evidence against replica {replica} (public key {public_key}) in epoch {epoch}: {reason} ({class:?})"
@@ -185,4 +188,33 @@ fn verify_receipt(
         "is_payload_checked": !payloads.is_empty(),
     });
     Ok((result, text))
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BlockRef, CommitStatement, Evidence, Proof, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn verifies_evidence_and_the_fields_of_its_entry() {
+        let group = TestGroup::new(4);
+        let sign_commit = |digest| {
+            let statement =
+                CommitStatement { block: BlockRef { epoch: 0, view: 0, height: 1, digest }, summary: None };
+            (statement, group.keys[2].sign_statement(group.membership.group_id, &statement))
+        };
+        let create_document = |signer| {
+            let (first, second) = (sign_commit(Digest::ZERO), sign_commit(Digest([1; 32])));
+            let proof = Proof::Commit { signer: ReplicaId::from_index(signer), first, second };
+            json!(EvidenceDocument::new(Evidence::Proof(proof.into()), &group.epochs))
+        };
+        let verify_json =
+            |document: Value| verify_document(document.to_string().as_bytes(), &group.epochs, None);
+        assert_eq!(verify_json(create_document(2)).unwrap().0["replica"], 2);
+        assert!(verify_json(create_document(1)).is_err());
+        assert!(verify_json(json!({"replica": 2, "document": create_document(2)})).is_ok());
+        let error = verify_json(json!({"replica": 1, "document": create_document(2)})).unwrap_err();
+        assert_eq!(error.to_string(), "replica is 1, but the evidence proves 2");
+    }
 }

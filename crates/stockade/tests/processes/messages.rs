@@ -103,6 +103,9 @@ fn commands_submit_read_and_verify_a_message() {
     run_command(path, "init --replicas 4 --output-directory other");
     assert_command_fails(path, "verify --group other/group.toml receipt.json", "does not verify");
 
+    fs::write(path.join("receipt.json"), posted.to_string().replacen('{', r#"{"index": 7,"#, 1)).unwrap();
+    assert_command_fails(path, verify, "duplicate field `index`");
+
     let mut damaged = BASE64_STANDARD.decode(posted["receipt"].as_str().unwrap()).unwrap();
     let index = damaged.len() - 20;
     damaged[index] ^= 1;
