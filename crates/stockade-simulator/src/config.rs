@@ -1,13 +1,16 @@
 //! Everything that determines an execution, apart from the faults applied to it.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, time::Duration};
+use std::{collections::BTreeMap, ops::RangeInclusive, rc::Rc, time::Duration};
 
+use stockade_replica::{Protocol, Replica, ReplicaConfig};
 use stockade_types::Parameters;
 
 use crate::adversaries::StrategyFactory;
 
 /// Index of a simulated machine. Host `i` runs replica `i`, except for twins and hosts that are added later.
 pub type HostId = usize;
+/// Called at each start of a host.
+pub type WrapperFactory = Rc<dyn Fn(Replica, &ReplicaConfig) -> Box<dyn Protocol>>;
 
 #[derive(Clone)]
 pub struct Config {
@@ -21,6 +24,8 @@ pub struct Config {
     pub tick: Duration,
     /// Hostile members: each runs a correct replica behind its strategy.
     pub adversaries: BTreeMap<HostId, StrategyFactory>,
+    /// Hostile members whose replica runs inside a [`Protocol`] from another crate.
+    pub wrappers: BTreeMap<HostId, WrapperFactory>,
     /// Each of these members gets a second host with the same key.
     pub twins: Vec<HostId>,
 }
@@ -55,6 +60,7 @@ impl Config {
             },
             tick: Duration::from_micros(2500),
             adversaries: BTreeMap::new(),
+            wrappers: BTreeMap::new(),
             twins: Vec::new(),
         }
     }

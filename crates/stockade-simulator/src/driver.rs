@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Wall-clock time at the start of every simulation.
-pub(crate) const START_UNIX_MS: u64 = 1_800_000_000_000;
+pub const START_UNIX_MS: u64 = 1_800_000_000_000;
 const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
 pub(crate) enum Work {
@@ -99,11 +99,15 @@ impl Simulation {
             uplink_bytes_per_s: self.config.network.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S),
         };
         let (recovered, replay) = host.disk.recover_state();
-        let replica = Replica::start(host.read_clocks(time), config, recovered, replay.into_iter()).map_err(
-            |error| Violation::new(Invariant::Liveness, format!("host {host_id} cannot start: {error}")),
-        )?;
+        let replica = Replica::start(host.read_clocks(time), config.clone(), recovered, replay.into_iter())
+            .map_err(|error| {
+            Violation::new(Invariant::Liveness, format!("host {host_id} cannot start: {error}"))
+        })?;
         let protocol: Box<dyn Protocol> = match self.config.adversaries.get(&host_id) {
-            None => Box::new(replica),
+            None => match self.config.wrappers.get(&host_id) {
+                Some(wrap_replica) => wrap_replica(replica, &config),
+                None => Box::new(replica),
+            },
             Some(create_strategy) => {
                 let colluders =
                     self.config.adversaries.keys().map(|&host| ReplicaId::from_index(host)).collect();

@@ -25,6 +25,7 @@ pub use checkers::{Invariant, Violation};
 pub use clients::Completion;
 pub use config::*;
 pub use disk::Disk;
+pub use driver::START_UNIX_MS;
 pub use fault::*;
 pub use latency::*;
 pub use network::Envelope;

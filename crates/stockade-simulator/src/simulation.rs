@@ -63,8 +63,9 @@ impl Simulation {
         };
         for index in (0..config.member_count).chain(config.twins.iter().copied()) {
             let host = simulation.add_host(ReplicaId::from_index(index), group.keys[index].clone())?;
-            simulation.hosts[host].is_honest =
-                !config.adversaries.contains_key(&index) && !config.twins.contains(&index);
+            simulation.hosts[host].is_honest = !config.adversaries.contains_key(&index)
+                && !config.wrappers.contains_key(&index)
+                && !config.twins.contains(&index);
         }
         for &host in &config.twins {
             let second_peers = (0..config.member_count).filter(|_| simulation.rng.bool());
@@ -146,6 +147,11 @@ impl Simulation {
 
     pub fn schedule_fault(&mut self, delay: Duration, fault: Fault) {
         self.events.schedule_event(self.events.now + delay, Event::Fault(Box::new(fault)));
+    }
+
+    pub fn set_round_trip(&mut self, first: HostId, second: HostId, round_trip: Duration) {
+        self.network.paths[first][second].round_trip = round_trip;
+        self.network.paths[second][first].round_trip = round_trip;
     }
 
     /// Shows every frame to `filter` as it is sent, and drops those for which it returns `false`.
