@@ -11,18 +11,18 @@ use std::{
 };
 
 use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
-use stockade_storage::{Reader, Storage, StorageError};
+use stockade_storage::{Storage, StorageError};
 use stockade_transport::{Transport, TransportConfig, TransportError};
 use stockade_types::{EpochChainError, FORMAT_VERSION};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    ConfigError, EventReceiver, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot,
-    create_handles,
+    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeSnapshot, ServeError, create_handles,
     driver::{Clock, Driver, DriverState, Notification, Notifier},
     generate_seed,
     history_server::HistoryServer,
     identity::{check_member_key, read_key_and_group},
+    serve_api,
 };
 
 /// Threads for the API's reads of stored history.
@@ -49,7 +49,9 @@ pub enum NodeError {
     #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
     StorageFailed(StorageError),
     #[error("the API server failed: {0}")]
-    Api(String),
+    Api(ServeError),
+    #[error("the API server failed: {0}")]
+    ApiPanic(tokio::task::JoinError),
 }
 
 /// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails.
@@ -69,6 +71,7 @@ pub fn run_node<P: Protocol>(
 
     let (sender, notifications) = mpsc::channel();
     let notifier = Notifier { sender, waker: Arc::default() };
+    let runtime = start_runtime(config, notifier.clone())?;
     let storage_config = config.to_storage_config(key.get_public_key());
     let Storage { recovered, replay, writer, reader } = stockade_storage::open(&storage_config, {
         let notifier = notifier.clone();
@@ -118,7 +121,14 @@ pub fn run_node<P: Protocol>(
     };
     let height = snapshot.status.height;
     let (node, events, api) = create_handles(snapshot, Some(waker));
-    let runtime = start_api(config, listener, node, events, reader, notifier)?;
+    let server = runtime.spawn(serve_api(listener, config.api.clone(), node, events, reader));
+    runtime.spawn(async move {
+        let result = match server.await {
+            Ok(result) => result.map_err(NodeError::Api),
+            Err(panic) => Err(NodeError::ApiPanic(panic)),
+        };
+        notifier.send_notification(Notification::Stop(result));
+    });
     tracing::info!(
         replica = %config.replica,
         group_id = %config.group_id,
@@ -134,15 +144,8 @@ pub fn run_node<P: Protocol>(
     result.inspect(|()| tracing::info!("stopped"))
 }
 
-/// Starts the API server and the signal handlers. Both end the event loop through `notifier`.
-fn start_api(
-    config: &NodeConfig,
-    listener: TcpListener,
-    node: NodeHandle,
-    events: EventReceiver,
-    reader: Reader,
-    notifier: Notifier,
-) -> io::Result<tokio::runtime::Runtime> {
+/// Starts the API's threads and the signal handlers. A signal during start-up takes effect when that has finished.
+fn start_runtime(config: &NodeConfig, notifier: Notifier) -> io::Result<tokio::runtime::Runtime> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.api_thread_count.get())
         .max_blocking_threads(MAX_READ_THREADS)
@@ -150,18 +153,12 @@ fn start_api(
         .enable_all()
         .build()?;
     let _context = runtime.enter();
-    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-    let server = runtime.spawn(crate::serve_api(listener, config.api.clone(), node, events, reader));
-    runtime.spawn(async move {
-        let result = tokio::select! {
-            _ = terminate.recv() => Ok(()),
-            _ = interrupt.recv() => Ok(()),
-            exit = server => match exit {
-                Ok(result) => result.map_err(|error| NodeError::Api(error.to_string())),
-                Err(error) => Err(NodeError::Api(error.to_string())),
-            },
-        };
-        notifier.send_notification(Notification::Stop(result));
-    });
+    for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
+        let (mut signals, notifier) = (signal(kind)?, notifier.clone());
+        runtime.spawn(async move {
+            signals.recv().await;
+            notifier.send_notification(Notification::Stop(Ok(())));
+        });
+    }
     Ok(runtime)
 }
