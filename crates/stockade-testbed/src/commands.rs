@@ -21,8 +21,8 @@ use crate::{
     scenario::{GroupLayout, Scenario},
 };
 
-const VIOLATION_EXIT_CODE: u8 = 1;
-const INVALID_RUN_EXIT_CODE: u8 = 3;
+pub(crate) const VIOLATION_EXIT_CODE: u8 = 1;
+pub(crate) const INVALID_RUN_EXIT_CODE: u8 = 3;
 const MEASUREMENTS_SUFFIX: &str = ".measurements.json.gz";
 
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub struct ScenarioArguments {
 }
 
 impl ScenarioArguments {
-    fn read_scenario(&self) -> anyhow::Result<Scenario> {
+    pub(crate) fn read_scenario(&self) -> anyhow::Result<Scenario> {
         Scenario::read_from(&self.scenario, &self.overrides)
     }
 }

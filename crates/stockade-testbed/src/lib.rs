@@ -11,3 +11,4 @@ pub mod ports;
 pub mod report;
 pub mod runner;
 pub mod scenario;
+pub mod simulation;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stockade_testbed::{commands, emulator};
+use stockade_testbed::{adversary, commands, emulator, simulation};
 
 const ERROR_EXIT_CODE: u8 = 2;
 
@@ -14,6 +14,11 @@ enum Command {
     Run(commands::RunArguments),
     Merge(commands::MergeArguments),
     Placement(commands::PlacementArguments),
+    /// Run a scenario in the deterministic simulator, and print its ratios
+    Simulate(simulation::SimulateArguments),
+    /// A hostile member, which `run` starts
+    #[command(hide = true)]
+    Adversary(adversary::AdversaryArguments),
     /// The link emulator, which `run` starts and controls through standard input
     #[command(hide = true)]
     Emulate,
@@ -24,6 +29,8 @@ fn main() -> ExitCode {
         Command::Run(arguments) => commands::run_scenario(&arguments),
         Command::Merge(arguments) => commands::merge_measurements(&arguments),
         Command::Placement(arguments) => commands::print_placement(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Simulate(arguments) => simulation::simulate_scenario(&arguments),
+        Command::Adversary(arguments) => adversary::run_adversary(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Emulate => emulator::serve_standard_streams().map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {

@@ -1,3 +1,15 @@
-//! Hostile members: real processes with real member keys.
+//! Hostile members: a real replica with a real member key, behind strategies that rewrite its traffic.
+//!
+//! The strategies are sans-I/O, so the same code runs as a process and in the deterministic simulator.
 
+mod collusion;
+mod context;
 pub mod plan;
+mod process;
+mod schedule;
+mod strategies;
+mod wrapper;
+
+pub use process::{AdversaryArguments, run_adversary};
+pub use schedule::validate_strategy;
+pub use wrapper::{Adversary, SharedResult};

@@ -4,10 +4,12 @@
 //! file that an honest replica would get. The adversary behaves correctly outside its strategies' intervals. On
 //! SIGTERM it writes an [`AdversaryResult`] as JSON and exits.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stockade_types::ReplicaId;
+
+use crate::scenario::Scenario;
 
 /// The strategy that sends nothing. The runner implements it, and no plan contains it.
 pub const SILENT_STRATEGY: &str = "silent";
@@ -41,8 +43,22 @@ pub struct PlannedStrategy {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AdversaryResult {
-    /// Whether this member carried out its part. A run in which no member of a group did is invalid.
-    pub attack_took_place: bool,
+    /// The indexes in [`AdversaryPlan::strategies`] of the strategies that this member carried out.
+    pub executed_strategies: BTreeSet<usize>,
     /// What the member achieved, such as `adverts_per_s` or `stalled_fetch_count`. The report sums each counter.
     pub counters: BTreeMap<String, f64>,
+}
+
+/// Returns the index in `hostile.strategies` of each strategy that no member carried out. Any makes a run invalid.
+pub fn find_missing_strategies<'a>(
+    scenario: &Scenario,
+    results: impl IntoIterator<Item = &'a AdversaryResult>,
+) -> Vec<usize> {
+    let executed: BTreeSet<_> = results.into_iter().flat_map(|result| &result.executed_strategies).collect();
+    let planned = scenario.get_strategies().iter().enumerate().filter(|(_, strategy)| !strategy.is_silent());
+    planned
+        .zip(0..)
+        .filter(|(_, plan_index)| !executed.contains(plan_index))
+        .map(|((index, _), _)| index)
+        .collect()
 }

@@ -77,7 +77,7 @@ impl Network {
         Ok(())
     }
 
-    pub(super) fn get_delay_ms(&self, source_region: usize, destination_region: usize) -> f64 {
+    pub(crate) fn get_delay_ms(&self, source_region: usize, destination_region: usize) -> f64 {
         self.rtt_matrix_ms.get(source_region).map_or(self.rtt_ms, |row| row[destination_region]) / 2.0
     }
 

@@ -3,6 +3,7 @@
 use serde::Serialize;
 
 use crate::{
+    adversary::plan::find_missing_strategies,
     histogram::DurationHistogram,
     measurements::{GroupMeasurements, HostMeasurements, RunKind},
     scenario::Scenario,
@@ -85,16 +86,21 @@ pub(super) fn find_invalid_causes(
             causes.push(format!("{name} {value:.2} exceeds validity.max_{name} {limit}"));
         }
     }
-    let needs_adversary =
-        kind == RunKind::Attack && scenario.get_strategies().iter().any(|strategy| !strategy.is_silent());
     for (index, group) in groups.iter().enumerate() {
         causes.extend(group.invalid_causes.iter().map(|cause| format!("group {index}: {cause}")));
         let missing_count = scenario.get_member_count(index).saturating_sub(group.replicas.len());
         if missing_count > 0 {
             causes.push(format!("group {index}: the measurements of {missing_count} members are missing"));
         }
-        if needs_adversary && !group.adversaries.iter().any(|result| result.attack_took_place) {
-            causes.push(format!("group {index}: no hostile member reports that the attack took place"));
+        if kind == RunKind::Attack {
+            causes.extend(find_missing_strategies(scenario, &group.adversaries).into_iter().map(
+                |strategy| {
+                    let name = &scenario.get_strategies()[strategy].name;
+                    format!(
+                        "group {index}: no hostile member carried out hostile.strategies.{strategy} ({name})"
+                    )
+                },
+            ));
         }
     }
     causes

@@ -9,7 +9,7 @@ use super::{Run, Timeline, group::Group, lock, process::ReplicaProcess};
 use crate::{
     adversary::plan::{AdversaryPlan, PlannedStrategy},
     measurements::RunKind,
-    scenario::Strategy,
+    scenario::{GroupLayout, Scenario, Strategy},
 };
 
 /// The `end_s` of a strategy that has none; later than the end of any run.
@@ -34,11 +34,14 @@ pub(super) fn may_run(group: &Group, replica: &ReplicaProcess) -> bool {
     !(group.hostile.contains(replica.id) && is_always_silent(&group.run))
 }
 
-fn create_plan(group: &Group, start_unix_ms: u64) -> anyhow::Result<AdversaryPlan> {
-    let scenario = &group.run.scenario;
+pub(crate) fn create_plan(
+    scenario: &Scenario,
+    layout: &GroupLayout,
+    start_unix_ms: u64,
+) -> anyhow::Result<AdversaryPlan> {
     let strategies =
         scenario.get_strategies().iter().filter(|strategy| !strategy.is_silent()).map(|strategy| {
-            let targets = group.placement.layout.select_initially(&strategy.targets);
+            let targets = layout.select_initially(&strategy.targets);
             anyhow::Ok(PlannedStrategy {
                 name: strategy.name.clone(),
                 start_s: strategy.start_s,
@@ -51,7 +54,7 @@ fn create_plan(group: &Group, start_unix_ms: u64) -> anyhow::Result<AdversaryPla
                 parameters: strategy.parameters.clone(),
             })
         });
-    let (colluders, strategies) = (group.hostile.iter().collect(), strategies.collect::<Result<_, _>>()?);
+    let (colluders, strategies) = (layout.hostile.iter().collect(), strategies.collect::<Result<_, _>>()?);
     Ok(AdversaryPlan { seed: scenario.seed, start_unix_ms, colluders, strategies })
 }
 
@@ -61,7 +64,14 @@ pub(super) fn start_hostile_members(group: &Group, start_unix_ms: Option<u64>) -
         if let Some(start_unix_ms) = start_unix_ms.filter(|_| needs_adversary(&group.run)) {
             let (plan_path, result_path) =
                 (replica.directory.join("plan.json"), replica.directory.join("result.json"));
-            fs::write(&plan_path, serde_json::to_vec(&create_plan(group, start_unix_ms)?)?)?;
+            fs::write(
+                &plan_path,
+                serde_json::to_vec(&create_plan(
+                    &group.run.scenario,
+                    &group.placement.layout,
+                    start_unix_ms,
+                )?)?,
+            )?;
             let options =
                 [("--config", replica.get_config_path()), ("--plan", plan_path), ("--result", result_path)];
             let options = options.into_iter().flat_map(|(name, path)| [OsString::from(name), path.into()]);

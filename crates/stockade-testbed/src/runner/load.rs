@@ -120,7 +120,7 @@ impl LoadRecorder {
     }
 }
 
-fn compute_zipf_shares(count: usize, exponent: f64) -> Vec<f64> {
+pub(crate) fn compute_zipf_shares(count: usize, exponent: f64) -> Vec<f64> {
     let weights = || (1..=count).map(|rank| (rank as f64).powf(-exponent));
     let total: f64 = weights().sum();
     weights().map(|weight| weight / total).collect()
@@ -128,7 +128,7 @@ fn compute_zipf_shares(count: usize, exponent: f64) -> Vec<f64> {
 
 /// Returns Poisson arrivals from `origin_s` on, with offsets relative to it. `entries` has each entry replica's
 /// share of the group's rate, and must not be empty.
-fn create_schedule(
+pub(crate) fn create_schedule(
     scenario: &Scenario,
     entries: Vec<(ReplicaId, f64)>,
     seed: [u8; 32],

@@ -35,6 +35,8 @@ use crate::{
 };
 pub use disk::list_files;
 use group::Group;
+pub(crate) use hostile::create_plan;
+pub(crate) use load::{compute_zipf_shares, create_schedule};
 use network::EmulatedNetwork;
 
 /// Equal time bins of a run on one machine, and on a fleet, whose measurements must stay small.

@@ -22,7 +22,10 @@ pub use overrides::merge_tables;
 pub use selector::{GroupLayout, OneOrMany, Selection};
 pub use timeline::Interval;
 
-use crate::{adversary::plan::SILENT_STRATEGY, emulator::Network};
+use crate::{
+    adversary::{plan::SILENT_STRATEGY, validate_strategy},
+    emulator::Network,
+};
 
 const MAX_DURATION_S: f64 = 86_400.0;
 const MAX_GROUPS: usize = 10_000;
@@ -101,7 +104,12 @@ pub struct Hostile {
     /// Puts the hostile members first in the leader order, in all runs. Otherwise the order is that of the ids.
     #[serde(default)]
     pub leads: bool,
+    /// A stage is the strategies that share a `start_s`. If set, only this one runs, from the first `start_s` on.
+    pub stage: Option<usize>,
     pub strategies: Vec<Strategy>,
+    /// The strategies before a stage was selected.
+    #[serde(skip)]
+    all_strategies: Vec<Strategy>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -170,6 +178,10 @@ impl Scenario {
         check_range("time_scale", scenario.time_scale, 0.01, 1000.0)?;
         scenario.scale_times();
         scenario.validate()?;
+        if let Some(hostile) = &mut scenario.hostile {
+            hostile.all_strategies = hostile.strategies.clone();
+            hostile.stage.map_or(Ok(()), |stage| scenario.select_stage(stage))?;
+        }
         Ok(scenario)
     }
 
@@ -189,6 +201,34 @@ impl Scenario {
 
     pub fn get_strategies(&self) -> &[Strategy] {
         self.hostile.as_ref().map_or(&[], |hostile| &hostile.strategies)
+    }
+
+    /// Returns the distinct values of the strategies' `start_s`, in ascending order.
+    pub fn get_stage_starts_s(&self) -> Vec<f64> {
+        let strategies = self.hostile.iter().flat_map(|hostile| &hostile.all_strategies);
+        let mut starts_s: Vec<_> = strategies.map(|strategy| strategy.start_s).collect();
+        starts_s.sort_by(f64::total_cmp);
+        starts_s.dedup();
+        starts_s
+    }
+
+    /// Keeps only the strategies of `stage`. The expected sanction applies only to the last stage.
+    pub fn select_stage(&mut self, stage: usize) -> anyhow::Result<()> {
+        let starts_s = self.get_stage_starts_s();
+        ensure!(
+            stage < starts_s.len(),
+            "hostile.stage {stage} is not below the stage count {}",
+            starts_s.len()
+        );
+        if let Some(hostile) = &mut self.hostile {
+            let selected =
+                hostile.all_strategies.iter().filter(|strategy| strategy.start_s == starts_s[stage]);
+            hostile.strategies = selected
+                .map(|strategy| Strategy { start_s: starts_s[0], end_s: None, ..strategy.clone() })
+                .collect();
+        }
+        self.expect.hostile_state.take_if(|_| stage + 1 < starts_s.len());
+        Ok(())
     }
 
     fn check_times(&self, name: &str, start_s: f64, end_s: Option<f64>) -> anyhow::Result<()> {
@@ -224,6 +264,10 @@ impl Scenario {
         ensure!(self.hostile.is_none() || !self.get_strategies().is_empty(), "hostile.strategies is empty");
         for (index, strategy) in self.get_strategies().iter().enumerate() {
             self.check_times(&format!("hostile.strategies.{index}"), strategy.start_s, strategy.end_s)?;
+            if !strategy.is_silent() {
+                validate_strategy(&strategy.name, &strategy.parameters)
+                    .with_context(|| format!("hostile.strategies.{index}"))?;
+            }
         }
         for (index, fault) in self.faults.iter().enumerate() {
             self.check_times(&format!("faults.{index}"), fault.start_s, None)?;

@@ -1,0 +1,44 @@
+//! Lies in every status: accuses an honest leader, names a colluder as its successor, reports the targets' lanes as
+//! late, and inflates the own height and round trip.
+
+use serde::Deserialize;
+
+use super::{Achievement, Strategy};
+use crate::adversary::context::{Context, Outgoing};
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct FalseReports {
+    #[serde(skip)]
+    status_count: u64,
+    #[serde(skip)]
+    accusation_count: u64,
+}
+
+impl Strategy for FalseReports {
+    fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
+        let Some(status) = outgoing.get_status_mut().filter(|_| !context.targets.is_empty()) else {
+            return true;
+        };
+        let position = &mut status.position;
+        self.status_count += 1;
+        (position.late_lanes, position.quorum_round_trip_ms) = (context.targets, u16::MAX);
+        position.height += 1_000;
+        if !context.is_leader_hostile() {
+            let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
+            let hostile_view =
+                views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
+            (position.suspected_until, position.is_accusing) =
+                (hostile_view.unwrap_or(position.view + 1), true);
+            self.accusation_count += 1;
+        }
+        true
+    }
+
+    fn get_achievement(&self) -> Achievement {
+        Achievement::from_counts(&[
+            ("false_status_count", self.status_count),
+            ("accusation_count", self.accusation_count),
+        ])
+    }
+}

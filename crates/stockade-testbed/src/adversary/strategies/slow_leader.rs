@@ -1,0 +1,79 @@
+//! Harms the targets while a colluder leads. Colluders help by not supplying the leader's proposals.
+
+use std::time::Duration;
+
+use serde::Deserialize;
+use stockade_consensus::Phase;
+use stockade_replica::wire::{Artifact, Control, Frame};
+use stockade_types::{LaneId, ReplicaId};
+
+use super::{Achievement, Strategy, get_batch_owner};
+use crate::adversary::context::{Context, Outgoing};
+
+#[derive(Clone, Copy, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum Mode {
+    /// Sends the targets nothing at all while it leads, and looks healthy otherwise.
+    Silent,
+    /// Sends the targets its proposals after `delay_ms`.
+    #[default]
+    Delay,
+    /// Sends the targets heartbeats, but no proposals.
+    Starve,
+    /// Omits the targets' lanes.
+    Censor,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct SlowLeader {
+    mode: Mode,
+    /// Defaults to 150.
+    delay_ms: Option<u32>,
+    #[serde(skip)]
+    frame_count: u64,
+}
+
+impl Strategy for SlowLeader {
+    fn edit_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &mut Frame) -> bool {
+        if let Frame::Control {
+            body: Control::Request { artifact: Artifact::Proposals { .. }, .. }, ..
+        } = frame
+        {
+            return !(context.is_leader_hostile() && context.targets.contains(peer));
+        }
+        if self.mode != Mode::Censor || context.get_leader() != context.id {
+            return true;
+        }
+        if let Frame::Control { body: Control::Status(status), .. } = frame {
+            status.adverts.retain(|advert| !context.targets.contains(LaneId(advert.slot).get_owner()));
+        }
+        let is_censored = get_batch_owner(frame).is_some_and(|owner| context.targets.contains(owner));
+        self.frame_count += u64::from(is_censored);
+        !is_censored
+    }
+
+    fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
+        if self.mode == Mode::Censor
+            || !context.is_leader_hostile()
+            || !context.targets.contains(outgoing.peer)
+        {
+            return true;
+        }
+        if let Some(status) = outgoing.get_status_mut() {
+            // Prepare votes would tell the target early that it lacks a proposal.
+            status.votes.retain(|vote| vote.phase == Phase::Commit);
+        }
+        let is_affected = context.get_leader() == context.id
+            && (self.mode == Mode::Silent || matches!(outgoing.frame, Frame::Proposal(_)));
+        if is_affected {
+            self.frame_count += 1;
+            outgoing.delay = Duration::from_millis(self.delay_ms.unwrap_or(150).into());
+        }
+        !is_affected || self.mode == Mode::Delay
+    }
+
+    fn get_achievement(&self) -> Achievement {
+        Achievement::from_counts(&[("affected_frame_count", self.frame_count)])
+    }
+}

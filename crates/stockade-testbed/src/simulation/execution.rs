@@ -1,0 +1,286 @@
+//! One run of a scenario's first group in the simulator, whose checkers assert safety and just sanctions.
+//!
+//! The simulator's leaders follow the order of its hosts, so host `k` is the `k`-th member of the leader order.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
+
+use anyhow::{anyhow, bail};
+use serde::Serialize;
+use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Violation, WrapperFactory};
+use stockade_types::{MemberSet, ReplicaId};
+
+use crate::{
+    adversary::{Adversary, SharedResult, plan::find_missing_strategies},
+    measurements::{MemberState, RunKind},
+    runner::{compute_zipf_shares, create_plan, create_schedule},
+    scenario::{Disk, FaultKind, GroupLayout, Interval, Scenario},
+};
+
+/// Simulated time for the links to come up before the load starts.
+const STARTUP: Duration = Duration::from_secs(4);
+/// A message without a receipt this long after the load has ended counts as unsaved.
+const DRAIN: Duration = Duration::from_secs(3);
+/// An entry replica with fewer messages has no meaningful p99.
+const MIN_ENTRY_MESSAGES: usize = 100;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Second {
+    pub p99_ms: f64,
+    pub epoch: u64,
+    pub view: u64,
+}
+
+/// Latencies cover the messages for honest entry replicas, outside faults and their recovery times.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Outcome {
+    pub p50_ms: f64,
+    pub p99_ms: f64,
+    pub worst_entry_p99_ms: f64,
+    pub saved_share: f64,
+    /// Of the honest member that sent the most.
+    pub max_sent_bytes_per_s: f64,
+    pub view: u64,
+    /// The number of hostile members in each state at the end.
+    pub hostile_states: BTreeMap<MemberState, usize>,
+    /// The indexes of the strategies that no member carried out.
+    pub missing_strategies: Vec<usize>,
+    /// Summed over the hostile members.
+    pub counters: BTreeMap<String, f64>,
+    pub seconds: Vec<Second>,
+}
+
+struct Group<'a> {
+    scenario: &'a Scenario,
+    layout: GroupLayout,
+}
+
+fn get_quantile(samples: &mut [f64], quantile: f64) -> f64 {
+    samples.sort_unstable_by(f64::total_cmp);
+    samples.get(((samples.len() as f64 * quantile).ceil() as usize).saturating_sub(1)).copied().unwrap_or(0.0)
+}
+
+fn to_error(violation: Violation) -> anyhow::Error {
+    anyhow!("{violation}")
+}
+
+impl Group<'_> {
+    fn get_host(&self, member: ReplicaId) -> HostId {
+        self.layout
+            .leader_order
+            .iter()
+            .position(|&id| id == member)
+            .expect("every member is in the leader order")
+    }
+
+    fn get_hosts(&self, members: MemberSet) -> Vec<HostId> {
+        members.iter().map(|member| self.get_host(member)).collect()
+    }
+
+    fn create_config(&self) -> Config {
+        let (scenario, network) = (self.scenario, &self.scenario.network);
+        let mut config = Config::new(self.layout.members.len(), scenario.seed);
+        config.parameters = scenario.parameters.clone();
+        config.load.messages_per_s = 0.0;
+        config.network = NetworkConfig {
+            jitter: Duration::from_secs_f64(network.jitter_ms / 1e3),
+            loss_probability: (network.loss_percent / 100.0).min(0.99),
+            uplink_bytes_per_s: Some((network.bandwidth_mbit_per_s * 125_000.0) as u64),
+            ..config.network
+        };
+        config
+    }
+
+    fn add_adversaries(&self, config: &mut Config, result: &SharedResult) -> anyhow::Result<()> {
+        let start_unix_ms = stockade_simulator::START_UNIX_MS + STARTUP.as_millis() as u64;
+        let mut plan = create_plan(self.scenario, &self.layout, start_unix_ms)?;
+        let targets = plan.strategies.iter_mut().flat_map(|strategy| &mut strategy.targets);
+        targets.chain(&mut plan.colluders).for_each(|id| *id = ReplicaId::from_index(self.get_host(*id)));
+        let result = result.clone();
+        let wrap_replica: WrapperFactory = Rc::new(move |replica, config| {
+            Box::new(
+                Adversary::new(replica, config, &plan, result.clone()).expect("the scenario is validated"),
+            )
+        });
+        config
+            .wrappers
+            .extend(self.get_hosts(self.layout.hostile).into_iter().map(|host| (host, wrap_replica.clone())));
+        Ok(())
+    }
+
+    /// Returns each fault's time since the start of the load. Targets are resolved as of view 0.
+    fn list_faults(&self, kind: RunKind) -> anyhow::Result<Vec<(f64, Fault)>> {
+        let mut faults = Vec::new();
+        let mut add_faults = |time_s: Option<f64>, members, create_fault: fn(HostId) -> Fault| {
+            let hosts = self.get_hosts(members).into_iter();
+            faults.extend(hosts.filter_map(|host| Some((time_s?, create_fault(host)))));
+        };
+        let before_start_s = -STARTUP.as_secs_f64();
+        add_faults((kind == RunKind::Control).then_some(before_start_s), self.layout.hostile, Fault::Destroy);
+        let strategies = self.scenario.get_strategies().iter();
+        for strategy in strategies.filter(|strategy| strategy.is_silent() && kind == RunKind::Attack) {
+            let start_s = if strategy.start_s == 0.0 { before_start_s } else { strategy.start_s };
+            add_faults(Some(start_s), self.layout.hostile, Fault::Pause);
+            add_faults(strategy.end_s, self.layout.hostile, Fault::Resume);
+        }
+        let mut partitions = Vec::new();
+        for fault in &self.scenario.faults {
+            let targets = self.layout.select_initially(&fault.targets)?;
+            let (start_s, end_s) = (Some(fault.start_s), fault.duration_s.map(|_| fault.get_end_s()));
+            match &fault.kind {
+                FaultKind::Pause {} => {
+                    add_faults(start_s, targets, Fault::Pause);
+                    add_faults(end_s, targets, Fault::Resume);
+                }
+                FaultKind::Kill { disk } | FaultKind::Restart { disk } | FaultKind::PowerLoss { disk }
+                    if matches!(disk, Disk::Intact | Disk::Empty) =>
+                {
+                    add_faults(
+                        start_s,
+                        targets,
+                        if *disk == Disk::Empty { Fault::EraseDisk } else { Fault::Crash },
+                    );
+                    add_faults(end_s, targets, Fault::Restart);
+                }
+                FaultKind::Partition { from: None, direction, period_s: None }
+                    if direction.includes_inbound() && direction.includes_outbound() =>
+                {
+                    partitions.push((fault.start_s, Fault::Partition(self.get_hosts(targets))));
+                    partitions.extend(end_s.map(|end_s| (end_s, Fault::UnblockPaths)));
+                }
+                _ => bail!("fault {} needs real processes; use `run`", fault.get_description()),
+            }
+        }
+        Ok([faults, partitions].concat())
+    }
+
+    fn is_measured(&self, time_s: f64) -> bool {
+        let (scenario, second) =
+            (self.scenario, Interval { start_s: time_s as u64, end_s: time_s as u64 + 1 });
+        let mut disturbances = (scenario.faults.iter().filter(|fault| !fault.tolerated)).map(|fault| {
+            Interval::from_disturbance(fault.start_s, fault.get_end_s() + scenario.expect.recovery_s)
+        });
+        scenario.get_measured_interval().contains(second)
+            && !disturbances.any(|interval| interval.contains(second))
+    }
+
+    fn start_simulation(&self, kind: RunKind, result: &SharedResult) -> anyhow::Result<Simulation> {
+        let mut config = self.create_config();
+        if kind == RunKind::Attack {
+            self.add_adversaries(&mut config, result)?;
+        }
+        let mut simulation = Simulation::start(config).map_err(to_error)?;
+        let (network, order) = (&self.scenario.network, &self.layout.leader_order);
+        let get_region = |host: HostId| order[host].to_index() % network.regions.len();
+        for (first, second) in
+            (0..order.len()).flat_map(|first| (0..first).map(move |second| (first, second)))
+        {
+            let delay_ms = network.get_delay_ms(get_region(first), get_region(second));
+            simulation.set_round_trip(first, second, Duration::from_secs_f64(delay_ms / 500.0));
+        }
+        for (time_s, fault) in self.list_faults(kind)? {
+            simulation.schedule_fault(Duration::from_secs_f64(STARTUP.as_secs_f64() + time_s), fault);
+        }
+        simulation.run_for(STARTUP).map_err(to_error)?;
+        Ok(simulation)
+    }
+
+    /// Offers the load, and returns each message's time, entry replica and latency in milliseconds.
+    fn offer_load(
+        &self,
+        simulation: &mut Simulation,
+        outcome: &mut Outcome,
+    ) -> anyhow::Result<Vec<(f64, ReplicaId, f64)>> {
+        let (scenario, entries) = (self.scenario, &self.layout.entries);
+        let shares =
+            entries.iter().copied().zip(compute_zipf_shares(entries.len(), scenario.load.entry_skew));
+        let honest_shares = shares.filter(|(id, _)| !self.layout.hostile.contains(*id)).collect();
+        let lifetime = Duration::from_secs_f64(scenario.load.timeout_s * 0.75);
+        let mut requests = Vec::new();
+        for scheduled in create_schedule(scenario, honest_shares, scenario.derive_seed("load", 0, 0), 0.0)? {
+            simulation
+                .run_for((STARTUP + scheduled.offset).saturating_sub(simulation.get_elapsed()))
+                .map_err(to_error)?;
+            let (epoch, view) = simulation
+                .get_blocks()
+                .last()
+                .map_or((0, 0), |block| (block.header.epoch, block.header.view));
+            outcome
+                .seconds
+                .resize(scheduled.offset.as_secs() as usize + 1, Second { p99_ms: 0.0, epoch, view });
+            let entry = scheduled.entry.expect("the schedule names each entry");
+            let message = simulation.create_message(scheduled.payload_bytes, lifetime);
+            requests.push((
+                scheduled.offset.as_secs_f64(),
+                entry,
+                simulation.submit_message(self.get_host(entry), message),
+            ));
+        }
+        simulation.run_for(DRAIN).map_err(to_error)?;
+        let get_latency_ms = |request| {
+            simulation
+                .get_completion(request)
+                .map_or(f64::INFINITY, |completion| completion.latency.as_secs_f64() * 1e3)
+        };
+        Ok(requests
+            .into_iter()
+            .map(|(time_s, entry, request)| (time_s, entry, get_latency_ms(request)))
+            .collect())
+    }
+
+    fn summarize_latencies(&self, samples: Vec<(f64, ReplicaId, f64)>, outcome: &mut Outcome) {
+        let (mut by_entry, mut by_second) =
+            (BTreeMap::<_, Vec<_>>::new(), vec![Vec::new(); outcome.seconds.len()]);
+        for (time_s, entry, latency_ms) in samples {
+            by_second[time_s as usize].push(latency_ms);
+            if self.is_measured(time_s) {
+                by_entry.entry(entry).or_default().push(latency_ms);
+            }
+        }
+        for (second, latencies_ms) in outcome.seconds.iter_mut().zip(&mut by_second) {
+            second.p99_ms = get_quantile(latencies_ms, 0.99);
+        }
+        let mut all_ms: Vec<f64> = by_entry.values().flatten().copied().collect();
+        (outcome.p50_ms, outcome.p99_ms) = (get_quantile(&mut all_ms, 0.5), get_quantile(&mut all_ms, 0.99));
+        outcome.saved_share =
+            all_ms.partition_point(|latency_ms| latency_ms.is_finite()) as f64 / all_ms.len() as f64;
+        let entries = by_entry.values_mut().filter(|latencies_ms| latencies_ms.len() >= MIN_ENTRY_MESSAGES);
+        outcome.worst_entry_p99_ms =
+            entries.map(|latencies_ms| get_quantile(latencies_ms, 0.99)).fold(outcome.p99_ms, f64::max);
+    }
+}
+
+pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
+    let group = Group { scenario, layout: GroupLayout::new(scenario, 0, None)? };
+    let (result, mut outcome) = (SharedResult::default(), Outcome::default());
+    let mut simulation = group.start_simulation(kind, &result)?;
+    let sent_bytes = Rc::new(RefCell::new(vec![0; group.layout.members.len()]));
+    simulation.set_frame_filter({
+        let sent_bytes = sent_bytes.clone();
+        move |envelope| {
+            sent_bytes.borrow_mut()[envelope.sender] += envelope.frame.len();
+            true
+        }
+    });
+    let samples = group.offer_load(&mut simulation, &mut outcome)?;
+    group.summarize_latencies(samples, &mut outcome);
+    let honest_hosts = group.get_hosts(group.layout.get_honest());
+    let max_sent_bytes = honest_hosts.iter().map(|&host| sent_bytes.borrow()[host]).max();
+    outcome.max_sent_bytes_per_s = max_sent_bytes.unwrap_or(0) as f64 / scenario.duration_s;
+    outcome.view = outcome.seconds.last().map_or(0, |second| second.view);
+    let observer = honest_hosts.iter().find_map(|&host| simulation.get_protocol(host));
+    for member in observer.iter().flat_map(|observer| observer.get_governance().get_member_states()) {
+        if kind != RunKind::Baseline && !honest_hosts.contains(&member.replica.to_index()) {
+            *outcome
+                .hostile_states
+                .entry(serde_json::from_value(serde_json::json!(member.state))?)
+                .or_default() += 1;
+        }
+    }
+    drop(simulation);
+    let result = result.take();
+    if kind == RunKind::Attack {
+        outcome.missing_strategies = find_missing_strategies(scenario, [&result]);
+    }
+    outcome.counters = result.counters;
+    Ok(outcome)
+}

@@ -1,0 +1,145 @@
+//! Runs a scenario's baseline and attack in the deterministic simulator, and compares them.
+//!
+//! Rationale: processing takes no simulated time, so the ratios show the protocol's share without the machine's
+//! noise. The transport's quotas, CPU, memory and clients of hostile entry replicas need real processes.
+
+mod execution;
+
+use std::{fmt::Write, process::ExitCode};
+
+use anyhow::Context;
+use serde::Serialize;
+
+pub use execution::{Outcome, simulate_run};
+
+use crate::{
+    commands::{INVALID_RUN_EXIT_CODE, ScenarioArguments, VIOLATION_EXIT_CODE},
+    measurements::RunKind,
+    scenario::Scenario,
+};
+
+#[derive(clap::Args)]
+pub struct SimulateArguments {
+    #[command(flatten)]
+    scenario: ScenarioArguments,
+    /// Also run each stage of the attack by itself, as --set hostile.stage=N does
+    #[arg(long)]
+    each: bool,
+    /// Also run the control, in which the hostile members are silent
+    #[arg(long)]
+    control: bool,
+    /// Print each second's p99, view and epoch
+    #[arg(long)]
+    timeline: bool,
+    /// Run only the attack, and print the replicas' debug log
+    #[arg(long, conflicts_with_all = ["each", "control"])]
+    trace: bool,
+    /// Print JSON instead of a table
+    #[arg(long)]
+    json: bool,
+}
+
+#[derive(Serialize)]
+struct Row {
+    name: String,
+    p99_ratio: f64,
+    worst_entry_p99_ratio: f64,
+    throughput_ratio: f64,
+    is_within_limits: bool,
+    #[serde(flatten)]
+    outcome: Outcome,
+}
+
+impl Row {
+    fn new(name: String, scenario: &Scenario, kind: RunKind, outcome: Outcome, baseline: &Outcome) -> Self {
+        let (p99_ratio, worst_entry_p99_ratio, throughput_ratio) = (
+            outcome.p99_ms / baseline.p99_ms,
+            outcome.worst_entry_p99_ms / baseline.worst_entry_p99_ms,
+            outcome.saved_share / baseline.saved_share,
+        );
+        let expect = &scenario.expect;
+        let is_sanctioned = expect
+            .hostile_state
+            .is_none_or(|expected| outcome.hostile_states.keys().all(|&state| state >= expected));
+        let is_within_limits = kind != RunKind::Attack
+            || (p99_ratio.max(worst_entry_p99_ratio) <= expect.max_p99_ratio
+                && throughput_ratio >= expect.min_throughput_ratio
+                && is_sanctioned);
+        Self { name, p99_ratio, worst_entry_p99_ratio, throughput_ratio, is_within_limits, outcome }
+    }
+}
+
+fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Error> {
+    let mut text = String::from("p50 ms  p99 ms  ratio  worst entry  ratio  saved  max MB/s  view  run\n");
+    for Row { name, p99_ratio, worst_entry_p99_ratio, throughput_ratio, is_within_limits, outcome } in rows {
+        let Outcome { p50_ms, p99_ms, worst_entry_p99_ms, view, missing_strategies, .. } = outcome;
+        let sent_mb_per_s = outcome.max_sent_bytes_per_s / 1e6;
+        write!(
+            text,
+            "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ms:11.0}  {worst_entry_p99_ratio:5.2}  \
+             {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {view:4}  {name}"
+        )?;
+        outcome.hostile_states.iter().try_for_each(|(state, count)| write!(text, "; {count} {state}"))?;
+        if !missing_strategies.is_empty() {
+            write!(text, "; INVALID: strategies {missing_strategies:?} did not take place")?;
+        }
+        text.push_str(if *is_within_limits { "\n" } else { "; MISS\n" });
+        if has_timeline {
+            for (second, sample) in outcome.seconds.iter().enumerate() {
+                let (p99_ms, epoch, view) = (sample.p99_ms, sample.epoch, sample.view);
+                writeln!(text, "    {second:4} s: p99 {p99_ms:6.0} ms, epoch {epoch}, view {view}")?;
+            }
+            outcome.counters.iter().try_for_each(|(name, value)| writeln!(text, "    {name}: {value:.0}"))?;
+        }
+    }
+    Ok(text)
+}
+
+pub fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCode> {
+    let scenario = arguments.scenario.read_scenario()?;
+    let mut runs = vec![("baseline".to_owned(), scenario.clone(), RunKind::Baseline)];
+    if arguments.trace {
+        let subscriber =
+            tracing_subscriber::fmt().with_max_level(tracing_subscriber::filter::LevelFilter::DEBUG);
+        subscriber.without_time().with_target(false).with_ansi(false).init();
+        runs.clear();
+    }
+    if arguments.control {
+        runs.push(("control".into(), scenario.clone(), RunKind::Control));
+    }
+    if scenario.hostile.is_some() || arguments.trace {
+        runs.push(("attack".into(), scenario.clone(), RunKind::Attack));
+    }
+    for stage in (0..scenario.get_stage_starts_s().len()).filter(|_| arguments.each) {
+        let mut staged = scenario.clone();
+        staged.select_stage(stage)?;
+        let names = staged.get_strategies().iter().map(|strategy| strategy.name.as_str());
+        runs.push((
+            format!("stage {stage}: {}", names.collect::<Vec<_>>().join(" + ")),
+            staged,
+            RunKind::Attack,
+        ));
+    }
+    let outcomes = std::thread::scope(|scope| {
+        let threads: Vec<_> = (runs.iter())
+            .map(|(name, scenario, kind)| scope.spawn(|| simulate_run(scenario, *kind).context(name.clone())))
+            .collect();
+        let results = threads.into_iter().map(|thread| thread.join().expect("a simulation does not panic"));
+        results.collect::<anyhow::Result<Vec<_>>>()
+    })?;
+    let reference = outcomes[0].clone();
+    let rows: Vec<_> = (runs.into_iter().zip(outcomes))
+        .map(|((name, scenario, kind), outcome)| Row::new(name, &scenario, kind, outcome, &reference))
+        .collect();
+    match arguments.json {
+        true => println!("{}", serde_json::to_string_pretty(&rows)?),
+        false => print!("{}", render_rows(&rows, arguments.timeline)?),
+    }
+    Ok(if rows.iter().any(|row| !row.outcome.missing_strategies.is_empty()) {
+        INVALID_RUN_EXIT_CODE.into()
+    } else if rows.iter().all(|row| row.is_within_limits) {
+        ExitCode::SUCCESS
+    } else {
+        VIOLATION_EXIT_CODE.into()
+    })
+}
