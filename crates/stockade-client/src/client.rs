@@ -67,10 +67,15 @@ impl Client {
     /// # Panics
     /// Outside a Tokio runtime.
     pub fn new(epochs: EpochChain, config: ClientConfig) -> Self {
-        let group = Arc::new(Group::new(epochs, config));
-        let (commands, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(run_dispatcher(group.clone(), receiver));
-        Self { group, commands }
+        let (client, dispatcher) = Self::from_group(Group::new(epochs, config));
+        tokio::spawn(dispatcher);
+        client
+    }
+
+    /// The caller runs the returned dispatcher, which ends after the last clone and the last pending message.
+    pub(crate) fn from_group(group: Group) -> (Self, impl Future<Output = ()> + use<>) {
+        let (group, (commands, receiver)) = (Arc::new(group), mpsc::unbounded_channel());
+        (Self { group: group.clone(), commands }, run_dispatcher(group, receiver))
     }
 
     pub fn get_group_id(&self) -> Digest {

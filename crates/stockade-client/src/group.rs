@@ -49,9 +49,9 @@ pub(crate) fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
 pub(crate) struct Group {
     pub config: ClientConfig,
     pub id: Digest,
-    epochs: Mutex<Arc<EpochChain>>,
+    epochs: Arc<Mutex<Arc<EpochChain>>>,
     /// By the height of the first summary.
-    proofs: Mutex<BTreeMap<u64, Arc<BlockProof>>>,
+    proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     /// Each with the address that it connects to.
     stubs: Mutex<BTreeMap<ReplicaId, (String, Stub)>>,
 }
@@ -62,10 +62,16 @@ impl Group {
         Self {
             config,
             id,
-            epochs: Mutex::new(epochs.into()),
-            proofs: Mutex::default(),
+            epochs: Arc::new(Mutex::new(epochs.into())),
+            proofs: Arc::default(),
             stubs: Mutex::default(),
         }
+    }
+
+    /// Returns a view that shares everything verified and has connections of its own.
+    pub fn create_sibling(&self) -> Self {
+        let (epochs, proofs) = (self.epochs.clone(), self.proofs.clone());
+        Self { config: self.config.clone(), id: self.id, epochs, proofs, stubs: Mutex::default() }
     }
 
     pub fn get_epochs(&self) -> Arc<EpochChain> {

@@ -38,7 +38,9 @@ pub struct LoadReport {
     pub first_error: Option<String>,
 }
 
+/// Aligned so that the tallies of different threads share no cache line.
 #[derive(Clone)]
+#[repr(align(128))]
 pub(super) struct Tally {
     /// Of saved messages.
     latencies_us: Histogram<u64>,

@@ -159,3 +159,16 @@ async fn load_reports_every_scheduled_message_once() {
         .await;
     assert_eq!((report.busy_count, report.saved_count, report.p50_ms), (100, 0, f64::INFINITY));
 }
+
+#[tokio::test]
+async fn dense_schedule_is_completed_by_shards() {
+    let group = MockGroup::start(&[]);
+    let burst =
+        ScheduledMessage { offset: Duration::ZERO, entry: None, payload_bytes: 8, duplicate_count: 0 };
+    let (sender, threads) = mpsc::channel();
+    let report_thread = move |_: &_| sender.send(std::thread::current().id()).unwrap();
+    let run = start_load(&group.create_client(ClientConfig::default()), vec![burst; 200], report_thread);
+    assert_eq!(run.wait_until_finished().await.saved_count, 200);
+    assert_eq!(threads.try_iter().filter(|&thread| thread != std::thread::current().id()).count(), 200);
+    assert_eq!((run.take_interval().saved_count, run.take_interval().saved_count), (200, 0));
+}

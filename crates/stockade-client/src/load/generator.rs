@@ -1,0 +1,125 @@
+//! The threads that create and submit the scheduled messages.
+//!
+//! Rationale: a message that crosses threads costs mostly cache misses, and one dispatcher is a serial limit. So
+//! a dense schedule is spread over shards: threads that each create, send and verify their own messages.
+//! A sparse schedule uses the caller's client, which keeps one record of every replica's behavior.
+//! Memory: `MAX_QUEUED_BATCHES` batches per shard; a shard that falls behind shows as lateness.
+
+use std::{
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
+
+use stockade_types::{MAX_PAYLOAD_BYTES, Message};
+use tokio::sync::mpsc;
+
+use super::{MessageOutcome, Recorder, ScheduledMessage};
+use crate::{Client, SubmitOptions, group::lock, submission::Submission};
+
+/// Messages that fall due within this time share one wake-up and, per replica, one packet.
+const TICK: Duration = Duration::from_millis(1);
+const MAX_SLEEP: Duration = Duration::from_millis(50);
+const MAX_BATCH_MESSAGES: usize = 2048;
+const MAX_QUEUED_BATCHES: usize = 8;
+pub(super) const MAX_SHARDS: usize = 12;
+/// The rate above which shards are used, and the rate per shard: about a third of what one can do.
+const SHARD_MESSAGES_PER_S: f64 = 80_000.0;
+
+/// Due messages with their positions in the schedule.
+type Batch = Vec<(u64, ScheduledMessage)>;
+
+pub(super) struct Generator {
+    client: Client,
+    recorder: Arc<Recorder>,
+    shards: Vec<mpsc::Sender<Batch>>,
+    batch_count: usize,
+}
+
+impl Generator {
+    pub fn new(client: Client, recorder: Arc<Recorder>) -> Self {
+        Self { client, recorder, shards: Vec::new(), batch_count: 0 }
+    }
+
+    pub fn offer_schedule(mut self, schedule: impl Iterator<Item = ScheduledMessage>) {
+        let (mut schedule, progress) = ((0..).zip(schedule).peekable(), self.recorder.progress.clone());
+        let mut next_tick = Duration::ZERO;
+        while !progress.is_stopped.load(Ordering::Relaxed)
+            && let Some((_, next)) = schedule.peek()
+        {
+            let (elapsed, due) = (progress.started_at.elapsed(), next.offset.max(next_tick));
+            if due > elapsed {
+                std::thread::sleep((due - elapsed).min(MAX_SLEEP));
+                continue;
+            }
+            let due_messages = std::iter::from_fn(|| schedule.next_if(|(_, next)| next.offset <= elapsed));
+            let batch: Batch = due_messages.take(MAX_BATCH_MESSAGES).collect();
+            if batch.len() < MAX_BATCH_MESSAGES {
+                next_tick = elapsed + TICK;
+            }
+            if !self.route_batch(batch) {
+                break;
+            }
+        }
+        lock(&progress.totals).schedule_duration = Some(progress.started_at.elapsed());
+    }
+
+    /// Returns whether the receiving client is still running. `batch` is not empty.
+    fn route_batch(&mut self, batch: Batch) -> bool {
+        let span = batch[batch.len() - 1].1.offset.saturating_sub(batch[0].1.offset).max(TICK);
+        let rate_per_s = batch.len() as f64 / span.as_secs_f64();
+        let shard_count = ((rate_per_s / SHARD_MESSAGES_PER_S).ceil() as usize).min(MAX_SHARDS);
+        if shard_count <= 1 {
+            return submit_batch(&self.client, &self.recorder, 0, batch);
+        }
+        while self.shards.len() < shard_count {
+            self.shards.push(self.start_shard(self.shards.len() + 1));
+        }
+        self.batch_count += 1;
+        self.shards[self.batch_count % shard_count].blocking_send(batch).is_ok()
+    }
+
+    fn start_shard(&self, tally_index: usize) -> mpsc::Sender<Batch> {
+        let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCHES);
+        let (group, recorder) = (self.client.group.create_sibling(), self.recorder.clone());
+        let run_shard = async move {
+            let (client, dispatcher) = Client::from_group(group);
+            let dispatcher = tokio::spawn(dispatcher);
+            while let Some(batch) = batches.recv().await {
+                submit_batch(&client, &recorder, tally_index, batch);
+                tokio::task::yield_now().await;
+            }
+            drop((client, recorder));
+            dispatcher.await
+        };
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+        let runtime = runtime.expect("the process has file descriptors for a shard's runtime");
+        std::thread::spawn(move || runtime.block_on(run_shard));
+        sender
+    }
+}
+
+fn submit_batch(client: &Client, recorder: &Arc<Recorder>, tally_index: usize, batch: Batch) -> bool {
+    let (expires_at_ms, started_at) = (client.choose_expiry_ms(), recorder.progress.started_at);
+    // Each message counts a reference to this, not to the recorder, whose counter all threads would contend for.
+    let batch_recorder = Arc::new(recorder.clone());
+    let create_submission = |(sequence, scheduled): (u64, ScheduledMessage)| {
+        let nonce: [u8; 16] = rand::random();
+        let payload = &recorder.payloads[usize::from(u16::from_le_bytes([nonce[0], nonce[1]]))..];
+        let payload = &payload[..scheduled.payload_bytes.min(MAX_PAYLOAD_BYTES)];
+        let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, payload)
+            .expect("nonce and payload are within their limits");
+        let (recorder, lateness) =
+            (batch_recorder.clone(), started_at.elapsed().saturating_sub(scheduled.offset));
+        let handle_outcome = Box::new(move |outcome| {
+            let latency = started_at.elapsed().saturating_sub(scheduled.offset);
+            let outcome = MessageOutcome { sequence, scheduled, latency, lateness, outcome };
+            lock(&recorder.progress.recent[tally_index]).record_outcome(&outcome);
+            lock(&recorder.handle_outcome)(&outcome);
+        });
+        let options = SubmitOptions { entry: scheduled.entry, duplicate_count: scheduled.duplicate_count };
+        (Submission { message, options, handle_outcome }, lateness)
+    };
+    let (submissions, latenesses): (Vec<_>, Vec<_>) = batch.into_iter().map(create_submission).unzip();
+    lock(&recorder.progress.recent[tally_index]).record_offers(&latenesses);
+    client.queue_submissions(submissions)
+}
