@@ -11,10 +11,10 @@ use std::collections::{BTreeMap, hash_map::Entry};
 use stockade_types::{Digest, MAX_MEMBERS, ReplicaId};
 
 /// Width of a bucket's range of expiry times.
-const BUCKET_MS: u64 = 1_000;
+pub(crate) const BUCKET_MS: u64 = 1_000;
 
 /// Occupying another message's key takes a 128-bit second preimage.
-type Key = [u8; 16];
+pub(crate) type Key = [u8; 16];
 
 #[derive(Debug)]
 struct Bucket {
@@ -42,7 +42,7 @@ pub(crate) struct DedupEntry {
     pub owner: ReplicaId,
 }
 
-fn to_key(id: Digest) -> Key {
+pub(crate) fn to_key(id: Digest) -> Key {
     std::array::from_fn(|index| id.0[index])
 }
 

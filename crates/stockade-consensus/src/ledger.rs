@@ -13,7 +13,13 @@ use stockade_types::{
     assemble_message,
 };
 
-use crate::dedup::{DedupEntry, DedupTable};
+use crate::dedup::{BUCKET_MS, DedupEntry, DedupTable, Key, to_key};
+
+/// Stands for the height of the entries that came from a snapshot.
+const RESTORED_HEIGHT: u64 = 0;
+
+/// The key, the expiry, the lane's owner and the low 32 bits of the index.
+type SnapshotEntry = (Key, u64, ReplicaId, u32);
 
 /// The state after a block, on which its child builds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -95,6 +101,38 @@ fn get_dedup_entries(block: &FinalBlock) -> impl Iterator<Item = DedupEntry> {
 impl Ledger {
     pub fn new(state: LedgerState) -> Self {
         Self { state, dedup: DedupTable::new(), executions: VecDeque::new() }
+    }
+
+    /// Starts from a snapshot. `entries` concatenates results of [`Self::encode_live_entries`].
+    pub fn restore(state: LedgerState, mut entries: &[u8]) -> Option<Self> {
+        let mut ledger = Self::new(state);
+        if !entries.is_empty() {
+            ledger.dedup.set_time(ledger.state.head.timestamp_ms);
+        }
+        while !entries.is_empty() {
+            let (key, expires_at_ms, owner, index): SnapshotEntry =
+                BorshDeserialize::deserialize(&mut entries).ok()?;
+            let id = Digest(std::array::from_fn(|position| key.get(position).copied().unwrap_or(0)));
+            ledger.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index.into(), RESTORED_HEIGHT);
+        }
+        Some(ledger)
+    }
+
+    /// Encodes the entries of `block` that the deduplication table still has at the block time `timestamp_ms`.
+    pub fn encode_live_entries(block: &FinalBlock, timestamp_ms: u64) -> Vec<u8> {
+        let mut encoding = Vec::new();
+        for (entry, index) in get_dedup_entries(block).zip(block.summary.first_index..) {
+            if entry.expires_at_ms / BUCKET_MS >= timestamp_ms / BUCKET_MS {
+                let entry: SnapshotEntry = (to_key(entry.id), entry.expires_at_ms, entry.owner, index as u32);
+                entry.serialize(&mut encoding).expect("writing to a Vec does not fail");
+            }
+        }
+        encoding
+    }
+
+    /// Returns whether the deduplication table still has entries from a snapshot, which no stored block lists.
+    pub fn has_restored_entries(&self) -> bool {
+        self.dedup.get_first_height() == Some(RESTORED_HEIGHT)
     }
 
     /// Restores a stored block. Blocks up to the initial state only refill the deduplication table.

@@ -190,6 +190,7 @@ impl<P: Protocol> Driver<P> {
             Output::Send { peer, channel, frame } => {
                 self.transport.send_frame(peer, channel, frame);
             }
+            Output::Service(_) => {}
             Output::Append(record) => self.writer.append(record),
             Output::Sync { token, signing_state } => self.writer.sync(token, signing_state),
             Output::ServeHistory { peer, request_id, request } => {

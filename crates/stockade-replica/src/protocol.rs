@@ -12,7 +12,7 @@ use stockade_types::{
     SecretKey, SigningState,
 };
 
-use crate::ReplicaStatus;
+use crate::{ReplicaStatus, ServiceInput, ServiceOutput};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -51,6 +51,7 @@ pub enum Input {
     },
     /// While `true`, the replica replies busy and grants no lane credit. The driver sets it when disk space is low.
     SpaceLow(bool),
+    Service(ServiceInput),
 }
 
 #[derive(Clone, Debug)]
@@ -81,6 +82,8 @@ pub enum Output {
     SetEpochs(EpochChain),
     /// The members to keep connections with; emitted at start and on each change. It excludes the replica itself.
     SetPeers(Vec<Member>),
+    /// Snapshot files and artifacts. A driver that never sends [`Input::Service`] may ignore these.
+    Service(ServiceOutput),
     /// The peer did something that no correct member does, so the transport reads it at the base quota only.
     Throttle {
         peer: ReplicaId,

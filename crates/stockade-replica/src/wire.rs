@@ -79,6 +79,7 @@ pub enum Artifact {
         digest: Option<Digest>,
     },
     History(HistoryRequest),
+    Service(crate::ServiceRequest),
 }
 
 /// The newest statements that a replica holds from one member.
@@ -118,6 +119,7 @@ pub enum Control {
         signer: ReplicaId,
         vote: Vote,
     },
+    Service(crate::ServiceFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<stockade_types::Certificate>),
 }

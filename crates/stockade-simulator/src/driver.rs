@@ -194,6 +194,7 @@ impl Simulation {
     fn execute_output(&mut self, host: HostId, output: Output) -> Result<(), Violation> {
         match output {
             Output::Send { peer, channel, frame } => self.send_frame(host, peer, channel, frame)?,
+            Output::Service(_) => {}
             Output::Append(record) => self.hosts[host].disk.append_record(record),
             Output::Sync { token, signing_state } => {
                 let is_started = self.hosts[host].disk.start_sync(token, signing_state);

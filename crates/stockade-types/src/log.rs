@@ -124,6 +124,8 @@ pub enum HistoryRequest {
     Batches { height: u64, first_entry: u16, entry_count: u16 },
     /// The stored [`FinalBlock`] at `height`, to repair a damaged record.
     FinalBlock { height: u64 },
+    /// A chunk of the snapshot with this manifest digest; without `chunk_index`, the manifest.
+    SnapshotPart { digest: Digest, chunk_index: Option<u32> },
 }
 
 /// Read access to final blocks. Each method returns `None` for data that is absent, pruned or damaged.
@@ -132,4 +134,9 @@ pub trait HistoryReader {
 
     /// Returns the encodings of the batches at `batch_indexes` in [`FinalBlock::batches`] of the block at `height`.
     fn read_batches(&self, height: u64, batch_indexes: std::ops::Range<usize>) -> Option<Vec<Bytes>>;
+
+    /// Answers [`HistoryRequest::SnapshotPart`] with verified data.
+    fn read_snapshot_part(&self, _digest: Digest, _chunk_index: Option<u32>) -> Option<Vec<u8>> {
+        None
+    }
 }

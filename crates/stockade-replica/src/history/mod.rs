@@ -93,7 +93,7 @@ impl HistorySync {
             HistoryRequest::Batches { height, first_entry, entry_count } => {
                 self.chunks.handle_response(position, (height, first_entry), entry_count, body)
             }
-            HistoryRequest::FinalBlock { .. } => Outcome::Missing,
+            HistoryRequest::FinalBlock { .. } | HistoryRequest::SnapshotPart { .. } => Outcome::Missing,
         }
     }
 

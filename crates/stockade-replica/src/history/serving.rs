@@ -29,6 +29,9 @@ pub fn build_history_response(
         HistoryRequest::Batches { height, first_entry, entry_count } => {
             append_entries(&mut frame, reader, (height, first_entry), entry_count, max_frame_bytes);
         }
+        HistoryRequest::SnapshotPart { digest, chunk_index } => {
+            frame.extend(reader.read_snapshot_part(digest, chunk_index).unwrap_or_default());
+        }
         HistoryRequest::FinalBlock { height } => {
             frame.extend(reader.read_final_block(height).map(|block| encode(&block)).unwrap_or_default());
         }

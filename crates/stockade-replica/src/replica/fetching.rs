@@ -91,6 +91,7 @@ impl Replica {
             needs.extend(self.collect_proposal_need());
             self.collect_batch_needs(&mut needs);
         }
+        needs.extend(self.collect_service_needs());
         self.fetcher.set_needs(self.now.instant, needs);
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
             tracing::debug!(%peer, ?artifact, "requested an artifact");
@@ -118,7 +119,7 @@ impl Replica {
         if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
             state.history_until = now + HISTORY_LINGER;
         }
-        if now >= state.history_until {
+        if now >= state.history_until || self.service.sync.is_downloading(now) {
             return Vec::new();
         }
         let needs = state.history.get_needs(get_history_position!(self), &claims);
@@ -262,6 +263,7 @@ impl Replica {
         };
         let outcome = match (artifact, body) {
             (_, None) => Outcome::Missing,
+            (Artifact::Service(request), Some(body)) => self.handle_service_response(peer, request, body),
             (Artifact::Proposals { height, digest, count }, Some(body)) => {
                 self.accept_proposals(BlockId { height, digest }, count, &body)
             }

@@ -14,9 +14,6 @@ use stockade_types::{
 use super::{Replica, ingress::Verdict};
 use crate::{Output, history::SyncedBlock, peer::Peer, pipeline::Pipeline, wire::Control};
 
-/// A restart replays at most this many blocks beyond those that the deduplication table needs.
-const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
-
 impl Replica {
     pub(super) fn finalize_certified_blocks(&mut self) {
         let executed_height = self.ledger.get_executed_head().height;
@@ -114,9 +111,7 @@ impl Replica {
         } else if disconnected != self.governance.get_disconnected() {
             self.update_peer_set();
         }
-        if head.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS) {
-            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(Arc::new(self.create_checkpoint()))));
-        }
+        self.append_due_checkpoint();
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
     }
 
@@ -160,7 +155,7 @@ impl Replica {
         self.outputs.push_back(Output::SetEpochs(self.epochs.clone()));
     }
 
-    fn enter_epoch(&mut self) {
+    pub(super) fn enter_epoch(&mut self) {
         let previous = std::mem::replace(&mut self.membership, self.epochs.get_newest().clone());
         for replica in (0..MAX_MEMBERS).map(ReplicaId::from_index) {
             let get_identity = |member: &Member| (member.public_key, member.incarnation);

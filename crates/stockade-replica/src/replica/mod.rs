@@ -13,8 +13,10 @@ mod ingress;
 mod lane_watch;
 mod proposing;
 mod rejoin;
+mod service;
 mod serving;
 mod startup;
+mod state_sync;
 mod status_exchange;
 mod suspicion;
 mod views;
@@ -94,6 +96,7 @@ pub struct Replica {
     lane_watch: lane_watch::LaneWatch,
     proposer: proposing::Proposer,
     rejoin: rejoin::RejoinState,
+    service: service::ServiceState,
     suspicion: suspicion::SuspicionState,
     views: views::ViewState,
     repeated_at: Instant,
@@ -191,6 +194,8 @@ impl Replica {
         self.watch_members();
         self.repeat_view_start();
         self.repeat_stalled_pushes();
+        self.exchange_snapshot_signatures();
+        self.select_snapshot();
     }
 }
 
@@ -206,6 +211,7 @@ impl Protocol for Replica {
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
             Input::Synced { token } => self.handle_synced(token),
+            Input::Service(input) => self.handle_service_input(input),
             Input::SpaceLow(is_low) => self.own_lanes.is_space_low = is_low,
         }
     }

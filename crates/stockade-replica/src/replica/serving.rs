@@ -44,6 +44,7 @@ impl Replica {
             Artifact::History(request) => {
                 return self.outputs.push_back(Output::ServeHistory { peer, request_id, request });
             }
+            Artifact::Service(request) => return self.serve_service_request(peer, request_id, request),
             _ if !has_quota => (Channel::Control, None),
             Artifact::Proposals { height, digest, count } => {
                 (Channel::Repair, self.encode_proposals(BlockId { height, digest }, count))

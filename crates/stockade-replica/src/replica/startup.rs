@@ -26,11 +26,14 @@ pub enum StartError {
     LogGap { height: u64, previous_height: u64 },
 }
 
-fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(LedgerState, Governance), StartError> {
-    match borsh::from_slice::<(u16, LedgerState, Governance)>(&checkpoint.state) {
-        Ok((CHECKPOINT_VERSION, ledger, governance)) => Ok((ledger, governance)),
-        _ => Err(StartError::Checkpoint(checkpoint.height)),
+/// The checkpoint of a snapshot ends with the deduplication table.
+pub(super) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Governance), StartError> {
+    let mut unread = &checkpoint.state[..];
+    match borsh::BorshDeserialize::deserialize(&mut unread) {
+        Ok((CHECKPOINT_VERSION, state, governance)) => Ledger::restore(state, unread).zip(Some(governance)),
+        _ => None,
     }
+    .ok_or(StartError::Checkpoint(checkpoint.height))
 }
 
 impl Replica {
@@ -44,17 +47,19 @@ impl Replica {
     ) -> Result<Self, StartError> {
         let group_id = config.epochs.get_group_id();
         let genesis = config.epochs.get_genesis().clone();
-        let (state, governance) = match &recovered.checkpoint {
+        let (mut ledger, governance) = match &recovered.checkpoint {
             Some(checkpoint) => decode_checkpoint(checkpoint)?,
-            None => (LedgerState::from_group_id(group_id), Governance::new(&genesis)),
+            None => (Ledger::new(LedgerState::from_group_id(group_id)), Governance::new(&genesis)),
         };
         let mut epochs = EpochChain::from_genesis(genesis.epoch.clone()).map_err(EpochChainError::from)?;
-        for proof in
-            recovered.epoch_proofs.iter().filter(|proof| proof.closing_header.height <= state.head.height)
+        for proof in recovered
+            .epoch_proofs
+            .iter()
+            .filter(|proof| proof.closing_header.height <= ledger.get_head().height)
         {
             epochs.append_proof(proof.clone())?;
         }
-        let (mut ledger, mut governance) = (Ledger::new(state), Arc::new(governance));
+        let mut governance = Arc::new(governance);
         let mut newest_certificate = None;
         for block in replay {
             let (height, previous) = (block.header.height, ledger.get_head());
@@ -112,6 +117,7 @@ impl Replica {
             fetching: Default::default(),
             lane_watch: Default::default(),
             proposer: Default::default(),
+            service: super::service::ServiceState::new(config.replica),
             suspicion: Default::default(),
             views: ViewState::default(),
             repeated_at: now.instant,

@@ -1,0 +1,1 @@
+//! Tests of the artifact pool and the certifier.
