@@ -45,18 +45,27 @@ pub(super) fn list_audited_replicas(group: &Group) -> Vec<Arc<ReplicaProcess>> {
 
 pub(super) async fn audit_group(group: Arc<Group>, timeline: Timeline) -> anyhow::Result<()> {
     let (scenario, replicas) = (&group.run.scenario, list_audited_replicas(&group));
-    let timeout_s = match group.run.options.fleet {
-        Some(_) => (get_fleet_end_s(scenario) - timeline.get_time_s()).max(0.0),
-        None => scenario.settle_s,
+    // A fleet host does not know the other hosts' receipts, so it reads the logs only when all of those exist.
+    let (probe_deadline_s, read_start_s, end_s) = match group.run.options.fleet {
+        Some(_) => {
+            let end_s = get_fleet_end_s(scenario);
+            (end_s - scenario.settle_s * 0.7, end_s - scenario.settle_s * 0.5, end_s)
+        }
+        None => {
+            let end_s = timeline.get_time_s() + scenario.settle_s;
+            (end_s, 0.0, end_s)
+        }
     };
-    let deadline = Instant::now() + Duration::from_secs_f64(timeout_s);
     let Some(first_replica) = replicas.first().map(|replica| replica.id) else { return Ok(()) };
-    if tokio::time::timeout_at(deadline.into(), save_probe(&group, first_replica)).await.is_err() {
-        group.record_violation(
-            Promise::Expectation,
-            format!("the group saved no message in the {timeout_s:.0} s after the load"),
-        );
+    tokio::select! {
+        () = save_probe(&group, first_replica) => {}
+        () = timeline.sleep_until(probe_deadline_s) => {
+            let message = format!("the group did not save a probe after the load, by {probe_deadline_s:.0} s");
+            group.record_violation(Promise::Expectation, message);
+        }
     }
+    timeline.sleep_until(read_start_s).await;
+    let deadline = Instant::now() + Duration::from_secs_f64((end_s - timeline.get_time_s()).max(0.0));
     let knowledge = {
         let mut recorder = lock(&group.load);
         recorder.expired_ids.sort_unstable();
