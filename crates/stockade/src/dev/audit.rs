@@ -61,7 +61,11 @@ async fn read_ids(
 ) -> anyhow::Result<Digest> {
     let (mut index, mut digest, mut deadline) = (0, Digest::ZERO, Instant::now() + PAGE_TIMEOUT);
     while index < message_count {
-        let message_ids = client.read_message_ids(replica, index).await?;
+        let message_ids = match client.read_message_ids(replica, index).await {
+            // A replica that is still catching up after an overload refuses reads, but reports its status.
+            Err(_) if Instant::now() < deadline && client.get_status(replica).await.is_ok() => Vec::new(),
+            result => result?,
+        };
         if message_ids.is_empty() {
             ensure!(Instant::now() < deadline, "it has no message at index {index} after {PAGE_TIMEOUT:?}");
             tokio::time::sleep(POLL_INTERVAL).await;
