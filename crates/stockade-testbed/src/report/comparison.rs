@@ -70,6 +70,8 @@ pub struct Disturbance {
     pub longest_receipt_gap_ms: u64,
     /// Time after its end from which the ratios held; null if they did not before the next one or the end.
     pub recovery_s: Option<u64>,
+    /// False if no time was left after the recovery deadline, or none before the first disturbance.
+    pub is_recovery_checked: bool,
 }
 
 impl Disturbance {
@@ -87,6 +89,7 @@ fn list_disturbances(scenario: &Scenario, group: &GroupMeasurements) -> Vec<Dist
         tolerated,
         longest_receipt_gap_ms: 0,
         recovery_s: None,
+        is_recovery_checked: false,
     };
     let faults = group.faults.iter().filter_map(|(&index, executed)| {
         let (fault, end_s) = (scenario.faults.get(index)?, executed.end_s.unwrap_or(executed.start_s));
@@ -216,7 +219,9 @@ pub(super) fn compare_run(
         let check_end_s =
             run.bin_edges_s.iter().copied().find(|&edge_s| edge_s >= deadline_s + RECOVERY_CHECK_S);
         let check_end_s = check_end_s.unwrap_or(measured.end_s).min(next_start_s);
-        comparisons.extend(compare_interval(format!("after {label}"), deadline_s, check_end_s));
+        let after_deadline = compare_interval(format!("after {label}"), deadline_s, check_end_s);
+        disturbance.is_recovery_checked = after_deadline.is_some();
+        comparisons.extend(after_deadline);
         if check_end_s + RECOVERY_CHECK_S <= next_start_s {
             comparisons.extend(compare_interval(format!("long after {label}"), check_end_s, next_start_s));
         }

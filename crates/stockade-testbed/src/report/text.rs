@@ -55,8 +55,11 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     let mut figures = create_table("Figures", &["run", "window"], &FIGURE_HEADERS);
     let mut ratios =
         create_table("Ratios", &["run", "comparison"], &["p99 ms", "reference", "p99", "throughput", "CPU"]);
-    let mut faults =
-        create_table("Faults", &["run", "fault", "replicas"], &["start s", "end s", "gap ms", "recovery s"]);
+    let mut faults = create_table(
+        "Faults",
+        &["run", "fault", "replicas"],
+        &["start s", "end s", "gap ms", "recovery s", "asserted"],
+    );
     let mut details = create_table("Details", &["run", "detail"], &[]);
     for (kind, run) in &report.runs {
         figures.rows.push(format_figures(vec![kind.to_string(), "all".into()], &run.figures));
@@ -103,6 +106,12 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
                 format!("{:.1}", disturbance.end_s),
                 disturbance.longest_receipt_gap_ms.to_string(),
                 disturbance.recovery_s.map_or("-".into(), |recovery_s| recovery_s.to_string()),
+                if disturbance.is_recovery_checked && report.scenario.expect.check_performance {
+                    "yes"
+                } else {
+                    "no"
+                }
+                .into(),
             ]
         }));
         let summary = format!(

@@ -10,7 +10,7 @@ use std::{
 };
 
 use anyhow::{Context, ensure};
-use stockade_client::{SubmitOptions, proto};
+use stockade_client::{ErrorCode, SubmitOptions, proto};
 use stockade_types::{Digest, Message, ReplicaId};
 
 use super::{
@@ -83,7 +83,7 @@ pub(super) async fn audit_group(group: Arc<Group>, timeline: Timeline) -> anyhow
             {
                 group.record_violation(Promise::Expectation, format!("after the load: {error:#}"));
             }
-            let history = match read_history(&group, id).await {
+            let history = match read_history(&group, id, deadline).await {
                 Ok(history) => history,
                 Err(error) => {
                     group.record_violation(
@@ -123,7 +123,9 @@ async fn save_probe(group: &Group, entry: ReplicaId) {
 }
 
 /// Returns the ids of at least the messages that the replica has when the call starts.
-async fn read_history(group: &Group, id: ReplicaId) -> anyhow::Result<Vec<Digest>> {
+///
+/// A replica may first notice damage during this read, so `unavailable` is retried until `deadline`.
+async fn read_history(group: &Group, id: ReplicaId, deadline: Instant) -> anyhow::Result<Vec<Digest>> {
     let message_count = group.fetch_status(id).await?.message_count;
     let endpoint = tonic::transport::Endpoint::from_shared(format!(
         "http://{}",
@@ -135,7 +137,15 @@ async fn read_history(group: &Group, id: ReplicaId) -> anyhow::Result<Vec<Digest
     while (history.len() as u64) < message_count {
         let from_index = history.len() as u64;
         let request = proto::ReadRequest { from_index, limit: PAGE_MESSAGES };
-        let page = stub.read(request).await.with_context(|| format!("from_index {from_index}"))?.into_inner();
+        let page = match stub.read(request).await {
+            Err(status)
+                if ErrorCode::from_status(&status) == ErrorCode::Unavailable && Instant::now() < deadline =>
+            {
+                tokio::time::sleep(POLL_INTERVAL).await;
+                continue;
+            }
+            result => result.with_context(|| format!("from_index {from_index}"))?.into_inner(),
+        };
         ensure!(
             page.first_index == from_index,
             "the page from_index {from_index} has first_index {}",
