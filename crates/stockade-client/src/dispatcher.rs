@@ -15,7 +15,7 @@ use crate::{
     entries::{Candidates, EntrySelector, RETRY_INTERVAL},
     error::Failure,
     group::Group,
-    link::{Attempt, LinkEvent, start_link},
+    link::{Attempt, LinkEvent, LinkHandle, start_link},
     pending::{HedgeBudget, Pending, PendingTable},
     submission::Submission,
 };
@@ -47,7 +47,7 @@ pub(crate) struct Dispatcher {
     started_at: Instant,
     now: Instant,
     /// Indexed by replica id, like `unsent`.
-    links: Vec<Option<mpsc::UnboundedSender<Vec<Attempt>>>>,
+    links: Vec<Option<LinkHandle>>,
     unsent: Vec<Vec<Attempt>>,
     events: mpsc::UnboundedSender<LinkEvent>,
     /// The newest failure of each replica.
@@ -90,7 +90,7 @@ impl Dispatcher {
         let (now, membership) = (Instant::now(), group.get_membership());
         let selector = EntrySelector::new(now, membership.members);
         Self {
-            candidates: selector.get_candidates(now),
+            candidates: selector.get_candidates(now, MemberSet::EMPTY),
             group,
             membership,
             selector,
@@ -136,7 +136,11 @@ impl Dispatcher {
     }
 
     fn update_candidates(&mut self) {
-        self.candidates = self.selector.get_candidates(self.now);
+        let is_backlogged = |member: &ReplicaId| {
+            self.links[member.to_index()].as_ref().is_some_and(LinkHandle::is_backlogged)
+        };
+        let backlogged = self.membership.members.iter().filter(is_backlogged).collect();
+        self.candidates = self.selector.get_candidates(self.now, backlogged);
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -371,9 +375,9 @@ impl Dispatcher {
         }
     }
 
-    fn open_link(&mut self, replica: ReplicaId) -> &mpsc::UnboundedSender<Vec<Attempt>> {
+    fn open_link(&mut self, replica: ReplicaId) -> &LinkHandle {
         let link = &mut self.links[replica.to_index()];
-        link.take_if(|link| link.is_closed());
+        link.take_if(|link| link.attempts.is_closed());
         link.get_or_insert_with(|| start_link(self.group.clone(), replica, self.events.clone()))
     }
 
@@ -381,7 +385,7 @@ impl Dispatcher {
         for replica in self.membership.members.iter() {
             let attempts = std::mem::take(&mut self.unsent[replica.to_index()]);
             if !attempts.is_empty()
-                && let Err(unsent) = self.open_link(replica).send(attempts)
+                && let Err(unsent) = self.open_link(replica).attempts.send(attempts)
             {
                 let tags = unsent.0.iter().map(|attempt| attempt.tag).collect();
                 let failure = Failure::new(replica, "the stream has ended");

@@ -179,20 +179,21 @@ impl EntrySelector {
         self.entries[replica.to_index()].busy_until = now + pause;
     }
 
-    /// Returns which members are usable at `now`. The result serves a whole batch of messages.
-    pub fn get_candidates(&self, now: Instant) -> Candidates {
+    /// Returns which members are usable at `now`. The result serves a whole batch of messages. `backlogged`
+    /// members count as busy.
+    pub fn get_candidates(&self, now: Instant, backlogged: MemberSet) -> Candidates {
         let select = |predicate: &dyn Fn(&Entry) -> bool| -> MemberSet {
             self.members.iter().filter(|member| predicate(&self.entries[member.to_index()])).collect()
         };
         let busy = select(&|entry| now < entry.busy_until);
-        let usable = select(&|entry| now >= entry.blocked_until) - busy;
+        let usable = select(&|entry| now >= entry.blocked_until) - busy - backlogged;
         let trusted = usable
             & select(&|entry| {
                 now >= entry.stalled_until.max(entry.suspected_until).max(entry.refusing_until)
             });
         let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
         let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
-        Candidates { adequate: trusted - self.slow, trusted, usable, busy, retry_after }
+        Candidates { adequate: trusted - self.slow, trusted, usable, busy: busy | backlogged, retry_after }
     }
 
     /// Returns how long a small message waits for the receipt of `replica` before another replica gets it too.
@@ -209,7 +210,7 @@ impl EntrySelector {
 pub(crate) struct Candidates {
     adequate: MemberSet,
     trusted: MemberSet,
-    pub usable: MemberSet,
+    usable: MemberSet,
     pub busy: MemberSet,
     /// Time until the first busy member may be tried again.
     pub retry_after: Duration,
@@ -243,8 +244,9 @@ mod tests {
             selector.record_stall(now, hostile);
             selector.record_stall(now, hostile);
             now += Duration::from_secs(expected_backoff_s);
-            let choose_at =
-                |time| selector.get_candidates(time).choose_entry(Some(hostile), MemberSet::EMPTY);
+            let choose_at = |time| {
+                selector.get_candidates(time, MemberSet::EMPTY).choose_entry(Some(hostile), MemberSet::EMPTY)
+            };
             assert_ne!(choose_at(now - Duration::from_millis(1)), Some(hostile));
             assert_eq!(choose_at(now), Some(hostile));
         }
@@ -262,6 +264,9 @@ mod tests {
         }
         assert_eq!(selector.get_hedge_delay(replicas[0]), Duration::from_millis(280));
         assert_eq!(selector.get_hedge_delay(replicas[3]), Duration::from_millis(530));
-        assert_eq!(selector.get_candidates(now).adequate, replicas[..3].iter().copied().collect());
+        assert_eq!(
+            selector.get_candidates(now, MemberSet::EMPTY).adequate,
+            replicas[..3].iter().copied().collect()
+        );
     }
 }

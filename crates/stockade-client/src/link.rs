@@ -4,12 +4,18 @@
 //! is checked against the id that the client computed, and one invalid result ends the link.
 //! Memory: `MAX_QUEUED_BATCHES` unsent batches, and one entry per attempt younger than `MAX_ATTEMPT_AGE`.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use foldhash::HashMap;
 use stockade_types::{Digest, MAX_INLINE_MESSAGE_BYTES, Message, PartialTree, ReplicaId};
 use tokio::{sync::mpsc, time::Instant};
-use tokio_stream::wrappers::ReceiverStream;
+use tokio_stream::{StreamExt, wrappers::ReceiverStream};
 
 use crate::{
     ErrorCode, SavedMessage,
@@ -20,6 +26,8 @@ use crate::{
 };
 
 const MAX_QUEUED_BATCHES: usize = 4096;
+/// One message of the largest size does not reach it.
+const MAX_UNSENT_BYTES: usize = proto::MAX_REQUEST_BYTES;
 /// A batch ends at this size, unless it has only one message.
 const MAX_BATCH_BYTES: usize = 128 << 10;
 /// A correct replica answers `outcome_unknown` well before this.
@@ -66,18 +74,35 @@ struct Link {
     replica: ReplicaId,
     events: mpsc::UnboundedSender<LinkEvent>,
     in_flight: HashMap<u64, InFlight>,
+    /// Of the batches that HTTP/2 has not taken yet.
+    unsent_bytes: Arc<AtomicUsize>,
 }
 
-/// Starts a link, which ends when it fails or the returned sender is dropped. Both channels are bounded by the
-/// dispatcher's pending messages.
+/// The dispatcher's end of a link. The link ends when it fails or this is dropped.
+#[derive(Clone)]
+pub(crate) struct LinkHandle {
+    /// Bounded, like the events, by the dispatcher's pending messages.
+    pub attempts: mpsc::UnboundedSender<Vec<Attempt>>,
+    unsent_bytes: Arc<AtomicUsize>,
+}
+
+impl LinkHandle {
+    /// Returns whether the replica reads more slowly than the client writes. Further messages would only wait,
+    /// and would hide a busy reply behind them.
+    pub fn is_backlogged(&self) -> bool {
+        self.unsent_bytes.load(Relaxed) > MAX_UNSENT_BYTES && !self.attempts.is_closed()
+    }
+}
+
 pub(crate) fn start_link(
     group: Arc<Group>,
     replica: ReplicaId,
     events: mpsc::UnboundedSender<LinkEvent>,
-) -> mpsc::UnboundedSender<Vec<Attempt>> {
-    let (sender, mut attempts) = mpsc::unbounded_channel();
+) -> LinkHandle {
+    let ((sender, mut attempts), unsent_bytes) = (mpsc::unbounded_channel(), Arc::<AtomicUsize>::default());
+    let handle = LinkHandle { attempts: sender, unsent_bytes: unsent_bytes.clone() };
     tokio::spawn(async move {
-        let mut link = Link { group, replica, events, in_flight: HashMap::default() };
+        let mut link = Link { group, replica, events, in_flight: HashMap::default(), unsent_bytes };
         let failure = link.run_stream(&mut attempts).await;
         attempts.close();
         let mut tags: Vec<u64> = link.in_flight.keys().copied().collect();
@@ -86,7 +111,7 @@ pub(crate) fn start_link(
         }
         link.report_event(LinkEvent::Failed { tags, failure });
     });
-    sender
+    handle
 }
 
 impl Link {
@@ -98,9 +123,14 @@ impl Link {
     async fn run_stream(&mut self, attempts: &mut mpsc::UnboundedReceiver<Vec<Attempt>>) -> Failure {
         let (group, replica) = (self.group.clone(), self.replica);
         let (batches, unsent_batches) = mpsc::channel(MAX_QUEUED_BATCHES);
-        let mut opening = std::pin::pin!(group.call_replica(replica, |mut stub| async move {
-            stub.submit_stream(ReceiverStream::new(unsent_batches)).await
-        }));
+        let unsent_bytes = self.unsent_bytes.clone();
+        let unsent_batches = ReceiverStream::new(unsent_batches).map(move |(batch, size_bytes)| {
+            unsent_bytes.fetch_sub(size_bytes, Relaxed);
+            batch
+        });
+        let mut opening = std::pin::pin!(
+            group.call_replica(replica, |mut stub| async move { stub.submit_stream(unsent_batches).await })
+        );
         let mut results: Option<tonic::Streaming<proto::ResultBatch>> = None;
         let mut age_checks = tokio::time::interval(MAX_ATTEMPT_AGE / 4);
         loop {
@@ -133,14 +163,15 @@ impl Link {
     fn send_attempts(
         &mut self,
         attempts: Vec<Attempt>,
-        batches: &mpsc::Sender<SubmissionBatch>,
+        batches: &mpsc::Sender<(SubmissionBatch, usize)>,
     ) -> Result<(), Failure> {
         let sent_at = Instant::now();
         let (mut submissions, mut batch_bytes) = (Vec::with_capacity(attempts.len()), 0);
         let mut is_queue_full = false;
         // A closed queue means that the call has failed, and its status names the cause.
-        let mut send_batch = |submissions| {
-            let result = batches.try_send(SubmissionBatch { submissions });
+        let mut send_batch = |submissions, size_bytes| {
+            self.unsent_bytes.fetch_add(size_bytes, Relaxed);
+            let result = batches.try_send((SubmissionBatch { submissions }, size_bytes));
             is_queue_full |= matches!(result, Err(mpsc::error::TrySendError::Full(_)));
         };
         for Attempt { tag, message, is_first } in attempts {
@@ -148,8 +179,7 @@ impl Link {
             let is_full = batch_bytes + size_bytes > MAX_BATCH_BYTES
                 || submissions.len() == proto::MAX_BATCH_SUBMISSIONS;
             if is_full && !submissions.is_empty() {
-                send_batch(std::mem::take(&mut submissions));
-                batch_bytes = 0;
+                send_batch(std::mem::take(&mut submissions), std::mem::take(&mut batch_bytes));
             }
             batch_bytes += size_bytes;
             let is_small = size_bytes <= MAX_INLINE_MESSAGE_BYTES;
@@ -161,7 +191,7 @@ impl Link {
                 tag,
             });
         }
-        send_batch(submissions);
+        send_batch(submissions, batch_bytes);
         if is_queue_full {
             return Err(Failure::new(self.replica, format!("{MAX_QUEUED_BATCHES} batches are unread")));
         }
