@@ -9,6 +9,7 @@ mod protocol;
 mod recent_batches;
 mod replica;
 mod service;
+mod spare_votes;
 mod status;
 mod timing;
 pub mod wire;

@@ -122,6 +122,11 @@ impl Peer {
         now < self.lossy_until
     }
 
+    /// Returns whether votes are repeated to this peer in datagrams of their own.
+    pub fn needs_repeats(&self, now: Instant) -> bool {
+        self.is_lossy(now) && self.position.lacks_spare_votes
+    }
+
     pub fn has_advertised(&self, tip: &LaneTip) -> bool {
         self.link
             .as_ref()

@@ -36,6 +36,9 @@ pub struct Position {
     pub is_accusing: bool,
     /// The round trip within which the sender reaches a quorum.
     pub quorum_round_trip_ms: u16,
+    pub leader_round_trip_ms: u16,
+    /// Whether the sender gets so few votes that one lost vote delays its certificates.
+    pub lacks_spare_votes: bool,
     /// The members whose lanes recently delayed the sender's votes.
     pub late_lanes: MemberSet,
 }

@@ -97,7 +97,7 @@ struct LatencyArguments {
     /// Puts the faulty members first in the leader order instead of after the first leader.
     #[arg(long)]
     faulty_first: bool,
-    #[arg(long, default_value_t = 25, value_parser = value_parser!(u64).range(5..=1000))]
+    #[arg(long, default_value_t = 40, value_parser = value_parser!(u64).range(5..=1000))]
     block_interval_ms: u64,
     /// Mean latency of a sync.
     #[arg(long, default_value_t = 1000)]

@@ -48,7 +48,7 @@ pub struct Parameters {
 impl Default for Parameters {
     fn default() -> Self {
         Self {
-            block_interval_ms: 25,
+            block_interval_ms: 40,
             capacity_bytes_per_s: 32_000_000,
             lane_window_bytes: 2 << 20,
             max_lifetime_ms: 180_000,

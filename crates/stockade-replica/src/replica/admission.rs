@@ -26,6 +26,7 @@ pub(super) struct OwnLanes {
     pub writer: Option<LaneWriter>,
     /// The highest synced sequence of the main lane and of the bulk lane. Nothing above it leaves the replica.
     pub published_sequences: [u64; 2],
+    pub published_at: Instant,
     pub is_space_low: bool,
     /// When a final block last delivered a message.
     pub delivered_at: Option<Instant>,
@@ -49,6 +50,7 @@ impl OwnLanes {
         Self {
             writer: None,
             published_sequences: [0; 2],
+            published_at: Instant::default(),
             is_space_low: false,
             delivered_at: None,
             rate: create_rate_limit(config, membership),
@@ -201,7 +203,9 @@ impl Replica {
             return;
         }
         self.own_lanes.published_sequences[usize::from(tip.lane.is_bulk())] = tip.sequence;
+        self.push_due_at = self.now.instant;
         if !tip.lane.is_bulk() {
+            self.own_lanes.published_at = self.now.instant;
             self.start_leader_measurement(tip.sequence);
         }
     }

@@ -144,7 +144,7 @@ impl Replica {
                 self.reporter.report_misbehavior(self.now, member, Reason::MissingVotes);
             }
         }
-        if is_any_link_lossy {
+        if is_any_link_lossy && self.spare_votes.is_lacking(now) {
             self.make_adverts_prompt();
         }
     }

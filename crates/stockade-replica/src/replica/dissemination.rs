@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_types::{Batch, Channel, LaneId, LogRecord, Proof, Reason, ReplicaId};
+use stockade_types::{Batch, Channel, Instant, LaneId, LogRecord, Proof, Reason, ReplicaId};
 
 use super::{Replica, ingress::Verdict};
 use crate::{
@@ -18,6 +18,9 @@ use crate::{
 const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// For batches that were sent only as datagrams, the timeout is three round trips and this much.
 const DATAGRAM_PUSH_SLACK: Duration = Duration::from_millis(150);
+
+/// A batch that waits for a vote's packet still arrives this long before the proposal that names it.
+const SHARED_PACKET_MARGIN: Duration = Duration::from_millis(8);
 
 impl Replica {
     /// Returns the standing requests for the next status to `peer`, and records them as granted.
@@ -59,6 +62,9 @@ impl Replica {
                 link.standing_requests.entry(lane).or_default().limit_offset = limit_offset;
             }
         }
+        if credits.iter().any(|credit| credit.0.get_owner() != self.id) {
+            self.relaying_until = self.now.instant + Duration::from_secs(1);
+        }
     }
 
     /// Sends each peer the batches that its standing requests cover and that it has not advertised.
@@ -67,6 +73,13 @@ impl Replica {
         // Under heavy load loss means congestion, which the paced streams handle better than datagrams.
         let is_light = self.get_unordered_bytes(LaneId::main_of(self.id))
             < self.membership.epoch.parameters.lane_window_bytes / 4;
+        let is_calm =
+            is_light && !self.are_adverts_prompt() && self.get_unordered_bytes(LaneId::bulk_of(self.id)) == 0;
+        if is_calm && now >= self.relaying_until && !self.is_due(self.push_due_at) {
+            return;
+        }
+        self.push_due_at = Instant(u64::MAX);
+        let (leader_round_trip, interval) = (self.get_leader_round_trip(), self.get_block_interval());
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
@@ -74,7 +87,16 @@ impl Replica {
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
             let needs_parity = is_light && peer.is_lossy(now);
+            // A voter needs a batch only when the proposal reaches it, so the batch can share a packet with a vote.
+            let detour = leader_round_trip + Duration::from_millis(peer.position.leader_round_trip_ms.into());
+            let slack = (detour.saturating_sub(peer.round_trip) / 2).saturating_sub(SHARED_PACKET_MARGIN);
+            let send_by = self.own_lanes.published_at + slack.min(interval * 3 / 4);
             let Some(link) = &mut peer.link else { continue };
+            let is_relay = link.standing_requests.len() > 2;
+            if is_calm && !is_relay && peer_id != leader && link.status_sent_at != now && now < send_by {
+                self.push_due_at = self.push_due_at.min(send_by);
+                continue;
+            }
             for (&lane_id, request) in &mut link.standing_requests {
                 let (lane, owner) = (&self.lanes[lane_id.to_index()], lane_id.get_owner());
                 let published_sequence = self.own_lanes.published_sequences[usize::from(lane_id.is_bulk())];
@@ -127,6 +149,7 @@ impl Replica {
                 }
             }
         }
+        self.is_due(self.push_due_at);
         forgers.into_iter().for_each(|owner| self.handle_forged_batch(owner));
     }
 

@@ -33,6 +33,9 @@ type Need = (Artifact, FetchSpec);
 #[derive(Default)]
 pub(super) struct FetchState {
     pub history: HistorySync,
+    /// The highest height that any peer claims, and that `f + 1` peers claim.
+    highest_claim: u64,
+    honest_claim: u64,
     pub history_until: Instant,
     /// The final height, and since when a peer has claimed a higher one.
     behind_since: Option<(u64, Instant)>,
@@ -54,13 +57,17 @@ macro_rules! get_history_position {
 }
 
 impl Replica {
+    pub(super) fn update_peer_heights(&mut self) {
+        let linked = self.peer_set.iter().map(|peer| self.get_peer(peer)).filter(|peer| peer.link.is_some());
+        let heights: Vec<_> = linked.map(|peer| peer.position.height).collect();
+        self.fetching.highest_claim = heights.iter().copied().max().unwrap_or(0);
+        self.fetching.honest_claim =
+            select_largest(heights, self.config.epochs.get_newest().thresholds.one_honest).unwrap_or(0);
+    }
+
     /// Returns a height that an honest member has reached.
     pub(super) fn get_group_height(&self) -> u64 {
-        let linked = self.peer_set.iter().map(|peer| self.get_peer(peer)).filter(|peer| peer.link.is_some());
-        let rank = self.config.epochs.get_newest().thresholds.one_honest;
-        select_largest(linked.map(|peer| peer.position.height), rank)
-            .unwrap_or(0)
-            .max(self.fetching.history.get_certified_height())
+        self.fetching.honest_claim.max(self.fetching.history.get_certified_height())
     }
 
     pub(super) fn is_lagging(&self) -> bool {
@@ -106,9 +113,7 @@ impl Replica {
 
     fn collect_history_needs(&mut self, is_lagging: bool) -> Vec<Need> {
         let (now, height) = (self.now.instant, self.ledger.get_head().height);
-        let linked = self.peer_set.iter().filter(|&peer| self.get_peer(peer).link.is_some());
-        let claims: Vec<_> = linked.map(|peer| (peer, self.get_peer(peer).position.height)).collect();
-        let is_behind = claims.iter().any(|claim| claim.1 > height);
+        let is_behind = self.fetching.highest_claim > height;
         let state = &mut self.fetching;
         state.behind_since = state
             .behind_since
@@ -122,7 +127,9 @@ impl Replica {
         if now >= state.history_until || self.service.sync.is_downloading(now) {
             return Vec::new();
         }
-        let needs = state.history.get_needs(get_history_position!(self), &claims);
+        let linked = self.peer_set.iter().filter(|&peer| self.get_peer(peer).link.is_some());
+        let claims: Vec<_> = linked.map(|peer| (peer, self.get_peer(peer).position.height)).collect();
+        let needs = self.fetching.history.get_needs(get_history_position!(self), &claims);
         needs.into_iter().map(|(request, spec)| (Artifact::History(request), spec)).collect()
     }
 

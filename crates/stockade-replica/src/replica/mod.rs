@@ -32,7 +32,7 @@ use bytes::Bytes;
 pub use startup::StartError;
 use stockade_accountability::{Governance, Reporter};
 use stockade_consensus::{BlockId, BlockStore, Lane, Ledger, VoteTable, Voter};
-use stockade_gossip::Fetcher;
+use stockade_gossip::{Fetcher, TokenBucket};
 use stockade_types::{
     Certificate, Channel, EpochChain, Instant, LaneId, MemberSet, Membership, Message, Now, ReplicaId,
 };
@@ -43,11 +43,12 @@ use crate::{
     peer::Peer,
     pipeline::Pipeline,
     recent_batches::RecentBatches,
+    spare_votes::SpareVotes,
     timing::Timing,
     wire::{Artifact, Control, Frame},
 };
 
-/// The rules that scan all peers or lanes run at most this often.
+/// The rules that scan all peers or lanes run at most this often, and half as often while no member lacks data.
 const MIN_TICK_INTERVAL: Duration = Duration::from_millis(8);
 /// They run at least this often, even without input.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(33);
@@ -101,6 +102,12 @@ pub struct Replica {
     views: views::ViewState,
     repeated_at: Instant,
     prompt_adverts_until: Instant,
+    /// Requests for batches up to this rate are ordinary loss, and do not make adverts prompt.
+    occasional_requests: TokenBucket,
+    /// Until when some peer has a standing request for another member's lane.
+    relaying_until: Instant,
+    push_due_at: Instant,
+    spare_votes: SpareVotes,
 }
 
 impl Replica {
@@ -111,6 +118,14 @@ impl Replica {
 
     fn get_leader(&self) -> ReplicaId {
         self.membership.get_leader(self.voter.get_view())
+    }
+
+    fn get_leader_round_trip(&self) -> Duration {
+        if self.get_leader() == self.id {
+            Duration::ZERO
+        } else {
+            self.get_peer(self.get_leader()).round_trip
+        }
     }
 
     fn get_block_interval(&self) -> Duration {
@@ -188,6 +203,7 @@ impl Replica {
             self.get_other_members(),
             &self.membership,
         );
+        self.update_peer_heights();
         self.update_role();
         self.watch_lanes();
         self.watch_leader();
@@ -230,7 +246,7 @@ impl Protocol for Replica {
         self.now = now;
         self.timing.record_delay(now.instant, now.instant - self.deadline);
         self.deadline = now.instant + MAX_TICK_INTERVAL;
-        if now.instant - self.ticked_at >= MIN_TICK_INTERVAL {
+        if now.instant - self.ticked_at >= MIN_TICK_INTERVAL * if self.are_adverts_prompt() { 1 } else { 2 } {
             self.run_tick();
         }
         self.apply_synced_blocks();
@@ -243,10 +259,10 @@ impl Protocol for Replica {
             self.propose_block();
             self.cast_votes();
         }
-        self.push_batches();
         self.request_artifacts();
         self.request_sync();
         self.send_statuses();
+        self.push_batches();
     }
 
     fn poll_output(&mut self) -> Option<Output> {

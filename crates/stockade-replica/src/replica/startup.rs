@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_accountability::{Governance, Reporter};
 use stockade_consensus::{BlockStore, Lane, Ledger, LedgerState, VoteTable, Voter};
-use stockade_gossip::Fetcher;
+use stockade_gossip::{Fetcher, TokenBucket};
 use stockade_types::{
     Batch, Checkpoint, Digest, EpochChain, EpochChainError, FinalBlock, MAX_MEMBERS, MemberSet, Now,
     Proposal, RecoveredState, encode,
@@ -122,6 +122,10 @@ impl Replica {
             views: ViewState::default(),
             repeated_at: now.instant,
             prompt_adverts_until: now.instant,
+            occasional_requests: TokenBucket::new(4, 8),
+            relaying_until: now.instant,
+            push_due_at: now.instant,
+            spare_votes: Default::default(),
             rejoin,
             ledger,
             membership,

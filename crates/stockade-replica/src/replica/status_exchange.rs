@@ -14,19 +14,19 @@ use crate::{
 };
 
 /// While members lack batches, a new advert waits at most this long for a sync, and for a datagram, of a vote.
-const PROMPT_ADVERT_DELAY: Duration = Duration::from_millis(8);
+const PROMPT_ADVERT_DELAY: Duration = Duration::from_millis(10);
 /// Adverts stay prompt for this long after a member lacked a batch.
 const PROMPT_ADVERT_DURATION: Duration = Duration::from_secs(30);
 /// The intervals between the three transmissions of a vote on a lossy link. The second outlasts a burst of loss.
 const LOSSY_REPEAT_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(7)];
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader's silence ends its view, so it is heard more often.
-const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(30);
+const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 /// The interval at which the newest votes and all unordered tips are sent again, whatever was lost before.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 61 + 12 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 68 + 12 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
@@ -43,6 +43,8 @@ impl Replica {
             suspected_until: self.suspicion.suspected_until,
             is_accusing: self.suspicion.is_accusing(),
             quorum_round_trip_ms: self.timing.own_round_trip.as_millis() as u16,
+            leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
+            lacks_spare_votes: self.spare_votes.is_lacking(self.now.instant),
             late_lanes: self.lane_watch.late_lanes,
         }
     }
@@ -52,13 +54,14 @@ impl Replica {
         self.prompt_adverts_until = self.now.instant + PROMPT_ADVERT_DURATION;
     }
 
+    /// Returns whether votes recently depended on adverts: members often lacked batches, or loss met a scarce quorum.
+    pub(super) fn are_adverts_prompt(&self) -> bool {
+        self.now.instant < self.prompt_adverts_until
+    }
+
     /// Returns how long an advert may wait for a vote's sync or datagram. Under load those come twice per block.
     pub(super) fn get_advert_delay(&self) -> Duration {
-        if self.now.instant < self.prompt_adverts_until {
-            PROMPT_ADVERT_DELAY
-        } else {
-            self.get_block_interval()
-        }
+        if self.are_adverts_prompt() { PROMPT_ADVERT_DELAY } else { self.get_block_interval() }
     }
 
     pub(super) fn send_statuses(&mut self) {
@@ -79,7 +82,7 @@ impl Replica {
             let Some(link) = &peer.link else { continue };
             let interval = if link.sent_versions[0] < urgent_version {
                 Duration::ZERO
-            } else if peer.is_lossy(now) && link.sent_versions[2] < urgent_version {
+            } else if peer.needs_repeats(now) && link.sent_versions[2] < urgent_version {
                 LOSSY_REPEAT_INTERVALS[usize::from(link.sent_versions[1] >= urgent_version)]
             } else if link.sent_versions[0] < version {
                 self.get_advert_delay()
@@ -96,7 +99,7 @@ impl Replica {
         let now = self.now.instant;
         let lane_credits = self.grant_lane_credits(peer_id);
         let peer = &mut self.peers[peer_id.to_index()];
-        let is_lossy = peer.is_lossy(now);
+        let (is_lossy, needs_repeats) = (peer.is_lossy(now), peer.needs_repeats(now));
         let Some(link) = &mut peer.link else { return };
         let [last_version, second_version, third_version] = link.sent_versions;
         let (vote_version, advert_version) =
@@ -127,12 +130,13 @@ impl Replica {
             .collect();
         link.sent_versions = [self.outbox.get_version(), last_version, second_version];
         link.status_sent_at = now;
+        self.push_due_at = now;
         let credit = link.credit.get_header(now);
         if !statuses.into_iter().all(|status| self.send_control(peer_id, Control::Status(status))) {
             self.send_frame(peer_id, Channel::Datagram, Frame::Credit(credit).encode());
         }
         let urgent_version = self.outbox.get_urgent_version();
-        if is_lossy && second_version < urgent_version {
+        if needs_repeats && second_version < urgent_version {
             self.is_due(now + LOSSY_REPEAT_INTERVALS[usize::from(last_version >= urgent_version)]);
         }
     }

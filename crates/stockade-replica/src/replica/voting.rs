@@ -90,8 +90,14 @@ impl Replica {
         let prepared_height =
             self.voter.get_prepared_in_view().map_or(0, |block| block.height).max(final_height);
         if let Some(certificate) = self.votes.form_prepare_certificate(prepared_height, &self.membership) {
+            self.spare_votes.observe_certificate(
+                self.now.instant,
+                certificate.block.into(),
+                self.timing.noise,
+            );
             self.voter.observe_prepare_certificate(Arc::new(certificate));
         }
+        self.spare_votes.count_votes(self.now.instant, &self.votes, self.membership.thresholds);
         let certified_height = self.certificates.last_key_value().map_or(final_height, |(&height, _)| height);
         if let Some(certificate) = self.votes.form_certificate(certified_height, &self.membership) {
             self.voter.observe_certified_block(certificate.block);

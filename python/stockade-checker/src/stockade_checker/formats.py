@@ -14,7 +14,7 @@ MAX_PAYLOAD_BYTES = 2_097_152
 COMMIT_SIGNATURE_BYTES = 66
 # Name: (minimum, maximum, default), in encoding order.
 PARAMETERS = {
-    "block_interval_ms": (5, 1000, 25),
+    "block_interval_ms": (5, 1000, 40),
     "capacity_bytes_per_s": (100_000, 10_000_000_000, 32_000_000),
     "lane_window_bytes": (524_288, 67_108_864, 2_097_152),
     "max_lifetime_ms": (10_000, 3_600_000, 180_000),
