@@ -15,7 +15,7 @@ use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
 use stockade_types::{Digest, Parameters, PublicKey, ReplicaId};
 
-use crate::{ApiConfig, ServeError};
+use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = 512 << 20;
@@ -50,6 +50,10 @@ pub struct NodeConfig {
     pub transport: TransportOverrides,
     #[serde(default, skip_serializing_if = "is_default")]
     pub api: ApiConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub service: ServiceConfig,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub snapshots: SnapshotConfig,
 }
 
 fn get_default_api_thread_count() -> NonZeroUsize {
@@ -105,6 +109,8 @@ pub enum ConfigError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Api(#[from] ServeError),
+    #[error(transparent)]
+    Service(#[from] ServiceSetupError),
     #[error("max_disk_bytes {0} is below the minimum {MIN_DISK_BYTES}")]
     DiskLimitTooLow(u64),
     #[error(
@@ -139,6 +145,8 @@ impl NodeConfig {
             uplink_bytes_per_s: get_default_uplink_bytes_per_s(),
             transport: TransportOverrides::default(),
             api: ApiConfig::default(),
+            service: ServiceConfig::default(),
+            snapshots: SnapshotConfig::default(),
         }
     }
 
@@ -170,6 +178,7 @@ impl NodeConfig {
             *path = directory.join(&*path);
         }
         self.api.resolve_paths(directory);
+        self.service.resolve_paths(directory);
         self
     }
 
@@ -181,6 +190,8 @@ impl NodeConfig {
             return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
         }
         self.api.validate()?;
+        self.service.validate()?;
+        self.snapshots.validate()?;
         Ok(self.to_transport_limits(&Parameters::default()).validate()?)
     }
 
@@ -202,7 +213,11 @@ impl NodeConfig {
 
     pub fn to_storage_config(&self, public_key: PublicKey) -> StorageConfig {
         let default = StorageConfig::new(&self.data_directory, self.group_id, public_key);
-        StorageConfig { max_disk_bytes: self.max_disk_bytes.unwrap_or(default.max_disk_bytes), ..default }
+        StorageConfig {
+            max_disk_bytes: self.max_disk_bytes.unwrap_or(default.max_disk_bytes),
+            segment_bytes: self.snapshots.segment_bytes.unwrap_or(default.segment_bytes),
+            ..default
+        }
     }
 
     pub fn to_transport_limits(&self, parameters: &Parameters) -> Limits {

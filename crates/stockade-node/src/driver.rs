@@ -18,6 +18,7 @@ use stockade_types::{EpochChain, Instant, Member, Now, ReplicaId};
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
     history_server::{HistoryResponse, HistoryServer},
+    service::{ServiceHost, ServiceNotification},
     status_log::StatusLog,
 };
 
@@ -31,6 +32,7 @@ const THROTTLE_DURATION: Duration = Duration::from_secs(600);
 pub(crate) enum Notification {
     Storage(StorageEvent),
     History(HistoryResponse),
+    Service(ServiceNotification),
     Stop(Result<(), NodeError>),
 }
 
@@ -72,6 +74,8 @@ pub(crate) struct Driver<P> {
     pub protocol: P,
     pub clock: Clock,
     pub transport: Transport,
+    /// Dropped before `writer`, so that the service stops while the data directory is locked.
+    pub service: ServiceHost,
     pub writer: Writer,
     pub history: HistoryServer,
     pub api: DriverHandle,
@@ -104,6 +108,11 @@ impl<P: Protocol> Driver<P> {
                     Notification::History(response) => {
                         self.history.send_response(&mut self.transport, response)
                     }
+                    Notification::Service(notification) => self.service.handle_notification(
+                        now,
+                        notification,
+                        (&mut self.protocol, &self.writer, &self.api),
+                    ),
                     Notification::Stop(result) => return result,
                 }
             }
@@ -168,6 +177,9 @@ impl<P: Protocol> Driver<P> {
     fn handle_submissions(&mut self, now: Now, has_capacity: bool) {
         for submission in self.api.take_submissions() {
             match submission {
+                Submission::Messages { token, messages } if has_capacity && self.service.has_service() => {
+                    self.service.screen_messages(token, messages, &self.api);
+                }
                 Submission::Messages { token, messages } => {
                     let admissions = messages.into_iter().map(|message| match has_capacity {
                         true => (message.get_id(), self.protocol.submit_message(now, message)),
@@ -190,13 +202,16 @@ impl<P: Protocol> Driver<P> {
             Output::Send { peer, channel, frame } => {
                 self.transport.send_frame(peer, channel, frame);
             }
-            Output::Service(_) => {}
+            Output::Service(output) => self.service.execute_output(output, &self.writer),
             Output::Append(record) => self.writer.append(record),
             Output::Sync { token, signing_state } => self.writer.sync(token, signing_state),
             Output::ServeHistory { peer, request_id, request } => {
                 self.history.queue_request(peer, request_id, request)
             }
-            Output::Deliver(block) => self.api.push_event(NodeEvent::Delivered(block)),
+            Output::Deliver(block) => {
+                self.service.record_delivery(block.block.header.height);
+                self.api.push_event(NodeEvent::Delivered(block));
+            }
             Output::SetEpochs(epochs) => {
                 let max_frame_bytes = epochs.get_newest().epoch.parameters.get_max_frame_bytes();
                 self.transport.raise_max_frame_bytes(max_frame_bytes);
@@ -245,6 +260,7 @@ impl<P: Protocol> Driver<P> {
             governance: self.protocol.get_governance().clone(),
             links: self.state.peers.iter().filter_map(get_link).collect(),
             is_space_low: self.state.is_space_low,
+            service: self.service.refresh_status(now, &mut self.protocol),
         };
         self.state.status_log.log_changes(now, &snapshot);
         self.api.set_snapshot(snapshot);

@@ -39,6 +39,7 @@ pub struct NodeSnapshot {
     /// Transport counters of each peer.
     pub links: Vec<(ReplicaId, PeerStats)>,
     pub is_space_low: bool,
+    pub service: crate::ServiceStatus,
 }
 
 #[derive(Debug)]
@@ -46,6 +47,8 @@ pub enum NodeEvent {
     /// The result of one [`NodeHandle::submit_messages`] call, in the order of its messages. If all of them are
     /// [`Admission::Admitted`], the event does not wake the receiver and arrives with the next one that does.
     Admissions { token: u64, admissions: Vec<(Digest, Admission)> },
+    /// Messages that the service refused: the token plus the position in the call, the id, and the reason.
+    Rejections(Vec<(u64, Digest, String)>),
     /// Every final block since the start of the process, in order of height.
     Delivered(Arc<DeliveredBlock>),
 }
@@ -99,7 +102,7 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a queue lock")
 }
 
-fn get_charged_bytes(messages: &[Message]) -> usize {
+pub(crate) fn get_charged_bytes(messages: &[Message]) -> usize {
     messages.iter().map(|message| ENTRY_OVERHEAD_BYTES + message.get_encoding().len()).sum()
 }
 
@@ -195,6 +198,9 @@ impl DriverHandle {
                 size_of_val(admissions.as_slice()),
                 admissions.iter().any(|(_, admission)| *admission != Admission::Admitted),
             ),
+            NodeEvent::Rejections(rejections) => {
+                (rejections.iter().map(|(.., reason)| ENTRY_OVERHEAD_BYTES + reason.len()).sum(), true)
+            }
             NodeEvent::Delivered(block) => (get_charged_bytes(&block.messages), true),
         };
         let mut queue = lock(&self.0.events);

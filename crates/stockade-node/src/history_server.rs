@@ -14,9 +14,9 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::build_history_response;
-use stockade_storage::Reader;
+
 use stockade_transport::{Limits, Transport};
-use stockade_types::{Channel, HistoryRequest, Instant, ReplicaId};
+use stockade_types::{Channel, HistoryReader, HistoryRequest, Instant, ReplicaId};
 
 use crate::driver::{Notification, Notifier};
 
@@ -57,7 +57,11 @@ pub(crate) struct HistoryServer {
 
 impl HistoryServer {
     /// Starts the thread, which ends when the server is dropped.
-    pub fn start(reader: Reader, limits: &Limits, notifier: Notifier) -> io::Result<Self> {
+    pub fn start(
+        reader: impl HistoryReader + Send + 'static,
+        limits: &Limits,
+        notifier: Notifier,
+    ) -> io::Result<Self> {
         let (reads, receiver) = mpsc::channel();
         std::thread::Builder::new().name("history".into()).spawn(move || {
             for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {

@@ -8,6 +8,7 @@ mod history_server;
 mod identity;
 mod memory;
 mod node;
+mod service;
 mod setup;
 mod status_log;
 
@@ -17,4 +18,5 @@ pub use handle::*;
 pub use identity::*;
 pub use memory::*;
 pub use node::*;
+pub use service::*;
 pub use setup::*;

@@ -23,6 +23,7 @@ use crate::{
     history_server::HistoryServer,
     identity::{check_member_key, read_key_and_group},
     serve_api,
+    service::{Application, ServiceHandle, ServiceHost, ServiceSetupError},
 };
 
 /// Threads for the API's reads of stored history.
@@ -40,6 +41,8 @@ pub enum NodeError {
     Transport(#[from] TransportError),
     #[error(transparent)]
     Start(#[from] StartError),
+    #[error(transparent)]
+    Service(#[from] ServiceSetupError),
     #[error("the log in {data_directory} contradicts group file {group_file}: {cause}")]
     EpochConflict { data_directory: PathBuf, group_file: PathBuf, cause: EpochChainError },
     #[error("cannot listen on api_listen_address {address}: {cause}")]
@@ -59,6 +62,25 @@ pub enum NodeError {
 /// `wrap_replica` lets a program put its own [`Protocol`] around the started replica.
 pub fn run_node<P: Protocol>(
     config: &NodeConfig,
+    wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
+) -> Result<(), NodeError> {
+    run_wrapped_service(config, None, wrap_replica)
+}
+
+/// Runs a replica with an embedded service on the calling thread, until SIGTERM, SIGINT or
+/// [`ServiceHandle::stop_node`], or until storage or the API fails. The crate's documentation has an example.
+pub fn run_service(
+    config: &NodeConfig,
+    application: Arc<dyn Application>,
+    handle: &ServiceHandle,
+) -> Result<(), NodeError> {
+    run_wrapped_service(config, Some((application, handle.clone())), |replica, _| replica)
+}
+
+/// Combines [`run_service`] and [`run_node`].
+pub fn run_wrapped_service<P: Protocol>(
+    config: &NodeConfig,
+    service: Option<(Arc<dyn Application>, ServiceHandle)>,
     wrap_replica: impl FnOnce(Replica, &ReplicaConfig) -> P,
 ) -> Result<(), NodeError> {
     config.validate()?;
@@ -90,7 +112,8 @@ pub fn run_node<P: Protocol>(
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
-    let history = HistoryServer::start(reader.clone(), &limits, notifier.clone())?;
+    let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
+    let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let transport = Transport::bind(TransportConfig {
         local_id: config.replica,
         secret_key: key.to_seed(),
@@ -118,6 +141,7 @@ pub fn run_node<P: Protocol>(
         governance: protocol.get_governance().clone(),
         links: Vec::new(),
         is_space_low: false,
+        service: Default::default(),
     };
     let height = snapshot.status.height;
     let (node, events, api) = create_handles(snapshot, Some(waker));
@@ -138,8 +162,9 @@ pub fn run_node<P: Protocol>(
         "started"
     );
     let state = DriverState::default();
-    let result = Driver { protocol, clock, transport, writer, history, api, notifications, epochs, state }
-        .run_event_loop();
+    let result =
+        Driver { protocol, clock, transport, service, writer, history, api, notifications, epochs, state }
+            .run_event_loop();
     runtime.shutdown_background();
     result.inspect(|()| tracing::info!("stopped"))
 }

@@ -34,6 +34,8 @@ pub(super) enum Lookup {
 pub(super) struct StatusDocument {
     #[serde(flatten)]
     pub status: ReplicaStatus,
+    #[serde(flatten)]
+    service: crate::ServiceStatus,
     pub group_id: Digest,
     group_name: String,
     members: Vec<MemberStatus>,
@@ -154,6 +156,7 @@ impl Api {
             disk_used_bytes: disk.used_bytes,
             disk_free_bytes: disk.free_bytes,
             is_space_low: snapshot.is_space_low,
+            service: snapshot.service.clone(),
             damaged_block_count: reader.get_damaged_heights().len(),
             version: env!("CARGO_PKG_VERSION"),
         }

@@ -78,6 +78,7 @@ impl Api {
                 expires_at_ms: message.get_expiry_ms(),
                 deadline,
                 serial: token + admitted.len() as u64,
+                rejection: None,
                 _charges: [
                     client.in_flight_bytes.force_charge(size_bytes),
                     client.lane_bytes.force_charge(lane_bytes),
@@ -191,6 +192,10 @@ impl Api {
                 let history_waiters = lock(&self.waiters).handle_admissions(token, admissions);
                 self.answer_from_history(history_waiters);
             }
+            NodeEvent::Rejections(rejections) => {
+                let history_waiters = lock(&self.waiters).handle_rejections(rejections);
+                self.answer_from_history(history_waiters);
+            }
             NodeEvent::Delivered(delivered) => {
                 let summary = &delivered.block.summary;
                 // The head moves first, so that a client that has a receipt can read its message.
@@ -272,6 +277,9 @@ fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
                     "expires_at_ms is before the block time {timestamp_ms}; the message is not saved and never will be"
                 );
                 ApiError::new(ErrorCode::Expired, message)
+            }
+            Ok(Location::Absent) if let Some(reason) = &waiter.rejection => {
+                ApiError::invalid(format!("the service rejected the message: {reason}"))
             }
             Ok(Location::Absent) => {
                 ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")

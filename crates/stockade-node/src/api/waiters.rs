@@ -85,6 +85,8 @@ pub(super) struct Waiter {
     pub deadline: Instant,
     /// The submission's token plus the message's position in it.
     pub serial: u64,
+    /// Why the service refused the message.
+    pub rejection: Option<Box<str>>,
     pub _charges: [Charge; 2],
 }
 
@@ -205,6 +207,14 @@ impl Waiters {
             }
         }
         history_waiters
+    }
+
+    /// Stored history answers these, because a retry of a saved message gets its receipt whatever the service says now.
+    pub fn handle_rejections(&mut self, rejections: Vec<(u64, Digest, String)>) -> Vec<HistoryWaiter> {
+        let remove_rejected = |(serial, id, reason): (u64, Digest, String)| {
+            Some((Waiter { rejection: Some(reason.into()), ..self.remove_waiter(id, serial)? }, None))
+        };
+        rejections.into_iter().filter_map(remove_rejected).collect()
     }
 
     pub fn handle_delivery(&mut self, delivered: &DeliveredBlock, deadline: Instant) {

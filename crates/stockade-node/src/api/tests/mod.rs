@@ -63,7 +63,14 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         peers: Vec::new(),
     };
     let governance = Arc::new(Governance::new(&group.membership));
-    NodeSnapshot { status, epochs: group.epochs.clone(), governance, links: Vec::new(), is_space_low: false }
+    NodeSnapshot {
+        status,
+        epochs: group.epochs.clone(),
+        governance,
+        links: Vec::new(),
+        is_space_low: false,
+        service: Default::default(),
+    }
 }
 
 impl MockReplica {

@@ -1,0 +1,106 @@
+//! The `[service]` and `[snapshots]` tables of the configuration file.
+
+use std::{
+    io,
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+};
+
+use serde::{Deserialize, Serialize};
+
+const DEFAULT_SNAPSHOT_INTERVAL_BLOCKS: u64 = 16_384;
+const MIN_SNAPSHOT_INTERVAL_BLOCKS: u64 = 16;
+const MAX_SNAPSHOT_INTERVAL_BLOCKS: u64 = 1 << 32;
+const MIN_SEGMENT_BYTES: u64 = 1 << 20;
+const MAX_SEGMENT_BYTES: u64 = 1 << 30;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct ServiceConfig {
+    /// The Unix socket on which a separate process serves the gRPC service `Application`.
+    pub socket_path: Option<PathBuf>,
+    /// The Unix socket on which the replica serves the gRPC service `Artifacts`.
+    pub artifact_socket_path: Option<PathBuf>,
+    /// The replica replies busy while its service is further behind the log.
+    pub max_lag_blocks: NonZeroU64,
+}
+
+impl Default for ServiceConfig {
+    fn default() -> Self {
+        Self {
+            socket_path: None,
+            artifact_socket_path: None,
+            max_lag_blocks: const { NonZeroU64::new(200).unwrap() },
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotConfig {
+    /// Snapshots are taken at the multiples of this height, so all members need the same value. Without it, a
+    /// replica takes snapshots only if it has a service or `retention_s`, every 16,384 blocks.
+    pub interval_blocks: Option<u64>,
+    /// Enables pruning: blocks that are older than this are deleted once a certified snapshot covers them.
+    pub retention_s: Option<u64>,
+    /// Size of a log segment, which is the unit of pruning. Default: 64 MiB.
+    pub segment_bytes: Option<u64>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum ServiceSetupError {
+    #[error("snapshots.{name} {value} is outside the range {minimum} to {maximum}")]
+    OutOfRange { name: &'static str, value: u64, minimum: u64, maximum: u64 },
+    #[error("service.socket_path {0} is set, but this program embeds its own service")]
+    TwoServices(PathBuf),
+    #[error("service.artifact_socket_path {0} needs service.socket_path, with another path")]
+    ArtifactSocket(PathBuf),
+    #[error("service.{name} {path} is not usable: {cause}")]
+    Socket { name: &'static str, path: PathBuf, cause: io::Error },
+    #[error("cannot use the snapshot directory {path}: {cause}")]
+    SnapshotDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot start a thread for the service: {0}")]
+    Thread(#[from] io::Error),
+}
+
+impl ServiceConfig {
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+        for path in [&mut self.socket_path, &mut self.artifact_socket_path].into_iter().flatten() {
+            *path = directory.join(&*path);
+        }
+    }
+
+    pub(crate) fn validate(&self) -> Result<(), ServiceSetupError> {
+        match &self.artifact_socket_path {
+            Some(path) if self.socket_path.as_ref().is_none_or(|socket_path| socket_path == path) => {
+                Err(ServiceSetupError::ArtifactSocket(path.clone()))
+            }
+            _ => Ok(()),
+        }
+    }
+}
+
+impl SnapshotConfig {
+    pub(crate) fn validate(&self) -> Result<(), ServiceSetupError> {
+        for (name, value, minimum, maximum) in [
+            (
+                "interval_blocks",
+                self.interval_blocks,
+                MIN_SNAPSHOT_INTERVAL_BLOCKS,
+                MAX_SNAPSHOT_INTERVAL_BLOCKS,
+            ),
+            ("segment_bytes", self.segment_bytes, MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES),
+        ] {
+            if let Some(value) = value.filter(|value| !(minimum..=maximum).contains(value)) {
+                return Err(ServiceSetupError::OutOfRange { name, value, minimum, maximum });
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns `None` if the replica takes no snapshots.
+    pub(crate) fn get_interval_blocks(&self, has_service: bool) -> Option<u64> {
+        self.interval_blocks
+            .or((has_service || self.retention_s.is_some()).then_some(DEFAULT_SNAPSHOT_INTERVAL_BLOCKS))
+    }
+}

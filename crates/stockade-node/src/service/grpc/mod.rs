@@ -1,0 +1,207 @@
+//! A service in another process: [`Application`] as a gRPC client.
+//!
+//! Invariant: only [`Application::get_applied_height`] opens a connection, and a connection is never reopened. A
+//! service that restarts with an older state therefore gets no block before it has reported its height.
+
+mod artifacts;
+
+mod proto {
+    tonic::include_proto!("stockade.v1");
+}
+
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+    os::unix::net::SocketAddr,
+    path::{Path, PathBuf},
+    sync::{Arc, Mutex},
+    time::Duration,
+};
+
+use bytes::{Buf, Bytes};
+use hyper_util::rt::TokioIo;
+use tokio::{net::UnixStream, runtime::Runtime};
+use tonic::{
+    Code, Status, Streaming,
+    transport::{Channel, Endpoint},
+};
+
+use self::proto::{application_client::ApplicationClient, validate_artifact_response::Verdict};
+use super::{
+    Application, ArtifactVerdict, Message, ServiceBlock, ServiceError, ServiceHandle, ServiceSetupError,
+    SlotId, lock,
+};
+
+/// After this time, an admission is busy and a validation is deferred.
+const VERDICT_TIMEOUT: Duration = Duration::from_secs(2);
+const RESTORE_CHUNK_BYTES: u64 = 1 << 20;
+
+pub(super) struct RemoteApplication {
+    socket_path: PathBuf,
+    /// Separate from the API's, so that clients cannot delay the service.
+    runtime: Arc<Runtime>,
+    client: Mutex<Option<ApplicationClient<Channel>>>,
+}
+
+fn to_proto_message(message: &Message) -> proto::ServiceMessage {
+    proto::ServiceMessage {
+        message_id: Bytes::copy_from_slice(&message.get_id().0),
+        payload: message.get_payload(),
+        nonce: message.get_encoding().slice_ref(message.get_nonce()),
+        expires_at_ms: message.get_expiry_ms(),
+    }
+}
+
+fn to_proto_artifact(SlotId { kind, origin, slot }: SlotId, body: Option<Bytes>) -> proto::Artifact {
+    proto::Artifact { kind: kind.into(), origin: origin.to_index() as u32, slot: slot.into(), body }
+}
+
+impl RemoteApplication {
+    pub fn start(
+        socket_path: &Path,
+        artifact_path: Option<&Path>,
+        handle: &ServiceHandle,
+    ) -> Result<Self, ServiceSetupError> {
+        let create_error =
+            |name, path: &Path, cause| ServiceSetupError::Socket { name, path: path.into(), cause };
+        SocketAddr::from_pathname(socket_path)
+            .map_err(|cause| create_error("socket_path", socket_path, cause))?;
+        let runtime = tokio::runtime::Builder::new_multi_thread()
+            .worker_threads(1)
+            .thread_name("service-grpc")
+            .enable_all()
+            .build()?;
+        if let Some(path) = artifact_path {
+            let _context = runtime.enter();
+            let listener = artifacts::bind_socket(path)
+                .map_err(|cause| create_error("artifact_socket_path", path, cause))?;
+            runtime.spawn(artifacts::serve_artifacts(listener, handle.clone()));
+        }
+        Ok(Self { socket_path: socket_path.into(), runtime: Arc::new(runtime), client: Mutex::default() })
+    }
+
+    async fn connect_once(&self) -> Result<ApplicationClient<Channel>, ServiceError> {
+        let stream = UnixStream::connect(&self.socket_path).await;
+        let path = self.socket_path.display();
+        let mut stream =
+            Some(stream.map_err(|cause| format!("cannot connect to service.socket_path {path}: {cause}"))?);
+        let connector = tower::service_fn(move |_| {
+            std::future::ready(
+                stream.take().map(TokioIo::new).ok_or(io::Error::from(io::ErrorKind::ConnectionReset)),
+            )
+        });
+        Ok(ApplicationClient::new(
+            Endpoint::from_static("http://localhost").connect_with_connector(connector).await?,
+        ))
+    }
+
+    fn get_client(&self) -> Result<ApplicationClient<Channel>, Status> {
+        lock(&self.client).clone().ok_or_else(|| Status::unavailable("the service is not connected"))
+    }
+
+    /// Returns `None` if the service does not implement the call.
+    fn call_optional<T>(
+        &self,
+        call: impl Future<Output = Result<tonic::Response<T>, Status>>,
+    ) -> Result<Option<T>, ServiceError> {
+        match self.runtime.block_on(async { tokio::time::timeout(VERDICT_TIMEOUT, call).await })? {
+            Err(status) if status.code() == Code::Unimplemented => Ok(None),
+            result => Ok(Some(result?.into_inner())),
+        }
+    }
+}
+
+impl Application for RemoteApplication {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        *lock(&self.client) = None;
+        let mut client = self.runtime.block_on(self.connect_once())?;
+        let response = self.runtime.block_on(client.get_applied_height(proto::AppliedHeightRequest {}))?;
+        *lock(&self.client) = Some(client);
+        Ok(response.into_inner().height)
+    }
+
+    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+        let ServiceBlock { height, timestamp_ms, first_index, .. } = *block;
+        let messages = block.messages.iter().map(to_proto_message).collect();
+        let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages };
+        self.runtime.block_on(self.get_client()?.apply_block(request))?;
+        Ok(())
+    }
+
+    fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+        let response = self
+            .runtime
+            .block_on(self.get_client()?.create_snapshot(proto::CreateSnapshotRequest { height }))?;
+        let mut reader = SnapshotReader {
+            runtime: self.runtime.clone(),
+            chunks: response.into_inner(),
+            unread: Bytes::new(),
+        };
+        reader.receive_chunk()?;
+        Ok(Box::new(reader))
+    }
+
+    fn restore_snapshot(
+        &self,
+        height: u64,
+        size_bytes: u64,
+        snapshot: &mut dyn Read,
+    ) -> Result<(), ServiceError> {
+        let (mut client, (sender, mut receiver)) = (self.get_client()?, tokio::sync::mpsc::channel(2));
+        let requests = futures_util::stream::poll_fn(move |context| receiver.poll_recv(context));
+        let call = self.runtime.spawn(async move { client.restore_snapshot(requests).await });
+        for _ in 0..size_bytes.div_ceil(RESTORE_CHUNK_BYTES).max(1) {
+            let mut data = Vec::new();
+            snapshot.take(RESTORE_CHUNK_BYTES).read_to_end(&mut data)?;
+            if sender
+                .blocking_send(proto::RestoreSnapshotRequest { height, size_bytes, data: data.into() })
+                .is_err()
+            {
+                break;
+            }
+        }
+        drop(sender);
+        self.runtime.block_on(call)??;
+        Ok(())
+    }
+
+    fn admit_messages(&self, messages: &[Message]) -> Result<BTreeMap<usize, String>, ServiceError> {
+        let request =
+            proto::AdmitMessagesRequest { messages: messages.iter().map(to_proto_message).collect() };
+        let rejections =
+            self.call_optional(self.get_client()?.admit_messages(request))?.unwrap_or_default().rejections;
+        Ok(rejections.into_iter().map(|(index, reason)| (index as usize, reason)).collect())
+    }
+
+    fn validate_artifact(&self, slot: SlotId, body: &Bytes) -> ArtifactVerdict {
+        let Ok(mut client) = self.get_client() else { return ArtifactVerdict::Defer };
+        let response =
+            self.call_optional(client.validate_artifact(to_proto_artifact(slot, Some(body.clone()))));
+        match response.map(|response| response.map(|response| response.verdict())) {
+            Ok(None | Some(Verdict::Accept)) => ArtifactVerdict::Accept,
+            Ok(Some(Verdict::Reject)) => ArtifactVerdict::Reject,
+            Ok(Some(Verdict::Defer)) | Err(_) => ArtifactVerdict::Defer,
+        }
+    }
+}
+
+struct SnapshotReader {
+    chunks: Streaming<proto::SnapshotChunk>,
+    unread: Bytes,
+    runtime: Arc<Runtime>,
+}
+
+impl SnapshotReader {
+    /// Returns `false` at the end of the stream.
+    fn receive_chunk(&mut self) -> Result<bool, Status> {
+        let chunk = self.runtime.block_on(self.chunks.message())?;
+        Ok(chunk.map(|chunk| self.unread = chunk.data).is_some())
+    }
+}
+
+impl Read for SnapshotReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.unread.is_empty() && self.receive_chunk().map_err(io::Error::other)? {}
+        (&mut self.unread).reader().read(buffer)
+    }
+}

@@ -1,0 +1,173 @@
+//! The thread that writes and deletes snapshots, and decides how far to prune.
+//!
+//! Invariant: a failure loses only derived data, so it is logged and the replica continues. Blocks are pruned only
+//! below a height that the replica has allowed, and only if they are older than `retention_s` in block time.
+//! Memory: one snapshot in creation, and the replica's window of downloaded chunks.
+
+mod store;
+
+use std::{
+    io::{self, Read},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc,
+    },
+    time::{Duration, Instant},
+};
+
+use stockade_replica::{ServiceInput, ServiceOutput, write_replica_state};
+use stockade_storage::Reader;
+use stockade_types::Checkpoint;
+
+use self::store::PartialSnapshot;
+pub(super) use self::store::SnapshotStore;
+use super::{ServiceNotification, spawn_thread};
+use crate::driver::{Notification, Notifier};
+
+const PRUNE_INTERVAL: Duration = Duration::from_secs(2);
+/// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
+const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+
+type ServiceState = Option<Box<dyn Read + Send>>;
+
+enum Job {
+    Create(Arc<Checkpoint>, ServiceState),
+    Output(ServiceOutput),
+}
+
+#[derive(Clone)]
+pub(super) struct SnapshotJobs {
+    sender: mpsc::Sender<Job>,
+    is_creating: Arc<AtomicBool>,
+}
+
+impl SnapshotJobs {
+    /// Starts the thread, which ends when the last clone is dropped.
+    pub fn start(
+        store: Arc<SnapshotStore>,
+        reader: Reader,
+        retention_s: Option<u64>,
+        notifier: Notifier,
+    ) -> io::Result<Self> {
+        let ((sender, jobs), is_creating) = (mpsc::channel(), Arc::<AtomicBool>::default());
+        let worker = Worker { store, reader, notifier, retention_s, prunable_height: 0, download: None };
+        let flag = is_creating.clone();
+        spawn_thread("snapshots", move || worker.run_jobs(&jobs, &flag))?;
+        Ok(Self { sender, is_creating })
+    }
+
+    pub fn is_creating(&self) -> bool {
+        self.is_creating.load(Ordering::Relaxed)
+    }
+
+    /// Skips the snapshot if the previous one is still being written.
+    pub fn create_snapshot(&self, checkpoint: Arc<Checkpoint>, service_state: ServiceState) {
+        if !self.is_creating.swap(true, Ordering::Relaxed) {
+            self.sender.send(Job::Create(checkpoint, service_state)).ok();
+        }
+    }
+
+    pub fn execute_output(&self, output: ServiceOutput) {
+        self.sender.send(Job::Output(output)).ok();
+    }
+}
+
+struct Worker {
+    store: Arc<SnapshotStore>,
+    reader: Reader,
+    notifier: Notifier,
+    retention_s: Option<u64>,
+    prunable_height: u64,
+    download: Option<PartialSnapshot>,
+}
+
+impl Worker {
+    fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, is_creating: &AtomicBool) {
+        let mut prune_at = Instant::now();
+        loop {
+            match jobs.recv_timeout(prune_at.saturating_duration_since(Instant::now())) {
+                Ok(Job::Create(checkpoint, service_state)) => {
+                    if let Err(error) = self.create_snapshot(&checkpoint, service_state) {
+                        tracing::warn!(height = checkpoint.height, %error, "cannot create a snapshot");
+                    }
+                    is_creating.store(false, Ordering::Relaxed);
+                }
+                Ok(Job::Output(output)) => {
+                    if let Err(error) = self.execute_output(output) {
+                        tracing::warn!(%error, "cannot store a downloaded snapshot");
+                        self.download = None;
+                        self.notifier.send_service_input(ServiceInput::DownloadFailed);
+                    }
+                }
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            }
+            if Instant::now() >= prune_at {
+                prune_at = Instant::now() + PRUNE_INTERVAL;
+                if let Some(height) = self.find_retained_height() {
+                    self.notifier
+                        .send_notification(Notification::Service(ServiceNotification::Prune { height }));
+                }
+            }
+        }
+    }
+
+    fn create_snapshot(&self, checkpoint: &Checkpoint, service_state: ServiceState) -> io::Result<()> {
+        let started_at = Instant::now();
+        self.reader.wait_for_height(checkpoint.height, STORAGE_TIMEOUT);
+        let write_state = |output: &mut dyn io::Write| write_replica_state(checkpoint, &self.reader, output);
+        let manifest = self.store.create_snapshot(checkpoint.height, write_state, service_state)?;
+        let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
+        tracing::info!(height = manifest.height, size_bytes, duration_ms, "created a snapshot");
+        self.notifier.send_service_input(ServiceInput::SnapshotStored(manifest.compute_id()));
+        Ok(())
+    }
+
+    fn execute_output(&mut self, output: ServiceOutput) -> io::Result<()> {
+        match output {
+            ServiceOutput::DeleteSnapshot(id) => self.store.delete_snapshot(id),
+            ServiceOutput::AllowPruning { height } => self.prunable_height = height,
+            ServiceOutput::OpenDownload(manifest) => {
+                let download = self.download.insert(self.store.open_download(manifest)?);
+                let (digest, missing_chunks) = (download.id.digest, download.list_missing_chunks());
+                tracing::info!(missing_chunk_count = missing_chunks.len(), "opened the snapshot's file");
+                self.notifier.send_service_input(ServiceInput::DownloadOpened { digest, missing_chunks });
+            }
+            ServiceOutput::StoreChunk { index, chunk } => {
+                let result =
+                    self.download.as_ref().map_or(Ok(()), |download| download.write_chunk(index, &chunk));
+                self.notifier.send_service_input(ServiceInput::ChunkStored);
+                result?;
+            }
+            ServiceOutput::FinishDownload => {
+                let download = self.download.take().ok_or_else(|| io::Error::other("no download is open"))?;
+                let replica_state = self.store.finish_download(&download)?;
+                self.notifier.send_service_input(ServiceInput::SnapshotStored(download.id));
+                let digest = download.id.digest;
+                self.notifier.send_service_input(ServiceInput::DownloadFinished { digest, replica_state });
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Returns the lowest height that retention must keep, if that is above the first stored height.
+    fn find_retained_height(&self) -> Option<u64> {
+        let read_timestamp =
+            |height| self.reader.read_block(height).ok().map(|block| block.header.timestamp_ms);
+        let retention_ms = self.retention_s?.saturating_mul(1000);
+        let (first_height, final_height) = (self.reader.get_first_height(), self.reader.get_final_height());
+        let oldest_ms = read_timestamp(final_height)?.saturating_sub(retention_ms);
+        let (mut lowest, mut highest) = (first_height, self.prunable_height.min(final_height));
+        while lowest < highest {
+            let middle = lowest.midpoint(highest);
+            if read_timestamp(middle).is_some_and(|timestamp_ms| timestamp_ms < oldest_ms) {
+                lowest = middle + 1;
+            } else {
+                highest = middle;
+            }
+        }
+        (lowest > first_height).then_some(lowest)
+    }
+}

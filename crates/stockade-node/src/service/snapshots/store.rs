@@ -1,0 +1,313 @@
+//! The snapshot files: `HEIGHT-DIGEST.data`, and `HEIGHT-DIGEST.manifest` once the data is complete and synced.
+//!
+//! Invariant: every chunk is checked against the manifest when it is read, so damage is never served or restored.
+//! A download needs no record of its progress: the chunks that pass this check are the ones that it has.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Read, Seek, Write},
+    os::unix::fs::FileExt,
+    path::PathBuf,
+    sync::{Arc, Mutex},
+};
+
+use bytes::Bytes;
+use stockade_replica::{
+    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, SnapshotId,
+    SnapshotManifest, compute_chunk_digest,
+};
+use stockade_types::{Digest, encode};
+
+use crate::service::lock;
+
+const CREATION_FILE_NAME: &str = "new.data";
+
+pub struct SnapshotStore {
+    directory: PathBuf,
+    manifests: Mutex<BTreeMap<SnapshotId, Arc<SnapshotManifest>>>,
+}
+
+/// A data file whose chunks may be missing or damaged.
+pub struct PartialSnapshot {
+    pub id: SnapshotId,
+    manifest: Arc<SnapshotManifest>,
+    file: File,
+}
+
+fn get_chunk_offset(index: u32) -> u64 {
+    u64::from(index) * SNAPSHOT_CHUNK_BYTES as u64
+}
+
+impl PartialSnapshot {
+    fn read_chunk(&self, index: u32) -> Option<Vec<u8>> {
+        let remaining_bytes = self.manifest.get_total_bytes().checked_sub(get_chunk_offset(index))?;
+        let mut chunk = vec![0; remaining_bytes.min(SNAPSHOT_CHUNK_BYTES as u64) as usize];
+        self.file.read_exact_at(&mut chunk, get_chunk_offset(index)).ok()?;
+        self.manifest.verify_chunk(index, &chunk).then_some(chunk)
+    }
+
+    pub fn write_chunk(&self, index: u32, chunk: &[u8]) -> io::Result<()> {
+        self.file.write_all_at(chunk, get_chunk_offset(index))
+    }
+
+    pub fn list_missing_chunks(&self) -> Vec<u32> {
+        (0..self.manifest.chunk_digests.len() as u32)
+            .filter(|&index| self.read_chunk(index).is_none())
+            .collect()
+    }
+}
+
+/// Divides what is written into chunks, and hashes each.
+struct ChunkWriter {
+    file: File,
+    chunk: Vec<u8>,
+    chunk_digests: Vec<Digest>,
+    size_bytes: u64,
+}
+
+impl ChunkWriter {
+    fn write_chunk(&mut self) -> io::Result<()> {
+        if !self.chunk.is_empty() {
+            self.chunk_digests.push(compute_chunk_digest(&self.chunk));
+            self.file.write_all(&self.chunk)?;
+            self.chunk.clear();
+        }
+        Ok(())
+    }
+
+    fn check_size(&self, name: &str, limit_bytes: u64) -> io::Result<()> {
+        let create_error = || io::Error::other(format!("{name} exceeds the limit of {limit_bytes} bytes"));
+        (self.size_bytes <= limit_bytes).then_some(()).ok_or_else(create_error)
+    }
+}
+
+impl Write for ChunkWriter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let length = bytes.len().min(SNAPSHOT_CHUNK_BYTES - self.chunk.len());
+        self.chunk.extend_from_slice(&bytes[..length]);
+        self.size_bytes += length as u64;
+        self.check_size("the snapshot", MAX_SNAPSHOT_BYTES)?;
+        if self.chunk.len() == SNAPSHOT_CHUNK_BYTES {
+            self.write_chunk()?;
+        }
+        Ok(length)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl SnapshotStore {
+    /// Ignores damaged manifests, whose files are deleted with the next snapshot.
+    pub fn open(directory: PathBuf) -> io::Result<Self> {
+        fs::create_dir_all(&directory)?;
+        let store = Self { directory, manifests: Mutex::default() };
+        for entry in store.directory.read_dir()? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|extension| extension == "manifest")
+                && let Some(manifest) =
+                    fs::read(&path).ok().and_then(|bytes| SnapshotManifest::decode(&bytes))
+                && path == store.get_path(manifest.compute_id(), "manifest")
+            {
+                lock(&store.manifests).insert(manifest.compute_id(), Arc::new(manifest));
+            }
+        }
+        Ok(store)
+    }
+
+    fn get_path(&self, id: SnapshotId, extension: &str) -> PathBuf {
+        self.directory.join(format!("{}-{}.{extension}", id.height, id.digest))
+    }
+
+    /// In ascending order of height.
+    pub fn list_manifests(&self) -> Vec<Arc<SnapshotManifest>> {
+        lock(&self.manifests).values().cloned().collect()
+    }
+
+    pub fn list_ids(&self) -> Vec<SnapshotId> {
+        lock(&self.manifests).keys().copied().collect()
+    }
+
+    /// Deletes every file that belongs neither to a complete snapshot nor to `kept`.
+    fn delete_other_files(&self, kept: Option<SnapshotId>) -> io::Result<()> {
+        let ids = self.list_ids().into_iter().chain(kept);
+        let kept_paths: Vec<_> =
+            ids.flat_map(|id| ["data", "manifest"].map(|name| self.get_path(id, name))).collect();
+        for entry in self.directory.read_dir()? {
+            let path = entry?.path();
+            if path.extension().is_some_and(|name| name == "data" || name == "manifest")
+                && !kept_paths.contains(&path)
+            {
+                fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn delete_snapshot(&self, id: SnapshotId) {
+        lock(&self.manifests).remove(&id);
+        if let Err(error) =
+            ["manifest", "data"].into_iter().try_for_each(|name| fs::remove_file(self.get_path(id, name)))
+        {
+            tracing::warn!(height = id.height, %error, "cannot delete a snapshot");
+        }
+    }
+
+    /// Makes a snapshot whose data file is written durable and visible.
+    fn commit_snapshot(
+        &self,
+        id: SnapshotId,
+        manifest: Arc<SnapshotManifest>,
+        data: &File,
+    ) -> io::Result<()> {
+        data.sync_all()?;
+        let mut file =
+            File::options().write(true).create(true).truncate(false).open(self.get_path(id, "manifest"))?;
+        file.write_all(&encode(&manifest))?;
+        file.sync_all()?;
+        File::open(&self.directory)?.sync_all()?;
+        lock(&self.manifests).insert(id, manifest);
+        Ok(())
+    }
+
+    /// `write_replica_state` returns the snapshot's epoch.
+    pub fn create_snapshot(
+        &self,
+        height: u64,
+        write_replica_state: impl FnOnce(&mut dyn Write) -> io::Result<u64>,
+        service_state: Option<Box<dyn Read + Send>>,
+    ) -> io::Result<Arc<SnapshotManifest>> {
+        self.delete_other_files(None)?;
+        let path = self.directory.join(CREATION_FILE_NAME);
+        let write_snapshot = || {
+            let file = File::create(&path)?;
+            let mut output =
+                ChunkWriter { file, chunk: Vec::new(), chunk_digests: Vec::new(), size_bytes: 0 };
+            let epoch = write_replica_state(&mut output)?;
+            output.check_size("the replica's state", MAX_REPLICA_STATE_BYTES)?;
+            let replica_bytes = output.size_bytes;
+            let service_bytes =
+                service_state.map(|mut state| io::copy(&mut state, &mut output)).transpose()?;
+            output.write_chunk()?;
+            let manifest = Arc::new(SnapshotManifest {
+                format_version: SNAPSHOT_FORMAT_VERSION,
+                height,
+                epoch,
+                replica_bytes,
+                service_bytes,
+                chunk_digests: output.chunk_digests,
+            });
+            let id = manifest.compute_id();
+            fs::rename(&path, self.get_path(id, "data"))?;
+            self.commit_snapshot(id, manifest.clone(), &output.file).map(|()| manifest)
+        };
+        // A partial file must not keep a full disk full.
+        write_snapshot().inspect_err(|_| drop(self.delete_other_files(None)))
+    }
+
+    /// Keeps the chunks of an earlier download of the same snapshot.
+    pub fn open_download(&self, manifest: Arc<SnapshotManifest>) -> io::Result<PartialSnapshot> {
+        let id = manifest.compute_id();
+        self.delete_other_files(Some(id))?;
+        let file = File::options()
+            .read(true)
+            .write(true)
+            .create(true)
+            .truncate(false)
+            .open(self.get_path(id, "data"))?;
+        Ok(PartialSnapshot { id, manifest, file })
+    }
+
+    /// Returns the replica's state.
+    pub fn finish_download(&self, download: &PartialSnapshot) -> io::Result<Bytes> {
+        self.commit_snapshot(download.id, download.manifest.clone(), &download.file)?;
+        let (replica_bytes, mut state) = (download.manifest.replica_bytes as usize, Vec::new());
+        for index in 0..replica_bytes.div_ceil(SNAPSHOT_CHUNK_BYTES) as u32 {
+            state.extend(download.read_chunk(index).ok_or_else(|| create_damage_error(download.id, index))?);
+        }
+        state.truncate(replica_bytes);
+        Ok(state.into())
+    }
+
+    fn open_snapshot(&self, id: SnapshotId, manifest: Arc<SnapshotManifest>) -> io::Result<PartialSnapshot> {
+        Ok(PartialSnapshot { id, manifest, file: File::open(self.get_path(id, "data"))? })
+    }
+
+    /// Checks every chunk, and returns a reader of the service's state.
+    pub fn open_service_state(&self, manifest: &Arc<SnapshotManifest>) -> io::Result<impl Read + use<>> {
+        let mut snapshot = self.open_snapshot(manifest.compute_id(), manifest.clone())?;
+        if let Some(&index) = snapshot.list_missing_chunks().first() {
+            return Err(create_damage_error(snapshot.id, index));
+        }
+        snapshot.file.seek(io::SeekFrom::Start(manifest.replica_bytes))?;
+        Ok(io::BufReader::new(snapshot.file.take(manifest.service_bytes.unwrap_or(0))))
+    }
+
+    /// Returns a verified chunk, or the manifest if `chunk_index` is `None`.
+    pub fn read_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
+        let manifests = lock(&self.manifests).clone();
+        let (id, manifest) = manifests.into_iter().find(|(id, _)| id.digest == digest)?;
+        match chunk_index {
+            Some(index) => self.open_snapshot(id, manifest).ok()?.read_chunk(index),
+            None => Some(encode(&manifest)),
+        }
+    }
+}
+
+fn create_damage_error(id: SnapshotId, index: u32) -> io::Error {
+    io::Error::other(format!("chunk {index} of the snapshot at height {} is damaged", id.height))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_store(service_state: &[u8]) -> (tempfile::TempDir, SnapshotStore, Arc<SnapshotManifest>) {
+        let directory = tempfile::tempdir().unwrap();
+        let store = SnapshotStore::open(directory.path().into()).unwrap();
+        let service_state = Box::new(io::Cursor::new(service_state.to_vec()));
+        let manifest =
+            store.create_snapshot(64, |output| output.write_all(b"replica").map(|()| 0), Some(service_state));
+        (directory, store, manifest.unwrap())
+    }
+
+    fn create_service_state() -> Vec<u8> {
+        (0..3 * SNAPSHOT_CHUNK_BYTES).map(|position| (position % 251) as u8).collect()
+    }
+
+    #[test]
+    fn resumes_a_download_after_a_restart_and_a_torn_write() {
+        let expected = create_service_state();
+        let (_source_directory, source, manifest) = create_store(&expected);
+        let read_chunk = |index| source.read_part(manifest.compute_id().digest, Some(index)).unwrap();
+        let directory = tempfile::tempdir().unwrap();
+        let open_store = || SnapshotStore::open(directory.path().into()).unwrap();
+        let download = open_store().open_download(manifest.clone()).unwrap();
+        download.write_chunk(2, &read_chunk(2)).unwrap();
+        download.write_chunk(0, &read_chunk(0)[..1000]).unwrap();
+
+        let store = open_store();
+        assert!(store.list_ids().is_empty());
+        let download = store.open_download(manifest.clone()).unwrap();
+        assert_eq!(download.list_missing_chunks(), [0, 1, 3]);
+        [0, 1, 3].into_iter().for_each(|index| download.write_chunk(index, &read_chunk(index)).unwrap());
+        assert_eq!(store.finish_download(&download).unwrap(), "replica");
+        let mut actual = Vec::new();
+        open_store().open_service_state(&manifest).unwrap().read_to_end(&mut actual).unwrap();
+        assert!(actual == expected);
+        assert_eq!(open_store().list_ids(), [download.id]);
+    }
+
+    #[test]
+    fn neither_serves_nor_restores_a_damaged_chunk() {
+        let (_directory, store, manifest) = create_store(&create_service_state());
+        let id = manifest.compute_id();
+        let file = File::options().write(true).open(store.get_path(id, "data")).unwrap();
+        file.write_all_at(&[255], get_chunk_offset(1) + 5).unwrap();
+        let served = [0, 1, 3, 4, u32::MAX].map(|index| store.read_part(id.digest, Some(index)).is_some());
+        assert_eq!(served, [true, false, true, false, false]);
+        assert!(store.open_service_state(&manifest).is_err());
+    }
+}
