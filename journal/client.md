@@ -42,7 +42,8 @@ misses and frees across threads. CPU per message at 150,000/s, three alternating
 
 The slot table alone gained nothing at 100,000/s (2.7 s of CPU per 300,000 messages before and after), so the second
 row is the allocator's. Shards, which each create, send and verify their messages on one thread, matter more for the
-ceiling: without them the generator was 4.4 s late after 3 s at 1,200,000/s, and with them 20 to 70 ms at p99 when
+ceiling: without them the generator was 4.4 s late at 1,200,000/s on a starved machine; with them it was 1.7 to 2.5 s
+late on a starved machine, and 20 to 70 ms when
 cores were free. 400,000 messages/s were offered and verified on 2.1 cores, at p99 102 ms.
 
 At 4,000 messages/s over 40 replicas the client takes 0.31 core, nearly half of it in the kernel. Replicas hold
