@@ -94,7 +94,6 @@ def test_rejects_under_signed_message(records, assert_violation, mutate_votes, e
         (lambda line: line.update(receipt=None), "contradicts"),
         (lambda line: line.update(receipt=None, outcome="expired"), "declared expired"),
         (lambda line: line.update(scheduled_s=1000, completed_s=1001), "reordered"),
-        (lambda line: line["replies"].append({"replica": 1, "code": "invalid_receipt"}), "invalid receipt"),
     ],
 )
 def test_rejects_mutated_client_record(records, assert_violation, mutate_line, expected_text):

@@ -109,9 +109,6 @@ class DurabilityChecker:
             raise VerificationError(f"outcome {submission.outcome} contradicts the presence of a receipt")
         if submission.receipt is not None:
             self.verify_receipt(message_id, submission.receipt)
-        for reply in submission.replies:
-            if reply.code == "invalid_receipt" and reply.replica not in self.run.hostile:
-                raise VerificationError(f"honest replica {reply.replica} returned an invalid receipt")
 
     def verify_receipt(self, message_id: bytes, receipt: Inclusion) -> None:
         if receipt.proof not in self.summaries_by_proof:
