@@ -3,9 +3,9 @@
 //! Invariant: a proposal stays until the final height passes it by [`RETAINED_FINAL_BLOCKS`], so every voter can
 //! supply the ancestors of a block that it prepared.
 //! Memory: at most [`MAX_STORED_BLOCKS`] proposals. Only many views without a final block reach that bound; the
-//! proposal of the oldest view that is not in use is then dropped.
+//! oldest proposal that has no child and is not in use is then dropped, so the ancestors of a block in use stay.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
 
 use stockade_types::{Digest, Proposal};
 
@@ -62,7 +62,8 @@ impl BlockStore {
     /// Stores `proposal`, unless the same block is stored for the same or a later view.
     pub fn insert_proposal(&mut self, proposal: Arc<Proposal>, is_in_use: impl Fn(BlockId) -> bool) {
         if self.proposals.len() >= MAX_STORED_BLOCKS {
-            let unused = self.proposals.iter().filter(|(block, _)| !is_in_use(**block));
+            let parents: BTreeSet<_> = self.proposals.values().map(|stored| stored.header.parent).collect();
+let unused = self.proposals.iter().filter(|(block, _)| !parents.contains(&block.digest) && !is_in_use(**block));
             let Some((&oldest, _)) = unused.min_by_key(|(_, stored)| stored.view) else { return };
             self.proposals.remove(&oldest);
         }

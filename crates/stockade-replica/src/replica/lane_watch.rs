@@ -10,9 +10,9 @@ use std::{
     time::Duration,
 };
 
-use stockade_consensus::{Lane, select_largest};
+use stockade_consensus::{Lane, get_hard_backlog_limit, get_soft_backlog_limit, select_largest};
 use stockade_gossip::Advert;
-use stockade_types::{Instant, LaneId, MAX_MEMBERS, MemberSet, Reason, ReplicaId};
+use stockade_types::{BULK_WINDOW_BYTES, MAX_BATCH_BODY_BYTES,Instant, LaneId, MAX_MEMBERS, MemberSet, Reason, ReplicaId};
 
 use super::Replica;
 use crate::{peer::Peer, pipeline::Entry, timing::Timing};
@@ -69,8 +69,10 @@ struct MemberWatch {
 /// A lane with tips that no block in the pipeline names.
 #[derive(Clone, Copy, Debug)]
 struct Unproposed {
-    /// The lane's sequence at the end of the pipeline, and since when it has had that value.
+    /// The lane's sequence at the end of the pipeline, and the start of the omission timeout.
     proposed: (u64, Instant),
+    /// Since when the lane has had that sequence in this view.
+    waiting_since: Instant,
     /// A sequence that a quorum holds, and since when.
     quorum: Option<(u64, Instant)>,
     /// The highest sequence that the certified path allows.
@@ -276,10 +278,10 @@ impl Replica {
             return;
         };
         let proposed_sequence = self.pipeline.end.lane_tips[lane_id.to_index()].sequence;
-        let initial = Unproposed { proposed: (proposed_sequence, now), quorum: None, certified_sequence: 0 };
+        let initial = Unproposed { proposed: (proposed_sequence, now), waiting_since: now, quorum: None, certified_sequence: 0 };
         let mut state = self.lane_watch.unproposed.get(&lane_id).copied().unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
-            state.proposed = initial.proposed;
+            (state.proposed, state.waiting_since) = (initial.proposed, now);
         }
         let round_trip = self.timing.round_trip;
         let is_overdue = now - state.proposed.1 > 2 * round_trip + Duration::from_millis(200);
@@ -289,10 +291,10 @@ impl Replica {
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT
         } else {
-            6 * round_trip + Duration::from_millis(700) + 4 * self.timing.noise
-        };
-        if state.certified_sequence < first_tip.sequence {
-            // The timeout counts from when a quorum held the tip.
+            self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
+};
+if state.certified_sequence < first_tip.sequence || now - state.waiting_since < self.get_capacity_allowance() {
+// The timeout counts from when a quorum held the tip and the group had capacity for it.
             state.proposed.1 =
                 state.proposed.1.max(Instant(now.0.saturating_sub((timeout / 2).as_micros() as u64)));
         } else if now - state.proposed.1 > timeout && !self.lane_watch.forgers.contains(lane_id.get_owner()) {
@@ -307,6 +309,18 @@ impl Replica {
             }
         }
         self.lane_watch.unproposed.insert(lane_id, state);
+    }
+
+    /// Returns how long a correct leader may omit a lane because the group is at its capacity: one round of fair
+    /// queueing, at the half of the capacity that guaranteed shares leave.
+    fn get_capacity_allowance(&self) -> Duration {
+        let parameters = &self.membership.epoch.parameters;
+        if self.pipeline.end.backlog_bytes <= get_soft_backlog_limit(parameters) / 2 {
+            return Duration::ZERO;
+        }
+        let get_turn_bytes = |lane: &LaneId| if lane.is_bulk() { BULK_WINDOW_BYTES } else { MAX_BATCH_BODY_BYTES as u64 };
+        let round_bytes = get_hard_backlog_limit(parameters) + self.lane_watch.unproposed.keys().map(get_turn_bytes).sum::<u64>();
+        Duration::from_millis(2_000 * round_bytes / parameters.capacity_bytes_per_s)
     }
 
     /// A sequence is certified once every responsive member holds it, or a quorum has held it for a bounded wait.

@@ -103,8 +103,8 @@ impl Replica {
         let backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
         let (cut, backlog_bytes) =
             self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);
-        if cut.is_empty()
-            && next_epoch.is_none()
+        // Tips that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
+if candidates.is_empty() && next_epoch.is_none()
             && !is_first_in_view
             && now < interval_start + IDLE_BLOCK_INTERVAL
         {
@@ -142,8 +142,7 @@ impl Replica {
             signature: vote.signature,
             digest: block.digest,
         });
-        let pipeline = &self.pipeline;
-        self.blocks.insert_proposal(proposal.clone(), |stored| pipeline.find_index(stored).is_some());
+        self.store_proposal(proposal.clone());
         self.run_after_sync(Effect::Proposal(proposal));
         self.run_after_sync(Effect::Vote(vote));
         self.update_pipeline();

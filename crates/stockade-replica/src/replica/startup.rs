@@ -167,7 +167,7 @@ impl Replica {
             let is_uncovered = self.membership.get_leader(proposal.view) == self.id
                 && Some(proposal.to_block_ref()) > self.voter.get_state().last_prepare;
             if proposal.header.epoch == self.membership.epoch.number && !is_uncovered {
-                self.blocks.insert_proposal(proposal, |_| false);
+                self.store_proposal(proposal);
             }
         }
     }

@@ -287,7 +287,7 @@ impl Replica {
     }
 
     /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
-    fn scale_timeout(&self, timeout: Duration) -> Duration {
+    pub(super) fn scale_timeout(&self, timeout: Duration) -> Duration {
         let views_per_doubling = (self.membership.thresholds.one_honest as u32 / 2).max(2);
         let scaled = (timeout + 2 * self.timing.noise)
             * (1 << (self.suspicion.failed_view_count / views_per_doubling).min(6));

@@ -80,9 +80,17 @@ impl Replica {
             self.record_vote_statement(leader, block.epoch, block.view, vote);
             self.insert_vote(leader, vote, true);
         }
-        let pipeline = &self.pipeline;
-        self.blocks.insert_proposal(proposal, |stored| pipeline.find_index(stored).is_some());
+        self.store_proposal(proposal);
         Ok(())
+    }
+
+    pub(super) fn store_proposal(&mut self, proposal: Arc<Proposal>) {
+        let anchor = self.voter.get_anchor(self.get_final_block());
+        let prepared = self.voter.get_state().prepared.as_ref().map(|certificate| certificate.block.into());
+        let certified = self.certificates.last_key_value().map(|(_, certificate)| certificate.block.into());
+        self.blocks.insert_proposal(proposal, |stored| {
+            [anchor, prepared, certified].contains(&Some(stored)) || self.pipeline.find_index(stored).is_some()
+        });
     }
 
     pub(super) fn form_certificates(&mut self) {
@@ -222,8 +230,11 @@ impl Replica {
         for index in available_count.saturating_sub(VOTES_PER_PHASE)..available_count {
             let proposal = self.pipeline.blocks[index].proposal.clone();
             let header = &proposal.header;
-            let is_timely =
-                index < endorsed_count || header.timestamp_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS;
+            // Block time cannot go back, so the faulty members and one wrong clock must not suffice to advance it.
+            let is_timely = header.timestamp_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS
+                || (index < endorsed_count && header.timestamp_ms < self.now.unix_ms)
+                || proposal.digest == anchor.digest
+                || self.votes.get_preparers(header.height, proposal.digest).without(self.get_leader()).len() >= one_honest;
             let is_justified = |digest| {
                 self.governance.get_pending_epoch().is_some_and(|epoch| epoch.compute_digest() == digest)
             };

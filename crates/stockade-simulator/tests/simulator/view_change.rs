@@ -2,13 +2,13 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_consensus::{NewView, Phase, Report, ReportStatement};
-use stockade_replica::wire::{Control, Frame};
+use stockade_consensus::{BlockId, BlockStore, MAX_STORED_BLOCKS, NewView, Phase, Report, ReportStatement};
+use stockade_replica::wire::{Control, Frame, Status};
 use stockade_simulator::{
     Config, Fault, Simulation, Violation,
-    adversaries::{find_strategy, sign_proposal},
+    adversaries::{find_strategy, sign_proposal, sign_vote},
 };
-use stockade_types::{BlockHeader, BlockRef, PrepareCertificate, PrepareStatement};
+use stockade_types::{FORMAT_VERSION, testing::TestGroup, BlockHeader, BlockRef, PrepareCertificate, PrepareStatement};
 
 use crate::script::*;
 
@@ -161,4 +161,70 @@ fn replaces_a_leader_that_omits_honest_lanes() -> TestResult {
     save_message(&mut simulation, 6)?;
     assert!(simulation.get_status(6).unwrap().leader > to_replica(1));
     Ok(())
+}
+
+#[test]
+fn keeps_the_leader_while_lanes_wait_for_capacity() -> TestResult {
+    let mut config = Config::new(4, 0);
+    (config.parameters.capacity_bytes_per_s, config.load.payload_bytes) = (1_000_000, 30_000);
+    let mut simulation = start_group(config)?;
+    for entry in [1, 2] {
+        simulation.apply_fault(Fault::SubmitBurst { entry, message_count: 1, payload_bytes: 2_000_000 })?;
+    }
+    simulation.run_for(Duration::from_secs(1))?;
+    simulation.set_message_rate(0.0);
+    simulation.verify_recovery()?;
+    assert_eq!(get_final_header(&simulation).view, 0);
+    Ok(())
+}
+
+#[test]
+fn rejects_the_timestamp_of_a_leader_with_a_wrong_clock_that_attackers_endorse() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    let find_proposal = || {
+        frames.find_frame(|_, frame| if let Frame::Proposal(proposal) = frame { Some(proposal.clone()) } else { None })
+    };
+    simulation.apply_fault(Fault::SetClockOffset { host: 0, offset_ms: 365 * 24 * 3_600_000 })?;
+    simulation.run_until(TIMEOUT, |_| find_proposal().is_some())?;
+    let proposal = find_proposal().unwrap();
+    let vote = sign_vote(simulation.get_key(3), proposal.header.group_id, Phase::Prepare, proposal.to_block_ref(), None);
+    let status = Control::Status(Status { votes: vec![vote], ..Status::default() });
+    for receiver in 0..3 {
+        simulation.inject_frame(3, receiver, create_control_frame(status.clone()).encode());
+    }
+    simulation.verify_recovery()?;
+    assert!(!frames.is_prepared(0, &proposal.header));
+    Ok(())
+}
+
+/// Each view prepares nothing and leaves its proposals behind, until they fill the block store.
+#[test]
+fn fetches_the_prepared_chain_into_a_full_block_store() {
+    let group = TestGroup::new(4);
+    let genesis = BlockId { height: 0, digest: group.membership.group_id };
+    let create_proposal = |view, parent: BlockId| {
+        let header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: genesis.digest,
+            epoch: 0,
+            view,
+            height: parent.height + 1,
+            parent: parent.digest,
+            timestamp_ms: 0,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: None,
+        };
+        sign_proposal(&group.keys[0], view, header)
+    };
+    let parent = create_proposal(0, genesis);
+    let prepared = create_proposal(0, parent.to_block_ref().into());
+    let prepared_id = prepared.to_block_ref().into();
+    let abandoned = |views: std::ops::Range<usize>| views.map(|view| create_proposal(view as u64, genesis));
+    let mut blocks = BlockStore::default();
+    for proposal in abandoned(1..MAX_STORED_BLOCKS + 1).chain([prepared, parent]).chain(abandoned(2000..2010)) {
+        blocks.insert_proposal(proposal, |block| block == prepared_id);
+    }
+    assert_eq!(blocks.resolve_path(genesis, prepared_id).unwrap().len(), 2);
 }
