@@ -5,7 +5,10 @@
 //! Memory: at most [`MAX_STORED_BLOCKS`] proposals. Only many views without a final block reach that bound; the
 //! oldest proposal that has no child and is not in use is then dropped, so the ancestors of a block in use stay.
 
-use std::{collections::{BTreeMap, BTreeSet}, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use stockade_types::{Digest, Proposal};
 
@@ -63,7 +66,10 @@ impl BlockStore {
     pub fn insert_proposal(&mut self, proposal: Arc<Proposal>, is_in_use: impl Fn(BlockId) -> bool) {
         if self.proposals.len() >= MAX_STORED_BLOCKS {
             let parents: BTreeSet<_> = self.proposals.values().map(|stored| stored.header.parent).collect();
-let unused = self.proposals.iter().filter(|(block, _)| !parents.contains(&block.digest) && !is_in_use(**block));
+            let unused = self
+                .proposals
+                .iter()
+                .filter(|(block, _)| !parents.contains(&block.digest) && !is_in_use(**block));
             let Some((&oldest, _)) = unused.min_by_key(|(_, stored)| stored.view) else { return };
             self.proposals.remove(&oldest);
         }

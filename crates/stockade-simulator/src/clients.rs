@@ -20,6 +20,8 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// The retry interval doubles this often after admissions. Without backoff, duplicates keep a group saturated.
+const MAX_RETRY_DOUBLINGS: u32 = 3;
 const MIN_LARGE_PAYLOAD_BYTES: usize = 16 << 10;
 
 /// The acknowledgement of a request.
@@ -38,6 +40,9 @@ pub(crate) struct Request {
     pub entry: HostId,
     /// Retries go to `entry` only.
     pub is_pinned: bool,
+    retry_count: usize,
+    admission_count: u32,
+    next_retry: Instant,
 }
 
 pub(crate) struct Clients {
@@ -90,7 +95,7 @@ impl Simulation {
     /// Submits `message` to `entry`, and retries there until it is acknowledged or expires. Returns the index of
     /// the request.
     pub fn submit_message(&mut self, entry: HostId, message: Message) -> usize {
-        self.start_request(Request { message, submitted_at: self.events.now, entry, is_pinned: true })
+        self.start_request(entry, message, true)
     }
 
     pub fn get_completion(&self, request_index: usize) -> Option<Completion> {
@@ -110,7 +115,17 @@ impl Simulation {
         Duration::from_millis(self.config.parameters.max_lifetime_ms / 3 * 2)
     }
 
-    pub(crate) fn start_request(&mut self, request: Request) -> usize {
+    pub(crate) fn start_request(&mut self, entry: HostId, message: Message, is_pinned: bool) -> usize {
+        let now = self.events.now;
+        let request = Request {
+            message,
+            submitted_at: now,
+            entry,
+            is_pinned,
+            retry_count: 0,
+            admission_count: 0,
+            next_retry: now,
+        };
         let request_index = self.clients.request_count;
         self.clients.request_count += 1;
         self.push_work(request.entry, Work::Submission { request_index });
@@ -140,8 +155,7 @@ impl Simulation {
             self.create_message(payload_bytes, short_lifetime.unwrap_or(self.get_default_lifetime()));
         for _ in 0..=usize::from(is_duplicated) {
             let entry = self.choose_entry(load.zipf_exponent);
-            let submitted_at = self.events.now;
-            self.start_request(Request { message: message.clone(), submitted_at, entry, is_pinned: false });
+            self.start_request(entry, message.clone(), false);
         }
     }
 
@@ -161,16 +175,23 @@ impl Simulation {
     }
 
     pub(crate) fn retry_request(&mut self, request_index: usize) {
-        let Some(request) = self.clients.pending.get(&request_index) else { return };
-        if request.message.get_expiry_ms() < self.get_unix_ms() {
+        let (now, unix_ms) = (self.events.now, self.get_unix_ms());
+        let Some(request) = self.clients.pending.get_mut(&request_index) else { return };
+        if request.message.get_expiry_ms() < unix_ms {
             self.clients.pending.remove(&request_index);
             return;
         }
-        // Unpinned retries visit the hosts in turn, so that they reach an honest one in bounded time.
-        let rotation = request_index + self.get_elapsed().as_secs() as usize;
-        let host = if request.is_pinned { request.entry } else { rotation % self.hosts.len() };
-        self.push_work(host, Work::Submission { request_index });
-        self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::Retry { request_index });
+        self.events.schedule_event(now + RETRY_INTERVAL, Event::Retry { request_index });
+        if now >= request.next_retry {
+            // Unpinned retries visit the hosts in turn, so that they reach an honest one in bounded time.
+            request.retry_count += 1;
+            let host = if request.is_pinned {
+                request.entry
+            } else {
+                (request_index + request.retry_count) % self.hosts.len()
+            };
+            self.push_work(host, Work::Submission { request_index });
+        }
     }
 
     pub(crate) fn submit_request(
@@ -186,6 +207,11 @@ impl Simulation {
         match admission {
             _ if !self.hosts[host].is_honest => {}
             Admission::Admitted => {
+                if let Some(request) = self.clients.pending.get_mut(&request_index) {
+                    let backoff = RETRY_INTERVAL * (1 << request.admission_count.min(MAX_RETRY_DOUBLINGS));
+                    (request.next_retry, request.admission_count) =
+                        (self.events.now + (backoff - RETRY_INTERVAL / 2), request.admission_count + 1);
+                }
                 self.clients.waiting.entry((host, message_id)).or_default().insert(request_index);
             }
             Admission::Duplicate { index } => {

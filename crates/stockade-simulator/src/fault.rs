@@ -10,7 +10,7 @@ use stockade_replica::{
 };
 use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
 
-use crate::{Disk, HostId, MembershipChange, Simulation, Violation, clients::Request};
+use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
 
 #[derive(Clone, Debug)]
 pub enum Fault {
@@ -163,12 +163,7 @@ impl Simulation {
             Fault::SubmitBurst { entry, message_count, payload_bytes } => {
                 for _ in 0..message_count {
                     let message = self.create_message(payload_bytes, self.get_default_lifetime());
-                    self.start_request(Request {
-                        message,
-                        submitted_at: self.events.now,
-                        entry,
-                        is_pinned: false,
-                    });
+                    self.start_request(entry, message, false);
                 }
             }
             Fault::ResetLink { host, peer } => self.close_link(host, peer),

@@ -12,7 +12,9 @@ use std::{
 
 use stockade_consensus::{Lane, get_hard_backlog_limit, get_soft_backlog_limit, select_largest};
 use stockade_gossip::Advert;
-use stockade_types::{BULK_WINDOW_BYTES, MAX_BATCH_BODY_BYTES,Instant, LaneId, MAX_MEMBERS, MemberSet, Reason, ReplicaId};
+use stockade_types::{
+    BULK_WINDOW_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, Reason, ReplicaId,
+};
 
 use super::Replica;
 use crate::{peer::Peer, pipeline::Entry, timing::Timing};
@@ -278,7 +280,12 @@ impl Replica {
             return;
         };
         let proposed_sequence = self.pipeline.end.lane_tips[lane_id.to_index()].sequence;
-        let initial = Unproposed { proposed: (proposed_sequence, now), waiting_since: now, quorum: None, certified_sequence: 0 };
+        let initial = Unproposed {
+            proposed: (proposed_sequence, now),
+            waiting_since: now,
+            quorum: None,
+            certified_sequence: 0,
+        };
         let mut state = self.lane_watch.unproposed.get(&lane_id).copied().unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
             (state.proposed, state.waiting_since) = (initial.proposed, now);
@@ -292,9 +299,11 @@ impl Replica {
             BULK_OMISSION_TIMEOUT
         } else {
             self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
-};
-if state.certified_sequence < first_tip.sequence || now - state.waiting_since < self.get_capacity_allowance() {
-// The timeout counts from when a quorum held the tip and the group had capacity for it.
+        };
+        if state.certified_sequence < first_tip.sequence
+            || now - state.waiting_since < self.get_capacity_allowance()
+        {
+            // The timeout counts from when a quorum held the tip and the group had capacity for it.
             state.proposed.1 =
                 state.proposed.1.max(Instant(now.0.saturating_sub((timeout / 2).as_micros() as u64)));
         } else if now - state.proposed.1 > timeout && !self.lane_watch.forgers.contains(lane_id.get_owner()) {
@@ -318,8 +327,10 @@ if state.certified_sequence < first_tip.sequence || now - state.waiting_since < 
         if self.pipeline.end.backlog_bytes <= get_soft_backlog_limit(parameters) / 2 {
             return Duration::ZERO;
         }
-        let get_turn_bytes = |lane: &LaneId| if lane.is_bulk() { BULK_WINDOW_BYTES } else { MAX_BATCH_BODY_BYTES as u64 };
-        let round_bytes = get_hard_backlog_limit(parameters) + self.lane_watch.unproposed.keys().map(get_turn_bytes).sum::<u64>();
+        let get_turn_bytes =
+            |lane: &LaneId| if lane.is_bulk() { BULK_WINDOW_BYTES } else { MAX_BATCH_BODY_BYTES as u64 };
+        let round_bytes = get_hard_backlog_limit(parameters)
+            + self.lane_watch.unproposed.keys().map(get_turn_bytes).sum::<u64>();
         Duration::from_millis(2_000 * round_bytes / parameters.capacity_bytes_per_s)
     }
 

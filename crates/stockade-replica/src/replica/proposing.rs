@@ -104,7 +104,8 @@ impl Replica {
         let (cut, backlog_bytes) =
             self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);
         // Tips that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
-if candidates.is_empty() && next_epoch.is_none()
+        if candidates.is_empty()
+            && next_epoch.is_none()
             && !is_first_in_view
             && now < interval_start + IDLE_BLOCK_INTERVAL
         {

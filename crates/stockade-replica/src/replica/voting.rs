@@ -89,7 +89,8 @@ impl Replica {
         let prepared = self.voter.get_state().prepared.as_ref().map(|certificate| certificate.block.into());
         let certified = self.certificates.last_key_value().map(|(_, certificate)| certificate.block.into());
         self.blocks.insert_proposal(proposal, |stored| {
-            [anchor, prepared, certified].contains(&Some(stored)) || self.pipeline.find_index(stored).is_some()
+            [anchor, prepared, certified].contains(&Some(stored))
+                || self.pipeline.find_index(stored).is_some()
         });
     }
 
@@ -234,7 +235,8 @@ impl Replica {
             let is_timely = header.timestamp_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS
                 || (index < endorsed_count && header.timestamp_ms < self.now.unix_ms)
                 || proposal.digest == anchor.digest
-                || self.votes.get_preparers(header.height, proposal.digest).without(self.get_leader()).len() >= one_honest;
+                || self.votes.get_preparers(header.height, proposal.digest).without(self.get_leader()).len()
+                    >= one_honest;
             let is_justified = |digest| {
                 self.governance.get_pending_epoch().is_some_and(|epoch| epoch.compute_digest() == digest)
             };

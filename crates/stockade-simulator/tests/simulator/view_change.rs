@@ -8,7 +8,9 @@ use stockade_simulator::{
     Config, Fault, Simulation, Violation,
     adversaries::{find_strategy, sign_proposal, sign_vote},
 };
-use stockade_types::{FORMAT_VERSION, testing::TestGroup, BlockHeader, BlockRef, PrepareCertificate, PrepareStatement};
+use stockade_types::{
+    BlockHeader, BlockRef, FORMAT_VERSION, PrepareCertificate, PrepareStatement, testing::TestGroup,
+};
 
 use crate::script::*;
 
@@ -183,12 +185,20 @@ fn rejects_the_timestamp_of_a_leader_with_a_wrong_clock_that_attackers_endorse()
     let mut simulation = start_group(create_idle_config(4))?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     let find_proposal = || {
-        frames.find_frame(|_, frame| if let Frame::Proposal(proposal) = frame { Some(proposal.clone()) } else { None })
+        frames.find_frame(
+            |_, frame| if let Frame::Proposal(proposal) = frame { Some(proposal.clone()) } else { None },
+        )
     };
     simulation.apply_fault(Fault::SetClockOffset { host: 0, offset_ms: 365 * 24 * 3_600_000 })?;
     simulation.run_until(TIMEOUT, |_| find_proposal().is_some())?;
     let proposal = find_proposal().unwrap();
-    let vote = sign_vote(simulation.get_key(3), proposal.header.group_id, Phase::Prepare, proposal.to_block_ref(), None);
+    let vote = sign_vote(
+        simulation.get_key(3),
+        proposal.header.group_id,
+        Phase::Prepare,
+        proposal.to_block_ref(),
+        None,
+    );
     let status = Control::Status(Status { votes: vec![vote], ..Status::default() });
     for receiver in 0..3 {
         simulation.inject_frame(3, receiver, create_control_frame(status.clone()).encode());
@@ -223,7 +233,8 @@ fn fetches_the_prepared_chain_into_a_full_block_store() {
     let prepared_id = prepared.to_block_ref().into();
     let abandoned = |views: std::ops::Range<usize>| views.map(|view| create_proposal(view as u64, genesis));
     let mut blocks = BlockStore::default();
-    for proposal in abandoned(1..MAX_STORED_BLOCKS + 1).chain([prepared, parent]).chain(abandoned(2000..2010)) {
+    for proposal in abandoned(1..MAX_STORED_BLOCKS + 1).chain([prepared, parent]).chain(abandoned(2000..2010))
+    {
         blocks.insert_proposal(proposal, |block| block == prepared_id);
     }
     assert_eq!(blocks.resolve_path(genesis, prepared_id).unwrap().len(), 2);
