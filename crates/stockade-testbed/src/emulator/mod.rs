@@ -75,6 +75,8 @@ fn bind_socket(port: u16) -> anyhow::Result<UdpSocket> {
 /// The first input line is an [`EmulatorConfig`], and each further line is the complete list of [`LinkRule`]s in
 /// force. The output is an empty line once all ports are bound, then one [`EmulatorSecond`] per second. All are JSON.
 pub fn serve_standard_streams() -> anyhow::Result<()> {
+    // Linux divides processor time among sessions first, so the workers do not queue behind the replicas' threads.
+    nix::unistd::setsid().context("cannot start a session")?;
     let mut lines = std::io::stdin().lock().lines();
     let config: EmulatorConfig =
         serde_json::from_str(&lines.next().context("standard input has no configuration line")??)?;

@@ -2,7 +2,6 @@
 
 use std::{
     io::{BufRead, BufReader, Write},
-    os::unix::process::CommandExt,
     path::Path,
     process::{Child, Command, Stdio},
     sync::mpsc,
@@ -20,7 +19,8 @@ pub struct EmulatorProcess {
 impl EmulatorProcess {
     /// Returns once the advertised ports are bound.
     pub fn start(testbed_binary: &Path, config: &EmulatorConfig) -> anyhow::Result<Self> {
-        let mut child = (Command::new(testbed_binary).arg("emulate").process_group(0))
+        let mut child = Command::new(testbed_binary)
+            .arg("emulate")
             .stdin(Stdio::piped())
             .stdout(Stdio::piped())
             .spawn()
