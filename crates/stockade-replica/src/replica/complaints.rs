@@ -122,7 +122,7 @@ impl Replica {
             .get_distrusted()
             .iter()
             .for_each(|forger| self.blame_member(forger, Reason::InvalidSignature));
-        let mut is_any_link_lossy = false;
+        let mut lossy_count = 0;
         for member in self.get_other_members().iter() {
             let (vote_lag, counters) = (self.get_vote_lag(member), self.fetcher.get_counters(member));
             let peer = &mut self.peers[member.to_index()];
@@ -131,7 +131,7 @@ impl Replica {
             {
                 link.missing_frame_count = link.credit.get_missing_count();
                 peer.lossy_until = now + LOSSY_DURATION;
-                is_any_link_lossy = true;
+                lossy_count += 1;
             }
             let (excused_height, stall_baseline) = &mut self.complaints.baselines[member.to_index()];
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
@@ -144,7 +144,13 @@ impl Replica {
                 self.reporter.report_misbehavior(self.now, member, Reason::MissingVotes);
             }
         }
-        if is_any_link_lossy && self.spare_votes.is_lacking(now) {
+        // Loss on that many links within one interval is likely to affect the others too.
+        if lossy_count >= 2 && 8 * lossy_count >= self.membership.thresholds.member_count {
+            self.peers
+                .iter_mut()
+                .for_each(|peer| peer.lossy_until = peer.lossy_until.max(now + 3 * WATCH_INTERVAL));
+        }
+        if lossy_count > 0 && self.spare_votes.is_lacking(now) {
             self.make_adverts_prompt();
         }
     }
