@@ -1,0 +1,268 @@
+"""One gRPC channel per replica, and the order in which to try the replicas.
+
+A failure only moves a replica to the end of the order for a while. No replica is ever excluded.
+Memory: O(members), and two responses of MAX_RESPONSE_BYTES per open stream.
+"""
+
+import random
+import threading
+import time
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from queue import SimpleQueue
+from typing import Any, Protocol, TypeVar
+
+import grpc
+from google.protobuf.message import Message as ProtobufMessage
+
+from . import stockade_pb2 as pb
+from .codec import Summary
+from .errors import ClosedError, ConfigurationError, UnknownEpochError, VerificationError
+from .group import Group
+from .messages import Message
+from .options import ClientOptions, FilePath, TlsOptions
+from .receipts import Receipt, verify_receipt
+
+T = TypeVar("T")
+Response = TypeVar("Response", bound=ProtobufMessage)
+
+SERVICE_PATH = "/stockade.v1.Stockade/"
+MAX_RESPONSE_BYTES = 16 * 1024 * 1024
+MAX_DETAIL_LENGTH = 300
+MIN_AVOIDANCE_S = 1.0
+MAX_AVOIDANCE_S = 128.0
+# Between two requests of one operation to the same replica.
+RETRY_DELAY_S = 0.2
+# Codes that are not a statement of a replica of this group.
+CONNECTION_CODES = ("connection_failed", "group_mismatch")
+
+
+class ReplicaError(Exception):
+    """One replica's unproven claim or failure. `code` is an API error code or one of the client's own."""
+
+    def __init__(self, code: str, detail: str) -> None:
+        # The detail can be a hostile replica's text.
+        super().__init__(f"{code} ({detail[:MAX_DETAIL_LENGTH]!r})")
+        self.code = code
+
+
+def convert_error(error: Exception) -> ReplicaError:
+    if isinstance(error, ReplicaError):
+        return error
+    if isinstance(error, grpc.RpcError):
+        trailers: dict[str, Any] = dict(error.trailing_metadata() or ())  # type: ignore[arg-type]
+        default_code = "timeout" if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED else "connection_failed"
+        code = str(trailers.get("stockade-error-code", default_code))[:MAX_DETAIL_LENGTH]
+        return ReplicaError(code, error.details() or "")
+    return ReplicaError("invalid_proof", str(error))
+
+
+REPLICA_ERRORS = (ReplicaError, grpc.RpcError, VerificationError)
+
+
+def describe_failures(failures: dict[int, ReplicaError]) -> str:
+    return "; ".join(f"replica {replica}: {error}" for replica, error in sorted(failures.items())) or "no reply"
+
+
+class StreamCall(Protocol):
+    def __iter__(self) -> Iterator[Any]: ...
+    def cancel(self) -> bool: ...
+
+
+class Stream:
+    """Puts a call's responses, and finally a `ReplicaError`, on `events`, so that a thread can wait with a timeout."""
+
+    def __init__(self, replica: int, call: StreamCall, events: SimpleQueue[tuple["Stream", Any]]) -> None:
+        self.replica = replica
+        self._call = call
+        self._credit = threading.Semaphore(1)
+        self._is_cancelled = False
+        threading.Thread(target=self._forward_responses, args=(events,), name="stockade-stream", daemon=True).start()
+
+    def _forward_responses(self, events: SimpleQueue[tuple["Stream", Any]]) -> None:
+        try:
+            for response in self._call:
+                self._credit.acquire()
+                if self._is_cancelled:
+                    return
+                events.put((self, response))
+            events.put((self, ReplicaError("stream_ended", "the replica ended the stream")))
+        except grpc.RpcError as error:
+            events.put((self, convert_error(error)))
+
+    def acknowledge_response(self) -> None:
+        self._credit.release()
+
+    def cancel_call(self) -> None:
+        self._is_cancelled = True
+        self._call.cancel()
+        self._credit.release()
+
+
+def read_pem_file(name: str, path: FilePath | None) -> bytes | None:
+    if path is None:
+        return None
+    try:
+        content = Path(path).read_bytes()
+    except OSError as error:
+        raise ConfigurationError(f"cannot read {name} {path}: {error.strerror}") from error
+    if b"-----BEGIN " not in content:
+        raise ConfigurationError(f"{name} {path} is not a PEM file")
+    return content.removeprefix(b"\xef\xbb\xbf")
+
+
+def create_credentials(tls: TlsOptions) -> grpc.ChannelCredentials:
+    return grpc.ssl_channel_credentials(
+        read_pem_file("ca_file", tls.ca_file),
+        read_pem_file("key_file", tls.key_file),
+        read_pem_file("certificate_file", tls.certificate_file),
+    )
+
+
+class Connections:
+    def __init__(self, group: Group, options: ClientOptions) -> None:
+        self.group, self.options = group, options
+        # The length of the log that the verified proofs establish.
+        self.proven_message_count = 0
+        self.has_connected = False
+        self._credentials = create_credentials(options.tls) if options.tls else None
+        self._metadata = (("stockade-group-id", group.group_id.hex()),)
+        self._ranks = random.sample(range(128), 128)
+        self._lock = threading.RLock()
+        self._is_closed = False
+        self._channels: dict[int, tuple[str, grpc.Channel]] = {}
+        # Replica: (the end of its avoidance, the duration).
+        self._avoidances: dict[int, tuple[float, float]] = {}
+
+    def close_channels(self) -> None:
+        with self._lock:
+            self._is_closed = True
+            for _, channel in self._channels.values():
+                channel.close()
+            self._channels.clear()
+
+    def rank_replicas(self, rotation: int = 0) -> list[int]:
+        """Return the members in this client's random order, rotated by `rotation`, with the avoided ones last."""
+        now = time.monotonic()
+        replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
+        end_times = {replica: self._avoidances.get(replica, (0.0, 0.0))[0] for replica in replicas}
+        preferred = [replica for replica in replicas if end_times[replica] <= now]
+        avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
+        offset = rotation % max(len(preferred), 1)
+        return preferred[offset:] + preferred[:offset] + avoided
+
+    def avoid_replica(self, replica: int) -> None:
+        """Rank the replica last, for twice the previous duration if that ended recently."""
+        now = time.monotonic()
+        end_time, duration_s = self._avoidances.get(replica, (0.0, 0.0))
+        if now >= end_time:
+            is_recent = now - end_time < MAX_AVOIDANCE_S
+            duration_s = min(max(2 * duration_s * is_recent, MIN_AVOIDANCE_S), MAX_AVOIDANCE_S)
+        self._avoidances[replica] = now + duration_s, duration_s
+
+    def record_failure(self, replica: int, error: ReplicaError) -> None:
+        self.has_connected |= error.code not in (*CONNECTION_CODES, "timeout")
+        if error.code not in ("busy", "absent", "expired", "invalid", "too_large"):
+            self.avoid_replica(replica)
+
+    def includes_honest_member(self, replicas: set[int]) -> bool:
+        epoch = self.group.get_newest_epoch()
+        return sum(member.replica in replicas for member in epoch.members) > epoch.get_max_faulty()
+
+    def is_misconfigured(self, failures: dict[int, ReplicaError]) -> bool:
+        """Return whether every member has failed to connect, and none has ever answered this client."""
+        return not self.has_connected and all(
+            member.replica in failures and failures[member.replica].code in CONNECTION_CODES
+            for member in self.group.get_newest_epoch().members
+        )
+
+    def _get_channel(self, replica: int) -> grpc.Channel:
+        if self._is_closed:
+            raise ClosedError("the client is closed")
+        addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
+        if replica not in addresses:
+            raise ReplicaError("connection_failed", f"replica {replica} is not among the members {list(addresses)}")
+        address = self.options.api_addresses.get(replica, addresses[replica])
+        if replica in self._channels and self._channels[replica][0] != address:
+            self._channels.pop(replica)[1].close()
+        if replica not in self._channels:
+            self._channels[replica] = address, self._create_channel(address)
+        return self._channels[replica][1]
+
+    def _create_channel(self, address: str) -> grpc.Channel:
+        options: list[tuple[str, Any]] = [
+            ("grpc.max_receive_message_length", MAX_RESPONSE_BYTES),
+            ("grpc.initial_reconnect_backoff_ms", 200),
+            ("grpc.max_reconnect_backoff_ms", 2000),
+            ("grpc.use_local_subchannel_pool", 1),
+            ("grpc.enable_retries", 0),
+        ]
+        # The explicit scheme prevents an address from selecting another resolver, such as unix:.
+        target = f"dns:///{address}"
+        if self._credentials is None:
+            return grpc.insecure_channel(target, options)
+        if self.options.tls and self.options.tls.server_name:
+            options.append(("grpc.ssl_target_name_override", self.options.tls.server_name))
+        return grpc.secure_channel(target, self._credentials, options)
+
+    def call_method(
+        self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
+    ) -> Response:
+        with self._lock:
+            stub: grpc.UnaryUnaryMultiCallable[bytes, Response] = self._get_channel(replica).unary_unary(
+                SERVICE_PATH + method, None, response_type.FromString
+            )
+        try:
+            response = stub(request.SerializeToString(), timeout_s, self._metadata)
+        except ValueError as error:
+            raise ReplicaError("connection_failed", "the channel was closed") from error
+        self.has_connected = True
+        return response
+
+    def start_submission(self, replica: int, batches: list[bytes], timeout_s: float) -> StreamCall:
+        with self._lock:
+            stub: grpc.StreamStreamMultiCallable[bytes, pb.ResultBatch] = self._get_channel(replica).stream_stream(
+                SERVICE_PATH + "SubmitStream", None, pb.ResultBatch.FromString
+            )
+            return stub(iter(batches), timeout_s, self._metadata)
+
+    def start_subscription(self, replica: int, from_index: int) -> StreamCall:
+        with self._lock:
+            stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = self._get_channel(replica).unary_stream(
+                SERVICE_PATH + "Subscribe", None, pb.Page.FromString
+            )
+            return stub(pb.ReadRequest(from_index=from_index).SerializeToString(), None, self._metadata)
+
+    def fetch_epochs(self, replica: int, timeout_s: float) -> None:
+        """Append the replica's newer epochs. Each further request needs a newly certified epoch, so the loop ends."""
+        while True:
+            known_number = self.group.get_newest_epoch().number
+            request = pb.EpochsRequest(from_epoch=known_number + 1)
+            response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, timeout_s)
+            for proof in response.proofs:
+                self.group.append_epoch(proof)
+            if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
+                return
+
+    def _verify_with_epochs(self, replica: int, verify: Callable[[], T]) -> T:
+        """Call `verify`, and once more after fetching epochs from `replica` if it needs a newer one."""
+        try:
+            return verify()
+        except UnknownEpochError:
+            self.fetch_epochs(replica, self.options.stall_timeout_s)
+            return verify()
+
+    def verify_block_proof(self, replica: int, block_proof: bytes) -> list[Summary]:
+        summaries = self._verify_with_epochs(replica, lambda: self.group.verify_block_proof(block_proof))
+        self._record_proven_count(summaries[-1].first_index + summaries[-1].message_count)
+        return summaries
+
+    def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:
+        receipt = self._verify_with_epochs(replica, lambda: verify_receipt(self.group, encoding, message))
+        self._record_proven_count(receipt.index + 1)
+        return receipt
+
+    def _record_proven_count(self, message_count: int) -> None:
+        with self._lock:
+            self.has_connected = True
+            self.proven_message_count = max(self.proven_message_count, message_count)

@@ -1,0 +1,66 @@
+"""The exceptions of this package. All derive from `StockadeError`."""
+
+from __future__ import annotations
+
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from .messages import Message
+    from .receipts import Receipt
+
+
+class StockadeError(Exception):
+    """`message` is set if a submission failed. Submitting that same object again cannot create a duplicate."""
+
+    def __init__(self, description: str, message: Message | None = None) -> None:
+        super().__init__(description)
+        self.message = message
+
+
+class ConfigurationError(StockadeError, ValueError):
+    """The group file, a TLS file, an option or an argument is invalid."""
+
+
+class VerificationError(StockadeError, ValueError):
+    """A receipt, page or epoch proof is malformed or does not prove its claim."""
+
+
+class UnknownEpochError(VerificationError):
+    """A certificate belongs to an epoch that is newer than the group's newest known epoch."""
+
+
+class InvalidMessageError(StockadeError, ValueError):
+    """The message exceeds a limit, or f + 1 members refused it as invalid."""
+
+
+class ExpiredError(StockadeError):
+    """f + 1 members state that the message is not saved and never will be."""
+
+
+class BusyError(StockadeError):
+    """f + 1 members refused the message because of overload."""
+
+
+class OutcomeUnknownError(StockadeError):
+    """No receipt arrived within `timeout_s`. The message may be saved."""
+
+
+class UnavailableError(StockadeError):
+    """Too few replicas gave a usable answer. The description has each replica's last failure."""
+
+
+class PrunedError(StockadeError):
+    """f + 1 members have deleted the requested part of the log."""
+
+
+class ClosedError(StockadeError):
+    """The client or subscription is closed."""
+
+
+class BatchError(StockadeError):
+    """Some messages have no receipt. `results` has one element per consumed input, in input order."""
+
+    def __init__(self, results: list[Receipt | StockadeError]) -> None:
+        errors = [result for result in results if isinstance(result, StockadeError)]
+        super().__init__(f"{len(errors)} of {len(results)} messages have no receipt; the first error is: {errors[0]}")
+        self.results = results

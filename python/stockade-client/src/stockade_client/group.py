@@ -1,0 +1,133 @@
+"""The verified epoch chain of a group, which is the client's only source of trust.
+
+Invariant: epochs are only appended, each with a certificate of its predecessor's members.
+Memory: O(epochs).
+"""
+
+import struct
+import threading
+import tomllib
+from itertools import pairwise
+from pathlib import Path
+from typing import Self
+
+from .codec import FORMAT_VERSION, PARAMETER_RANGES, Certificate, ClosingHeader, Decoder, Epoch, Summary, encode_genesis
+from .errors import ConfigurationError, UnknownEpochError, VerificationError
+from .hashing import COMMIT_DOMAIN
+from .options import FilePath
+from .signatures import is_curve_point, is_valid_signature
+
+
+def validate_epoch(epoch: Epoch) -> None:
+    replicas = [member.replica for member in epoch.members]
+    keys = {member.public_key for member in epoch.members}
+    if len(replicas) < 4 or any(left >= right for left, right in pairwise([*replicas, 128])):
+        raise VerificationError(f"members {replicas} of epoch {epoch.number} are not four or more ascending ids")
+    if len(keys) < len(replicas) or not all(map(is_curve_point, keys)):
+        raise VerificationError(f"public keys of epoch {epoch.number} are not distinct curve points")
+    if not epoch.get_max_faulty() < len(set(epoch.leader_order) & set(replicas)) == len(epoch.leader_order):
+        raise VerificationError(f"leader_order {list(epoch.leader_order)} of epoch {epoch.number} is invalid")
+    for name, value in epoch.parameters.items():
+        if not PARAMETER_RANGES[name].minimum <= value <= PARAMETER_RANGES[name].maximum:
+            raise VerificationError(f"{name} {value} of epoch {epoch.number} is out of range")
+
+
+class Group:
+    """A group's id and epochs. It is safe to share between threads and clients."""
+
+    def __init__(self, genesis_encoding: bytes) -> None:
+        decoder = Decoder(genesis_encoding)
+        genesis = decoder.read_epoch()
+        decoder.check_end()
+        validate_epoch(genesis)
+        if genesis.number != 0:
+            raise VerificationError(f"genesis has number {genesis.number}, expected 0")
+        self.group_id = genesis.digest
+        # Each epoch with the height of the block that closed its predecessor.
+        self._epochs = [(genesis, 0)]
+        self._append_lock = threading.Lock()
+
+    @classmethod
+    def from_toml(cls, text: str, source: str = "group file") -> Self:
+        try:
+            document = tomllib.loads(text.removeprefix("\ufeff"))
+            group = cls(encode_genesis(document["genesis"]))
+            if bytes.fromhex(document["group_id"]) != group.group_id:
+                raise VerificationError(f"group_id {document['group_id']} is not the digest of [genesis]")
+            for entry in document.get("epochs", []):
+                group.append_epoch(bytes.fromhex(entry["proof"]))
+        except KeyError as error:
+            raise ConfigurationError(f"{source}: key {error} is missing") from error
+        except (ValueError, TypeError, AttributeError, struct.error) as error:
+            raise ConfigurationError(f"{source}: {error}") from error
+        return group
+
+    @classmethod
+    def read_file(cls, path: FilePath) -> Self:
+        try:
+            text = Path(path).read_text(encoding="utf-8")
+        except (OSError, UnicodeDecodeError) as error:
+            raise ConfigurationError(f"cannot read group file {path}: {error}") from error
+        return cls.from_toml(text, f"group file {path}")
+
+    def get_newest_epoch(self) -> Epoch:
+        return self._epochs[-1][0]
+
+    def append_epoch(self, epoch_proof: bytes) -> None:
+        """Verify an encoded EpochProof and append its epoch. A known epoch is ignored."""
+        decoder = Decoder(epoch_proof)
+        header, certificate, epoch = decoder.read_closing_header(), decoder.read_certificate(), decoder.read_epoch()
+        decoder.check_end()
+        with self._append_lock:
+            newest = self.get_newest_epoch()
+            if epoch.number <= newest.number:
+                if self._epochs[epoch.number][0].digest != epoch.digest:
+                    raise VerificationError(f"epoch {epoch.number} contradicts the known epoch of that number")
+                return
+            if (epoch.number - 1, certificate.epoch, epoch.previous) != (newest.number, newest.number, newest.digest):
+                raise VerificationError(f"epoch {epoch.number} is not the successor of epoch {newest.number}")
+            if header != ClosingHeader(certificate.block, certificate.height, epoch.digest):
+                raise VerificationError(f"the certified header does not introduce epoch {epoch.number}")
+            self._verify_certificate(certificate)
+            validate_epoch(epoch)
+            self._epochs.append((epoch, header.height))
+
+    def verify_block_proof(self, block_proof: bytes) -> list[Summary]:
+        """Verify an encoded BlockProof, and return its summaries in order of height. There is at least one."""
+        decoder = Decoder(block_proof)
+        summaries = [decoder.read_summary() for _ in range(decoder.read_count())]
+        certificate = decoder.read_certificate()
+        decoder.check_end()
+        successors = [summary.previous for summary in summaries[1:]] + [certificate.summary]
+        if successors != [summary.digest for summary in summaries]:
+            raise VerificationError(f"summaries do not lead to the certificate of height {certificate.height}")
+        if (summaries[-1].height, summaries[-1].block) != (certificate.height, certificate.block):
+            raise VerificationError(f"certificate of height {certificate.height} is for another block")
+        self._verify_certificate(certificate)
+        return summaries
+
+    def _verify_certificate(self, certificate: Certificate) -> None:
+        number, height, votes = certificate.epoch, certificate.height, certificate.votes
+        epochs = self._epochs[number : number + 2]
+        if not epochs:
+            raise UnknownEpochError(
+                f"certificate is of epoch {number}, but the newest known epoch is {self.get_newest_epoch().number}; "
+                "run `stockade group update`"
+            )
+        epoch, start_height = epochs[0]
+        if height <= start_height or (len(epochs) == 2 and height > epochs[1][1]):
+            raise VerificationError(f"height {height} does not belong to epoch {number}")
+        quorum = 2 * len(epoch.members) // 3 + 1
+        if len(votes) < quorum or sum(vote[1] for vote in votes) <= epoch.get_max_faulty():
+            raise VerificationError(f"certificate has {len(votes)} of {quorum} signatures, or too few attestations")
+        unused_keys = {member.replica: member.public_key for member in epoch.members}
+        prefix = COMMIT_DOMAIN + struct.pack(
+            "<H32s3Q32s", FORMAT_VERSION, self.group_id, number, certificate.view, height, certificate.block
+        )
+        statements = {0: prefix + b"\x00", 1: prefix + b"\x01" + certificate.summary}
+        for signer, attests_summary, signature in votes:
+            if signer not in unused_keys:
+                raise VerificationError(f"signer {signer} is repeated or is not a member of epoch {number}")
+            statement = statements.get(attests_summary)
+            if statement is None or not is_valid_signature(unused_keys.pop(signer), statement, signature):
+                raise VerificationError(f"signature of replica {signer} at height {height} is invalid")

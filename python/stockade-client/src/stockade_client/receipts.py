@@ -1,0 +1,47 @@
+"""Receipts. Those of one block share its proof and Merkle nodes, and are encoded only on request."""
+
+import struct
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .codec import FORMAT_VERSION, Decoder, Summary
+from .errors import VerificationError
+from .group import Group
+from .hashing import DIGEST_BYTES, TreeLevels, extract_path, verify_multiproof
+from .messages import Message
+
+
+class ProvenBlock(NamedTuple):
+    summary: Summary
+    block_proof: bytes
+    levels: TreeLevels
+
+
+@dataclass(slots=True)
+class Receipt:
+    """Verified proof that the message with `message_id` is saved at `index`, in the block of `height`."""
+
+    message_id: bytes
+    index: int
+    height: int
+    _block: ProvenBlock = field(repr=False, compare=False)
+
+    def to_bytes(self) -> bytes:
+        """Return the standalone encoding, which `verify_receipt` accepts. The JSON API has its base64."""
+        path = extract_path(self._block.levels, self.index - self._block.summary.first_index)
+        header = struct.pack("<H32sQI", FORMAT_VERSION, self.message_id, self.index, len(path))
+        return header + b"".join(path) + self._block.block_proof
+
+
+def verify_receipt(group: Group, encoding: bytes, message: Message | None = None) -> Receipt:
+    """Verify an encoded receipt offline. Without `message`, the caller must check the result's `message_id`."""
+    decoder = Decoder(encoding)
+    decoder.check_version()
+    message_id, index = decoder.read_struct("<32sQ")
+    path = decoder.read_bytes(DIGEST_BYTES * decoder.read_count())
+    block_proof = decoder.read_remainder()
+    if message is not None and message.compute_id(group.group_id) != message_id:
+        raise VerificationError(f"receipt is for message_id {message_id.hex()}, not for {message!r}")
+    summary = group.verify_block_proof(block_proof)[0]
+    levels = verify_multiproof({index - summary.first_index: message_id}, summary.message_count, path, summary.root)
+    return Receipt(message_id, index, summary.height, ProvenBlock(summary, block_proof, levels))

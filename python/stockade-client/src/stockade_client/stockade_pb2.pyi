@@ -1,0 +1,262 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from collections.abc import Iterable as _Iterable, Mapping as _Mapping
+from typing import ClassVar as _ClassVar, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    ERROR_CODE_UNSPECIFIED: _ClassVar[ErrorCode]
+    ERROR_CODE_BUSY: _ClassVar[ErrorCode]
+    ERROR_CODE_UNAVAILABLE: _ClassVar[ErrorCode]
+    ERROR_CODE_INVALID: _ClassVar[ErrorCode]
+    ERROR_CODE_TOO_LARGE: _ClassVar[ErrorCode]
+    ERROR_CODE_EXPIRED: _ClassVar[ErrorCode]
+    ERROR_CODE_PRUNED: _ClassVar[ErrorCode]
+    ERROR_CODE_OUTCOME_UNKNOWN: _ClassVar[ErrorCode]
+    ERROR_CODE_NOT_FOUND: _ClassVar[ErrorCode]
+    ERROR_CODE_GROUP_MISMATCH: _ClassVar[ErrorCode]
+
+class MessageState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    MESSAGE_STATE_UNSPECIFIED: _ClassVar[MessageState]
+    MESSAGE_STATE_SAVED: _ClassVar[MessageState]
+    MESSAGE_STATE_PENDING: _ClassVar[MessageState]
+    MESSAGE_STATE_UNKNOWN: _ClassVar[MessageState]
+    MESSAGE_STATE_EXPIRED: _ClassVar[MessageState]
+ERROR_CODE_UNSPECIFIED: ErrorCode
+ERROR_CODE_BUSY: ErrorCode
+ERROR_CODE_UNAVAILABLE: ErrorCode
+ERROR_CODE_INVALID: ErrorCode
+ERROR_CODE_TOO_LARGE: ErrorCode
+ERROR_CODE_EXPIRED: ErrorCode
+ERROR_CODE_PRUNED: ErrorCode
+ERROR_CODE_OUTCOME_UNKNOWN: ErrorCode
+ERROR_CODE_NOT_FOUND: ErrorCode
+ERROR_CODE_GROUP_MISMATCH: ErrorCode
+MESSAGE_STATE_UNSPECIFIED: MessageState
+MESSAGE_STATE_SAVED: MessageState
+MESSAGE_STATE_PENDING: MessageState
+MESSAGE_STATE_UNKNOWN: MessageState
+MESSAGE_STATE_EXPIRED: MessageState
+
+class Submission(_message.Message):
+    __slots__ = ("payload", "nonce", "expires_at_ms", "tag")
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    TAG_FIELD_NUMBER: _ClassVar[int]
+    payload: bytes
+    nonce: bytes
+    expires_at_ms: int
+    tag: int
+    def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ..., tag: _Optional[int] = ...) -> None: ...
+
+class SubmitResponse(_message.Message):
+    __slots__ = ("message_id", "index", "height", "receipt", "nonce", "expires_at_ms")
+    MESSAGE_ID_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    message_id: bytes
+    index: int
+    height: int
+    receipt: bytes
+    nonce: bytes
+    expires_at_ms: int
+    def __init__(self, message_id: _Optional[bytes] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
+
+class SubmissionBatch(_message.Message):
+    __slots__ = ("submissions",)
+    SUBMISSIONS_FIELD_NUMBER: _ClassVar[int]
+    submissions: _containers.RepeatedCompositeFieldContainer[Submission]
+    def __init__(self, submissions: _Optional[_Iterable[_Union[Submission, _Mapping]]] = ...) -> None: ...
+
+class ResultBatch(_message.Message):
+    __slots__ = ("saved", "refusals")
+    SAVED_FIELD_NUMBER: _ClassVar[int]
+    REFUSALS_FIELD_NUMBER: _ClassVar[int]
+    saved: _containers.RepeatedCompositeFieldContainer[SavedGroup]
+    refusals: _containers.RepeatedCompositeFieldContainer[Refusal]
+    def __init__(self, saved: _Optional[_Iterable[_Union[SavedGroup, _Mapping]]] = ..., refusals: _Optional[_Iterable[_Union[Refusal, _Mapping]]] = ...) -> None: ...
+
+class SavedGroup(_message.Message):
+    __slots__ = ("height", "block_proof", "tags", "leaf_indexes", "siblings")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_PROOF_FIELD_NUMBER: _ClassVar[int]
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    LEAF_INDEXES_FIELD_NUMBER: _ClassVar[int]
+    SIBLINGS_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    block_proof: bytes
+    tags: _containers.RepeatedScalarFieldContainer[int]
+    leaf_indexes: _containers.RepeatedScalarFieldContainer[int]
+    siblings: bytes
+    def __init__(self, height: _Optional[int] = ..., block_proof: _Optional[bytes] = ..., tags: _Optional[_Iterable[int]] = ..., leaf_indexes: _Optional[_Iterable[int]] = ..., siblings: _Optional[bytes] = ...) -> None: ...
+
+class Refusal(_message.Message):
+    __slots__ = ("tags", "code", "message", "retry_after_ms")
+    TAGS_FIELD_NUMBER: _ClassVar[int]
+    CODE_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    RETRY_AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    tags: _containers.RepeatedScalarFieldContainer[int]
+    code: ErrorCode
+    message: str
+    retry_after_ms: int
+    def __init__(self, tags: _Optional[_Iterable[int]] = ..., code: _Optional[_Union[ErrorCode, str]] = ..., message: _Optional[str] = ..., retry_after_ms: _Optional[int] = ...) -> None: ...
+
+class ReadRequest(_message.Message):
+    __slots__ = ("from_index", "limit")
+    FROM_INDEX_FIELD_NUMBER: _ClassVar[int]
+    LIMIT_FIELD_NUMBER: _ClassVar[int]
+    from_index: int
+    limit: int
+    def __init__(self, from_index: _Optional[int] = ..., limit: _Optional[int] = ...) -> None: ...
+
+class StoredMessage(_message.Message):
+    __slots__ = ("payload", "nonce", "expires_at_ms")
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    payload: bytes
+    nonce: bytes
+    expires_at_ms: int
+    def __init__(self, payload: _Optional[bytes] = ..., nonce: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
+
+class PageSection(_message.Message):
+    __slots__ = ("height", "messages", "siblings")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    MESSAGES_FIELD_NUMBER: _ClassVar[int]
+    SIBLINGS_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    messages: _containers.RepeatedCompositeFieldContainer[StoredMessage]
+    siblings: bytes
+    def __init__(self, height: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[StoredMessage, _Mapping]]] = ..., siblings: _Optional[bytes] = ...) -> None: ...
+
+class Page(_message.Message):
+    __slots__ = ("first_index", "sections", "block_proof")
+    FIRST_INDEX_FIELD_NUMBER: _ClassVar[int]
+    SECTIONS_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_PROOF_FIELD_NUMBER: _ClassVar[int]
+    first_index: int
+    sections: _containers.RepeatedCompositeFieldContainer[PageSection]
+    block_proof: bytes
+    def __init__(self, first_index: _Optional[int] = ..., sections: _Optional[_Iterable[_Union[PageSection, _Mapping]]] = ..., block_proof: _Optional[bytes] = ...) -> None: ...
+
+class IdPage(_message.Message):
+    __slots__ = ("message_ids",)
+    MESSAGE_IDS_FIELD_NUMBER: _ClassVar[int]
+    message_ids: bytes
+    def __init__(self, message_ids: _Optional[bytes] = ...) -> None: ...
+
+class LookupRequest(_message.Message):
+    __slots__ = ("message_id", "expires_at_ms")
+    MESSAGE_ID_FIELD_NUMBER: _ClassVar[int]
+    EXPIRES_AT_MS_FIELD_NUMBER: _ClassVar[int]
+    message_id: bytes
+    expires_at_ms: int
+    def __init__(self, message_id: _Optional[bytes] = ..., expires_at_ms: _Optional[int] = ...) -> None: ...
+
+class LookupResponse(_message.Message):
+    __slots__ = ("state", "index", "height", "receipt")
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    RECEIPT_FIELD_NUMBER: _ClassVar[int]
+    state: MessageState
+    index: int
+    height: int
+    receipt: bytes
+    def __init__(self, state: _Optional[_Union[MessageState, str]] = ..., index: _Optional[int] = ..., height: _Optional[int] = ..., receipt: _Optional[bytes] = ...) -> None: ...
+
+class StatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class StatusResponse(_message.Message):
+    __slots__ = ("replica", "group_id", "epoch", "view", "leader", "height", "message_count", "is_ready", "json")
+    REPLICA_FIELD_NUMBER: _ClassVar[int]
+    GROUP_ID_FIELD_NUMBER: _ClassVar[int]
+    EPOCH_FIELD_NUMBER: _ClassVar[int]
+    VIEW_FIELD_NUMBER: _ClassVar[int]
+    LEADER_FIELD_NUMBER: _ClassVar[int]
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    MESSAGE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    IS_READY_FIELD_NUMBER: _ClassVar[int]
+    JSON_FIELD_NUMBER: _ClassVar[int]
+    replica: int
+    group_id: bytes
+    epoch: int
+    view: int
+    leader: int
+    height: int
+    message_count: int
+    is_ready: bool
+    json: str
+    def __init__(self, replica: _Optional[int] = ..., group_id: _Optional[bytes] = ..., epoch: _Optional[int] = ..., view: _Optional[int] = ..., leader: _Optional[int] = ..., height: _Optional[int] = ..., message_count: _Optional[int] = ..., is_ready: _Optional[bool] = ..., json: _Optional[str] = ...) -> None: ...
+
+class BlockRequest(_message.Message):
+    __slots__ = ("height",)
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    def __init__(self, height: _Optional[int] = ...) -> None: ...
+
+class BlockResponse(_message.Message):
+    __slots__ = ("header", "block_proof")
+    HEADER_FIELD_NUMBER: _ClassVar[int]
+    BLOCK_PROOF_FIELD_NUMBER: _ClassVar[int]
+    header: bytes
+    block_proof: bytes
+    def __init__(self, header: _Optional[bytes] = ..., block_proof: _Optional[bytes] = ...) -> None: ...
+
+class EpochsRequest(_message.Message):
+    __slots__ = ("from_epoch",)
+    FROM_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    from_epoch: int
+    def __init__(self, from_epoch: _Optional[int] = ...) -> None: ...
+
+class EpochsResponse(_message.Message):
+    __slots__ = ("genesis", "proofs", "newest_epoch")
+    GENESIS_FIELD_NUMBER: _ClassVar[int]
+    PROOFS_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    genesis: bytes
+    proofs: _containers.RepeatedScalarFieldContainer[bytes]
+    newest_epoch: int
+    def __init__(self, genesis: _Optional[bytes] = ..., proofs: _Optional[_Iterable[bytes]] = ..., newest_epoch: _Optional[int] = ...) -> None: ...
+
+class EvidenceRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class EvidenceResponse(_message.Message):
+    __slots__ = ("json",)
+    JSON_FIELD_NUMBER: _ClassVar[int]
+    json: str
+    def __init__(self, json: _Optional[str] = ...) -> None: ...
+
+class ProposalsRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class ProposalsResponse(_message.Message):
+    __slots__ = ("json",)
+    JSON_FIELD_NUMBER: _ClassVar[int]
+    json: str
+    def __init__(self, json: _Optional[str] = ...) -> None: ...
+
+class RecordRequest(_message.Message):
+    __slots__ = ("record",)
+    RECORD_FIELD_NUMBER: _ClassVar[int]
+    record: bytes
+    def __init__(self, record: _Optional[bytes] = ...) -> None: ...
+
+class RecordResponse(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...

@@ -1,0 +1,229 @@
+"""Submits one chunk of messages until each has a receipt or a final error.
+
+Invariant: every attempt sends the same nonce, expiry and payload, so retries and hedges cannot create a duplicate.
+A refusal is final only when f + 1 members give it, since f may lie.
+Memory: the chunk, once for each of at most f + 1 concurrent attempts.
+"""
+
+import time
+from collections import defaultdict
+from queue import Empty, SimpleQueue
+from typing import Any
+
+from . import stockade_pb2 as pb
+from .connections import (
+    REPLICA_ERRORS,
+    RETRY_DELAY_S,
+    Connections,
+    ReplicaError,
+    Stream,
+    convert_error,
+    describe_failures,
+)
+from .errors import (
+    BusyError,
+    ClosedError,
+    ExpiredError,
+    InvalidMessageError,
+    OutcomeUnknownError,
+    StockadeError,
+    UnavailableError,
+    VerificationError,
+)
+from .hashing import verify_multiproof
+from .messages import Message
+from .receipts import ProvenBlock, Receipt
+
+# A replica answers outcome_unknown after 10 s by default.
+ATTEMPT_TIMEOUT_S = 15.0
+MAX_RETRY_AFTER_S = 2.0
+# A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
+MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
+MAX_SHARED_BATCH_PAYLOAD_BYTES = 1024 * 1024
+ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, value in pb.ErrorCode.items()}
+FINAL_ERRORS: dict[str, type[StockadeError]] = {
+    "expired": ExpiredError,
+    "invalid": InvalidMessageError,
+    "too_large": InvalidMessageError,
+    "busy": BusyError,
+}
+
+
+class ChunkSubmission:
+    """A message's tag is its index in `messages`."""
+
+    def __init__(self, connections: Connections, messages: list[Message], rotation: int, entry: int | None) -> None:
+        self._connections, self._options = connections, connections.options
+        self._messages, self._rotation, self._entry = messages, rotation, entry
+        self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
+        self._pending = set(range(len(messages)))
+        self._results: dict[int, Receipt | StockadeError] = {}
+        self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
+        # The unanswered tags of each attempt, in order of start time.
+        self._attempts: dict[Stream, set[int]] = {}
+        self._claimants: defaultdict[tuple[int, str], set[int]] = defaultdict(set)
+        self._failures: dict[int, ReplicaError] = {}
+        self._retry_times: dict[int, float] = {}
+        # Tags that a replica may have admitted without a final answer.
+        self._uncertain: set[int] = set()
+        self._hedge_time = 0.0
+
+    def collect_results(self) -> list[Receipt | StockadeError]:
+        deadline = time.monotonic() + self._options.timeout_s
+        try:
+            if len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES:
+                self._submit_unary()
+            while self._pending and (now := time.monotonic()) < deadline:
+                if self._connections.is_misconfigured(self._failures):
+                    self._fail_pending(UnavailableError, "no replica of the group is reachable")
+                    break
+                wake_time = self._start_attempt_if_due(now)
+                try:
+                    stream, response = self._events.get(timeout=max(min(wake_time, deadline) - now, 0))
+                except Empty:
+                    continue
+                if stream in self._attempts:
+                    self._handle_response(stream, response)
+        except ClosedError:
+            self._fail_pending(ClosedError, "the client was closed, and the message may be saved")
+        finally:
+            for stream in list(self._attempts):
+                self._end_attempt(stream)
+        for tag in self._pending - self._uncertain:
+            if self._connections.includes_honest_member(self._claimants[tag, "busy"]):
+                self._fail_message(tag, BusyError, f"still busy after timeout_s {self._options.timeout_s}")
+        self._fail_pending(OutcomeUnknownError, f"no receipt within timeout_s {self._options.timeout_s}")
+        return [self._results[tag] for tag in range(len(self._messages))]
+
+    def _submit_unary(self) -> None:
+        """Make the first attempt as a blocking call, which needs no thread and a third of a stream's CPU time."""
+        connections, message = self._connections, self._messages[0]
+        replica = connections.rank_replicas(self._rotation)[0] if self._entry is None else self._entry
+        request = pb.Submission(payload=message.payload, nonce=message.nonce, expires_at_ms=message.expires_at_ms)
+        timeout_s = min(self._options.hedge_delay_s, self._options.timeout_s)
+        try:
+            response = connections.call_method(replica, "Submit", request, pb.SubmitResponse, timeout_s)
+            self._results[0] = connections.verify_receipt(replica, response.receipt, message)
+            self._pending.clear()
+        except REPLICA_ERRORS as cause:
+            error = convert_error(cause)
+            self._record_failure(replica, error)
+            self._record_claims(replica, {0}, error.code)
+
+    def _fail_message(self, tag: int, error_type: type[StockadeError], description: str) -> None:
+        message = self._messages[tag]
+        self._results[tag] = error_type(f"{message!r}: {description}: {describe_failures(self._failures)}", message)
+        self._pending.remove(tag)
+
+    def _fail_pending(self, error_type: type[StockadeError], description: str) -> None:
+        for tag in list(self._pending):
+            self._fail_message(tag, error_type, description)
+
+    def _start_attempt_if_due(self, now: float) -> float:
+        """Return the time at which to call again, unless a response arrives earlier."""
+        if self._attempts and now < self._hedge_time:
+            return self._hedge_time
+        active = {stream.replica for stream in self._attempts}
+        if self._connections.includes_honest_member(active):
+            return now + RETRY_DELAY_S
+        replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in active]
+        # Untried replicas come first, so f replicas that refuse quickly cannot take every attempt.
+        replica = min(replicas, key=lambda item: (self._retry_times.get(item, 0.0), item != self._entry))
+        if self._retry_times.get(replica, 0.0) > now:
+            return self._retry_times[replica]
+        self._retry_times[replica] = now + RETRY_DELAY_S
+        try:
+            call = self._connections.start_submission(replica, self._encode_batches(), ATTEMPT_TIMEOUT_S)
+        except ReplicaError as error:
+            self._record_failure(replica, error)
+            return now
+        self._attempts[Stream(replica, call, self._events)] = set(self._pending)
+        self._hedge_time = now + self._options.hedge_delay_s
+        return self._hedge_time
+
+    def _encode_batches(self) -> list[bytes]:
+        """Encode the pending messages. Only a chunk's last message can be large, and then needs its own batch."""
+        batches = [pb.SubmissionBatch()]
+        add_submission = batches[0].submissions.add
+        for tag in sorted(self._pending):
+            message = self._messages[tag]
+            if len(message.payload) > MAX_SHARED_BATCH_PAYLOAD_BYTES:
+                batches.append(pb.SubmissionBatch())
+                add_submission = batches[-1].submissions.add
+            add_submission(payload=message.payload, nonce=message.nonce, expires_at_ms=message.expires_at_ms, tag=tag)
+        return [batch.SerializeToString() for batch in batches if batch.submissions]
+
+    def _end_attempt(self, stream: Stream) -> None:
+        self._uncertain |= self._attempts.pop(stream)
+        stream.cancel_call()
+
+    def _record_failure(self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S) -> None:
+        self._failures[replica] = error
+        self._retry_times[replica] = time.monotonic() + min(max(retry_after_s, 0.01), MAX_RETRY_AFTER_S)
+        self._connections.record_failure(replica, error)
+
+    def _handle_response(self, stream: Stream, response: pb.ResultBatch | ReplicaError) -> None:
+        is_newest = stream is next(reversed(self._attempts))
+        try:
+            if isinstance(response, ReplicaError):
+                raise response
+            for saved in response.saved:
+                self._handle_saved(stream, saved)
+            for refusal in response.refusals:
+                error = ReplicaError(ERROR_CODE_NAMES.get(refusal.code, "unspecified"), refusal.message)
+                self._record_failure(stream.replica, error, refusal.retry_after_ms / 1000 or RETRY_DELAY_S)
+                self._handle_refusal(stream, set(refusal.tags), error.code)
+            stream.acknowledge_response()
+        except REPLICA_ERRORS as cause:
+            error = convert_error(cause)
+            self._record_failure(stream.replica, error)
+            if error.code == "busy":
+                self._handle_refusal(stream, set(self._attempts[stream]), error.code)
+            self._end_attempt(stream)
+        for attempt, unanswered in list(self._attempts.items()):
+            if unanswered.isdisjoint(self._pending):
+                self._end_attempt(attempt)
+        if is_newest and stream not in self._attempts:
+            self._hedge_time = 0.0
+
+    def _handle_saved(self, stream: Stream, saved: pb.SavedGroup) -> None:
+        tags, leaf_indexes, unanswered = list(saved.tags), list(saved.leaf_indexes), self._attempts[stream]
+        if len(tags) != len(leaf_indexes) or not unanswered.issuperset(tags):
+            raise VerificationError("result has tags that were not submitted, or no leaf index for each")
+        message_ids = [self._message_ids[tag] for tag in tags]
+        leaves = dict(zip(leaf_indexes, message_ids, strict=True))
+        if [leaves[leaf_index] for leaf_index in leaf_indexes] != message_ids:
+            raise VerificationError("result gives two messages the same leaf index")
+        block_proof = saved.block_proof
+        summary = self._connections.verify_block_proof(stream.replica, block_proof)[0]
+        levels = verify_multiproof(leaves, summary.message_count, saved.siblings, summary.root)
+        block, first_index, height = ProvenBlock(summary, block_proof, levels), summary.first_index, summary.height
+        for tag, message_id, leaf_index in zip(tags, message_ids, leaf_indexes, strict=True):
+            self._results[tag] = Receipt(message_id, first_index + leaf_index, height, block)
+        unanswered.difference_update(tags)
+        self._pending.difference_update(tags)
+        for earlier_stream, earlier_tags in self._attempts.items():
+            if earlier_stream is stream:
+                break
+            if not earlier_tags.isdisjoint(tags):
+                self._connections.avoid_replica(earlier_stream.replica)
+
+    def _handle_refusal(self, stream: Stream, tags: set[int], code: str) -> None:
+        self._attempts[stream] -= tags
+        self._record_claims(stream.replica, tags, code)
+
+    def _record_claims(self, replica: int, tags: set[int], code: str) -> None:
+        if code not in FINAL_ERRORS:
+            if code != "unavailable":
+                self._uncertain |= tags & self._pending
+            return
+        for tag in tags & self._pending:
+            claimants = self._claimants[tag, code]
+            claimants.add(replica)
+            if code == "busy" and (self._options.retries_busy or self._may_be_admitted(tag)):
+                continue
+            if self._connections.includes_honest_member(claimants):
+                self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
+
+    def _may_be_admitted(self, tag: int) -> bool:
+        return any(tag in unanswered for unanswered in self._attempts.values())

@@ -1,0 +1,170 @@
+"""Real replica processes, and mock replicas that forward to them and alter the answers. All listen on loopback."""
+
+import json
+import random
+import socket
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+
+import grpc
+import pytest
+
+from stockade_client import Client, ClientOptions
+from stockade_client import stockade_pb2 as pb
+
+REPOSITORY = Path(__file__).parents[3]
+BINARY = REPOSITORY / "target/debug/stockade"
+SERVICE = "stockade.v1.Stockade"
+# Name: (gRPC call type, request type, response type).
+METHODS = {
+    "Submit": ("unary_unary", pb.Submission, pb.SubmitResponse),
+    "SubmitStream": ("stream_stream", pb.SubmissionBatch, pb.ResultBatch),
+    "Subscribe": ("unary_stream", pb.ReadRequest, pb.Page),
+    "Read": ("unary_unary", pb.ReadRequest, pb.Page),
+    "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
+    "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),
+}
+
+
+def run_command(*arguments):
+    process = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, timeout=120)
+    assert process.returncode == 0, process.stderr
+    return process.stdout
+
+
+def find_base_port():
+    """Return the first of eight ports below the ephemeral range that are free for TCP and UDP."""
+    while True:
+        base_port = random.SystemRandom().randrange(19000, 19492)
+        try:
+            with ExitStack() as stack:
+                for port in range(base_port, base_port + 8):
+                    for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                        stack.enter_context(socket.socket(type=kind)).bind(("127.0.0.1", port))
+            return base_port
+        except OSError:
+            continue
+
+
+class LocalGroup:
+    def __init__(self, directory, *init_options):
+        self.directory = directory / "group"
+        self.group_file = self.directory / "group.toml"
+        self.base_port = find_base_port()
+        self.processes = {}
+        self.run_command = run_command
+        options = ["--replicas", 4, "--output-directory", self.directory, "--base-port", self.base_port]
+        run_command("init", *options, *init_options)
+
+    def get_config_path(self, replica):
+        return self.directory / f"replica-{replica}/config.toml"
+
+    def start_replicas(self, replicas=range(4)):
+        for replica in replicas:
+            command = [BINARY, "run", "--config", self.get_config_path(replica)]
+            self.processes[replica] = subprocess.Popen(command)
+        deadline = time.monotonic() + 60
+        while not all(self.is_listening(replica) for replica in replicas):
+            assert time.monotonic() < deadline, f"replicas {replicas} do not listen"
+            time.sleep(0.05)
+
+    def wait_until_ready(self):
+        deadline = time.monotonic() + 60
+        while subprocess.run([BINARY, "status", "--group", self.group_file], capture_output=True).returncode:
+            assert time.monotonic() < deadline, "no quorum is ready"
+            time.sleep(0.05)
+
+    def is_listening(self, replica):
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", self.base_port + replica)) == 0
+
+    def kill_replica(self, replica):
+        process = self.processes.pop(replica)
+        process.kill()
+        process.wait()
+
+    def kill_replicas(self):
+        for replica in list(self.processes):
+            self.kill_replica(replica)
+
+
+@pytest.fixture(scope="session")
+def vectors():
+    return json.loads((REPOSITORY / "docs/test-vectors.json").read_text())
+
+
+@pytest.fixture(autouse=True)
+def rank_replicas_by_id(monkeypatch):
+    monkeypatch.setattr("stockade_client.connections.random.sample", lambda population, _: list(population))
+
+
+@pytest.fixture
+def create_group(tmp_path):
+    with ExitStack() as stack:
+
+        def create_group(*init_options):
+            group = LocalGroup(tmp_path, *init_options)
+            stack.callback(group.kill_replicas)
+            return group
+
+        yield create_group
+
+
+@pytest.fixture(scope="session")
+def shared_group(tmp_path_factory):
+    """A running group whose log has at least 50 messages."""
+    group = LocalGroup(tmp_path_factory.mktemp("shared"))
+    try:
+        group.start_replicas()
+        with Client(group.group_file) as client:
+            client.submit_messages(b"initial %d" % number for number in range(50))
+        yield group
+    finally:
+        group.kill_replicas()
+
+
+@pytest.fixture
+def client(shared_group):
+    with Client(shared_group.group_file) as client:
+        yield client
+
+
+@pytest.fixture
+def create_mocked_client(shared_group):
+    """Return a client whose `replicas` are mocks. Each handler gets (forward, request, context)."""
+    calls = []
+
+    def create_handler(channel, name, handle_call):
+        call_type, request_type, response_type = METHODS[name]
+        forward = getattr(channel, call_type)(
+            f"/{SERVICE}/{name}", request_type.SerializeToString, response_type.FromString
+        )
+
+        def handle_request(request, context):
+            if handle_call is None:
+                return forward(request)
+            calls.append(name)
+            return handle_call(forward, request, context)
+
+        create_method_handler = getattr(grpc, f"{call_type}_rpc_method_handler")
+        return create_method_handler(handle_request, request_type.FromString, response_type.SerializeToString)
+
+    with ExitStack() as stack:
+
+        def create_mocked_client(handlers, replicas=(0,), **options):
+            addresses = {}
+            for replica in replicas:
+                channel = stack.enter_context(grpc.insecure_channel(f"127.0.0.1:{shared_group.base_port + replica}"))
+                methods = {name: create_handler(channel, name, handlers.get(name)) for name in METHODS}
+                server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler(SERVICE, methods)])
+                addresses[replica] = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
+                server.start()
+                stack.callback(server.stop, None)
+            client = Client(shared_group.group_file, ClientOptions(api_addresses=addresses, **options))
+            return stack.enter_context(client)
+
+        yield create_mocked_client
+    assert calls, "the client never called a mocked method"

@@ -1,0 +1,212 @@
+"""Replica 0, which the client tries first, is a mock that forwards to a real replica and alters the answer."""
+
+import time
+from itertools import islice
+
+import grpc
+import pytest
+
+from stockade_client import BusyError, ExpiredError, OutcomeUnknownError, PrunedError, UnavailableError, verify_receipt
+from stockade_client import stockade_pb2 as pb
+
+
+def flip_last_bit(content):
+    return content[:-1] + bytes([content[-1] ^ 1])
+
+
+def shift_index(saved):
+    saved.leaf_indexes[0] += 1
+
+
+def swap_tags(saved):
+    saved.tags.reverse()
+
+
+def forge_signature(saved):
+    saved.block_proof = flip_last_bit(saved.block_proof)
+
+
+def invent_tag(saved):
+    saved.tags[0] = 10**9
+
+
+def share_leaf(saved):
+    saved.leaf_indexes[0] = saved.leaf_indexes[-1]
+
+
+@pytest.mark.parametrize("mutate_saved", [shift_index, swap_tags, forge_signature, invent_tag, share_leaf])
+def test_rejects_false_receipt(create_mocked_client, client, mutate_saved):
+    def handle_submission(forward, requests, context):
+        for response in forward(requests):
+            for saved in response.saved:
+                mutate_saved(saved)
+            yield response
+
+    mocked_client = create_mocked_client({"SubmitStream": handle_submission}, replicas=(0, 1, 2))
+    messages = [client.create_message(b"%d" % number) for number in range(4)]
+    for message, receipt in zip(messages, mocked_client.submit_messages(messages), strict=True):
+        assert verify_receipt(client.group, receipt.to_bytes(), message) == client.submit_message(message) == receipt
+
+
+def test_rejects_receipt_of_other_message(create_mocked_client, client):
+    response = pb.SubmitResponse(receipt=client.submit_message(b"other").to_bytes())
+    receipt = create_mocked_client({"Submit": lambda *_: response}).submit_message(b"mine")
+    assert client.read_messages(receipt.index, 1)[0].payload == b"mine"
+
+
+def abort_call(context, code, description):
+    context.set_trailing_metadata([("stockade-error-code", code)])
+    context.abort(grpc.StatusCode.FAILED_PRECONDITION, description)
+
+
+def create_refusing_handler(code, is_saved=False):
+    def handle_submission(forward, requests, context):
+        batches = list(requests)
+        if is_saved:
+            list(forward(iter(batches)))
+        tags = [submission.tag for batch in batches for submission in batch.submissions]
+        yield pb.ResultBatch(refusals=[pb.Refusal(tags=tags, code=code, retry_after_ms=10)] * 3)
+
+    def handle_unary_submission(forward, request, context):
+        if is_saved:
+            forward(request)
+        abort_call(context, pb.ErrorCode.Name(code).removeprefix("ERROR_CODE_").lower(), "refused")
+
+    return {"SubmitStream": handle_submission, "Submit": handle_unary_submission}
+
+
+@pytest.mark.parametrize("is_saved", [False, True])
+@pytest.mark.parametrize("code", [pb.ERROR_CODE_EXPIRED, pb.ERROR_CODE_INVALID, pb.ERROR_CODE_BUSY])
+def test_ignores_refusal_of_one_member(create_mocked_client, code, is_saved):
+    client = create_mocked_client(create_refusing_handler(code, is_saved), retries_busy=False)
+    first_index = client.submit_message(b"unary").index
+    client.submit_messages([b"stream", b"stream"])
+    assert [message.payload for message in client.read_messages(first_index)] == [b"unary", b"stream", b"stream"]
+
+
+@pytest.mark.parametrize(("code", "expected"), [(pb.ERROR_CODE_EXPIRED, ExpiredError), (pb.ERROR_CODE_BUSY, BusyError)])
+def test_believes_refusal_of_two_members(create_mocked_client, code, expected):
+    client = create_mocked_client(create_refusing_handler(code), replicas=(0, 1), retries_busy=False)
+    with pytest.raises(expected, match=r"replicas \[0, 1\]"):
+        client.submit_message(b"refused")
+
+
+def test_retries_busy_replicas(create_mocked_client):
+    busy_handlers = create_refusing_handler(pb.ERROR_CODE_BUSY)
+    handlers = [busy_handlers["SubmitStream"]] * 12
+
+    def handle_submission(forward, requests, context):
+        return handlers.pop()(forward, requests, context) if handlers else forward(requests)
+
+    client = create_mocked_client(busy_handlers | {"SubmitStream": handle_submission}, replicas=range(4))
+    client.submit_message(b"retried")
+    assert handlers == []
+
+
+def test_returns_message_if_outcome_is_unknown(create_mocked_client, client):
+    handlers = create_refusing_handler(pb.ERROR_CODE_OUTCOME_UNKNOWN, is_saved=True)
+    with pytest.raises(OutcomeUnknownError, match="timeout_s 1") as error:
+        create_mocked_client(handlers, replicas=range(4), timeout_s=1).submit_message(b"reply lost")
+    receipt = client.submit_message(error.value.message)
+    assert [message.payload for message in client.read_messages(receipt.index)] == [b"reply lost"]
+
+
+def stall_stream(forward, request, context):
+    while context.is_active():
+        time.sleep(0.02)
+    yield from ()
+
+
+@pytest.mark.parametrize("payload", [b"unary", bytes(100_000)], ids=["unary", "stream"])
+def test_hedges_stalled_submission(create_mocked_client, payload):
+    handlers = {"SubmitStream": stall_stream, "Submit": lambda *arguments: next(stall_stream(*arguments), None)}
+    client = create_mocked_client(handlers, hedge_delay_s=0.1, timeout_s=10)
+    assert client.read_messages(client.submit_message(payload).index)[0].payload == payload
+
+
+def test_rejects_receipt_of_other_message_in_lookup(create_mocked_client, client):
+    other, message = client.submit_message(b"other"), client.create_message(b"never submitted")
+    response = pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=other.to_bytes())
+    assert create_mocked_client({"Lookup": lambda *_: response}).lookup_message(message) is None
+
+
+def omit_first(page):
+    del page.sections[0].messages[0]
+
+
+def omit_middle(page):
+    del page.sections[0].messages[1]
+
+
+def swap_messages(page):
+    page.sections[0].messages.reverse()
+
+
+def edit_payload(page):
+    page.sections[0].messages[0].payload = b"edited"
+
+
+def omit_sections(page):
+    del page.sections[:]
+
+
+def omit_everything(page):
+    page.Clear()
+
+
+PAGE_MUTATIONS = [omit_first, omit_middle, swap_messages, edit_payload, omit_sections, omit_everything]
+
+
+@pytest.mark.parametrize("mutate_page", PAGE_MUTATIONS)
+def test_rejects_false_page(create_mocked_client, client, mutate_page):
+    def handle_read(forward, request, context):
+        page = forward(request)
+        mutate_page(page)
+        return page
+
+    def handle_subscription(forward, request, context):
+        yield handle_read(lambda request: next(forward(request)), request, context)
+        yield from stall_stream(forward, request, context)
+
+    expected = client.read_messages(0, 40)
+    assert create_mocked_client({"Read": handle_read}).read_messages(0, 40) == expected
+    subscriber = create_mocked_client({"Subscribe": handle_subscription}, stall_timeout_s=0.3)
+    assert list(islice(subscriber.subscribe(), 40)) == expected
+
+
+def test_rejects_valid_page_of_later_index(create_mocked_client):
+    def handle_read(forward, request, context):
+        page = forward(pb.ReadRequest(from_index=request.from_index + 1, limit=request.limit))
+        page.first_index = request.from_index
+        return page
+
+    with pytest.raises(UnavailableError, match="no answer within timeout_s"):
+        create_mocked_client({"Read": handle_read}, replicas=range(4), timeout_s=0.5).read_messages(0, 10)
+
+
+def test_leaves_replica_that_repeats_old_proof(create_mocked_client, client):
+    receipt = client.submit_message(b"old")
+    next_index = receipt.index + 1
+    idle_page = pb.Page(first_index=next_index, block_proof=receipt._block.block_proof)
+
+    def handle_subscription(forward, request, context):
+        while context.is_active():
+            yield idle_page
+            time.sleep(0.02)
+
+    subscriber = create_mocked_client({"Subscribe": handle_subscription}, stall_timeout_s=0.5)
+    client.submit_message(b"withheld")
+    assert [item.payload for item in subscriber.subscribe(next_index).receive_messages(timeout_s=60)] == [b"withheld"]
+
+
+def report_pruned(forward, request, context):
+    abort_call(context, "pruned", "first_index is 20")
+
+
+def test_believes_pruning_only_from_two_members(create_mocked_client):
+    handlers = {"Read": report_pruned, "Subscribe": report_pruned}
+    assert len(create_mocked_client(handlers).read_messages(0, 5)) == 5
+    with pytest.raises(PrunedError, match="first_index is 20"):
+        create_mocked_client(handlers, replicas=(0, 1)).read_messages()
+    with pytest.raises(PrunedError):
+        next(create_mocked_client(handlers, replicas=(0, 1)).subscribe())
