@@ -1,4 +1,59 @@
 //! The replica server: configuration, the event loop that drives the protocol, storage threads and the API.
+//!
+//! To embed a replica in your own program, implement [`Application`] and call [`run_service`]. This service counts
+//! the group's messages:
+//!
+//! ```
+//! use std::{io::{Cursor, Read}, sync::{Arc, Mutex}};
+//!
+//! use stockade_node::{Application, NodeConfig, ServiceBlock, ServiceError, ServiceHandle, run_service};
+//!
+//! /// The applied height and the count, which change together.
+//! #[derive(Default)]
+//! struct Counter(Mutex<(u64, u64)>);
+//!
+//! impl Application for Counter {
+//!     fn get_applied_height(&self) -> Result<u64, ServiceError> {
+//!         Ok(self.0.lock().unwrap().0)
+//!     }
+//!
+//!     fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+//!         let mut state = self.0.lock().unwrap();
+//!         *state = (block.height, state.1 + block.messages.len() as u64);
+//!         Ok(())
+//!     }
+//!
+//!     fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
+//!         Ok(Box::new(Cursor::new(self.0.lock().unwrap().1.to_le_bytes())))
+//!     }
+//!
+//!     fn restore_snapshot(&self, height: u64, _size_bytes: u64, snapshot: &mut dyn Read) -> Result<(), ServiceError> {
+//!         let mut count = [0; 8];
+//!         snapshot.read_exact(&mut count)?;
+//!         *self.0.lock().unwrap() = (height, u64::from_le_bytes(count));
+//!         Ok(())
+//!     }
+//! }
+//!
+//! # let directory = tempfile::tempdir()?;
+//! # let address: std::net::SocketAddr = "127.0.0.1:0".parse()?;
+//! # let replicas = (0..4).map(|index| stockade_node::LocalReplicaSpec {
+//! #     key: stockade_types::SecretKey::from_seed([index; 32]),
+//! #     peer_listen_address: address,
+//! #     peer_address: format!("127.0.0.1:{}", 18_990 + u16::from(index)),
+//! #     api_address: ([127, 0, 0, 1], 18_990 + u16::from(index)).into(),
+//! # });
+//! # let mut group = stockade_node::LocalGroup::new("example".into(), Default::default(), Vec::new(), replicas.collect())?;
+//! # group.configs[0].api_listen_address = address;
+//! # let config_path = group.write_to(directory.path())?.remove(0);
+//! // `stockade init` and `stockade replica init` write this file.
+//! let config = NodeConfig::read_from(&config_path)?;
+//! let handle = ServiceHandle::default();
+//! # handle.stop_node();
+//! // Returns on SIGTERM, on SIGINT, or when another thread calls `handle.stop_node()`.
+//! run_service(&config, Arc::new(Counter::default()), &handle)?;
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod api;
 mod config;

@@ -284,7 +284,11 @@ fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
             Ok(Location::Absent) => {
                 ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")
             }
-            Err(error) => describe_history_failure(error),
+            Err(mut error) => {
+                // A replica that restored a snapshot knows the index of a message whose block it lacks.
+                error.details.extend(index.map(|index| ("index", index.into())));
+                describe_history_failure(error)
+            }
         };
         refusals.add_refusal(session, waiter.tag, &error);
     }

@@ -1,1 +1,211 @@
-//! Tests of the artifact pool and the certifier.
+//! Hostile input to the certifier, the download and the artifact pool.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_gossip::Outcome;
+use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
+
+use super::*;
+
+const KIND: ArtifactKind = ArtifactKind {
+    id: 7,
+    max_bytes: 2048,
+    slot_count: 2,
+    priority: ArtifactPriority::High,
+    bytes_per_s: 10_240,
+};
+
+fn to_id(index: usize) -> ReplicaId {
+    ReplicaId::from_index(index)
+}
+
+fn create_snapshot_id(height: u64) -> SnapshotId {
+    SnapshotId { height, digest: Digest([height as u8; 32]) }
+}
+
+/// Replica 0 of seven, so three signatures make a certificate.
+struct CertifierFixture(TestGroup, Certifier);
+
+impl CertifierFixture {
+    /// Delivers an offer from replica 1 with a signature for each (claimed signer, actual key).
+    fn offer_snapshot(&mut self, id: SnapshotId, signers: &[(usize, usize)]) -> Vec<ServiceOutput> {
+        let Self(group, certifier) = self;
+        let membership = group.epochs.get_newest();
+        let sign = |&(signer, key): &(usize, usize)| {
+            (to_id(signer), group.keys[key].sign_statement(membership.group_id, &id))
+        };
+        let offers = vec![SnapshotOffer { id, signatures: signers.iter().map(sign).collect() }];
+        certifier.handle_inventory(to_id(1), Inventory { first_height: 1, offers });
+        certifier.update_certificates(membership, (to_id(0), &group.keys[0]), |_| true)
+    }
+}
+
+#[test]
+fn repeated_forged_and_foreign_signatures_certify_nothing() {
+    let (mut fixture, id) =
+        (CertifierFixture(TestGroup::new(7), Certifier::default()), create_snapshot_id(16));
+    fixture.offer_snapshot(id, &[(1, 1), (1, 1), (2, 2), (3, 1), (9, 1)]);
+    assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
+    fixture.offer_snapshot(id, &[(4, 4)]);
+    assert_eq!(Vec::from_iter(fixture.1.list_certified_offers(3)), [id]);
+}
+
+#[test]
+fn prunes_only_behind_the_older_of_two_certified_snapshots() {
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default());
+    let (mut deleted, mut prunable) = (Vec::new(), Vec::new());
+    for (height, is_signed) in [(10, false), (20, true), (30, true), (40, false), (50, false), (60, true)] {
+        let id = create_snapshot_id(height);
+        fixture.1.add_snapshot(id);
+        for output in fixture.offer_snapshot(id, if is_signed { &[(1, 1), (2, 2)] } else { &[(1, 1)] }) {
+            match output {
+                ServiceOutput::DeleteSnapshot(id) => deleted.push(id.height),
+                ServiceOutput::AllowPruning { height } => prunable.push(height),
+                output => panic!("unexpected output {output:?}"),
+            }
+        }
+    }
+    assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 21, 31]));
+}
+
+#[test]
+fn download_accepts_only_the_certified_manifest_and_its_chunks() {
+    let manifest = SnapshotManifest {
+        format_version: SNAPSHOT_FORMAT_VERSION,
+        height: 16,
+        epoch: 1,
+        replica_bytes: 5,
+        service_bytes: None,
+        chunk_digests: vec![compute_chunk_digest(b"state")],
+    };
+    let (now, mut download) = (Instant(0), Download::new(Instant(0), manifest.compute_id()));
+    let forged = SnapshotManifest { chunk_digests: vec![compute_chunk_digest(b"wrong")], ..manifest.clone() };
+    assert_eq!(download.handle_response(now, None, encode(&forged).into()).0, Outcome::Invalid);
+    assert_eq!(download.handle_response(now, None, encode(&manifest).into()).0, Outcome::Delivered);
+    download.set_missing_chunks(now, vec![0]);
+    assert_eq!(download.handle_response(now, Some(0), "wrong".into()).0, Outcome::Invalid);
+    assert!(!download.take_completion(1));
+    assert_eq!(download.handle_response(now, Some(0), "state".into()).0, Outcome::Delivered);
+    assert_eq!([0, 1, 1].map(|epoch| download.take_completion(epoch)), [false, true, false]);
+}
+
+/// Replica 0 of seven.
+fn create_pool() -> ArtifactPool {
+    let mut pool = ArtifactPool::new(to_id(0));
+    pool.register_kinds(ArtifactKinds::new(vec![KIND]).unwrap());
+    pool.set_members((1..7).map(to_id).collect(), 3);
+    (1..7).for_each(|peer| pool.reset_link(Instant(0), to_id(peer), true));
+    pool
+}
+
+fn get_slot(origin: usize) -> SlotId {
+    SlotId { kind: KIND.id, origin: to_id(origin), slot: 0 }
+}
+
+fn advertise_body(pool: &mut ArtifactPool, now: Instant, peer: usize, slot: SlotId, body: Option<&[u8]>) {
+    pool.handle_adverts(now, to_id(peer), &[(slot, body.map(ArtifactContent::from_body))]);
+}
+
+/// Answers the slot's need from `peer`, and returns the digest of the response.
+fn deliver_body(
+    pool: &mut ArtifactPool,
+    now: Instant,
+    peer: usize,
+    slot: SlotId,
+    body: &[u8],
+) -> Option<Digest> {
+    let is_for_slot = |(request, _)| match request {
+        ServiceRequest::Artifact { slot: needed, digest } if needed == slot => Some(digest),
+        _ => None,
+    };
+    let digest = pool.collect_needs(now).into_iter().find_map(is_for_slot)?;
+    assert_eq!(
+        pool.handle_response(now, to_id(peer), slot, digest, Bytes::copy_from_slice(body)),
+        Outcome::Delivered
+    );
+    Some(ArtifactContent::from_body(body).digest)
+}
+
+fn take_changes(pool: &mut ArtifactPool) -> Vec<Option<Bytes>> {
+    let get_body =
+        |output| if let ServiceOutput::ArtifactChanged { body, .. } = output { Some(body) } else { None };
+    pool.outputs.drain(..).filter_map(get_body).collect()
+}
+
+#[test]
+fn f_relays_cannot_write_a_slot_and_f_plus_one_can_until_they_retract() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(6));
+    [1, 2].into_iter().for_each(|relay| advertise_body(&mut pool, now, relay, slot, Some(b"share")));
+    assert!(pool.collect_needs(now).is_empty());
+    advertise_body(&mut pool, now, 3, slot, Some(b"share"));
+    assert_eq!(pool.collect_needs(now)[0].1.holders, (1..4).map(to_id).collect::<MemberSet>());
+    let digest = ArtifactContent::from_body(b"share").digest;
+    assert_eq!(pool.handle_response(now, to_id(1), slot, digest, "forged".into()), Outcome::Invalid);
+    deliver_body(&mut pool, now, 2, slot, b"share").unwrap();
+    pool.handle_verdict(now, slot, digest, ArtifactVerdict::Accept);
+
+    pool.handle_subscription(now, to_id(4), &[KIND.id]);
+    pool.send_adverts(now + Duration::from_secs(1), |_, frame| {
+        assert!(!matches!(frame, ServiceFrame::Adverts(_)), "a second-hand artifact is not relayed");
+        true
+    });
+    advertise_body(&mut pool, now, 3, slot, None);
+    assert_eq!(take_changes(&mut pool), [Some("share".into()), None]);
+}
+
+#[test]
+fn flooding_origin_gets_its_quota_and_displaces_nobody() {
+    let (mut pool, mut fetch_count) = (create_pool(), 0);
+    for step in 0..10_000u64 {
+        let (now, body) = (Instant(step * 1_000), step.to_le_bytes());
+        advertise_body(&mut pool, now, 1, get_slot(1), Some(&body));
+        if let Some(digest) = deliver_body(&mut pool, now, 1, get_slot(1), &body) {
+            pool.handle_verdict(now, get_slot(1), digest, ArtifactVerdict::Reject);
+            fetch_count += 1;
+        }
+    }
+    // The burst of four minimum charges, and ten per second.
+    assert_eq!(fetch_count, 4 + 99);
+    advertise_body(&mut pool, Instant(10_000_000), 2, get_slot(2), Some(b"share"));
+    assert!(deliver_body(&mut pool, Instant(10_000_000), 2, get_slot(2), b"share").is_some());
+}
+
+#[test]
+fn ignores_adverts_beyond_the_registered_kinds() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(1));
+    for slot in [SlotId { kind: 8, ..slot }, SlotId { slot: 2, ..slot }, get_slot(0), get_slot(100)] {
+        (1..7).for_each(|peer| advertise_body(&mut pool, now, peer, slot, Some(b"share")));
+    }
+    advertise_body(&mut pool, now, 1, slot, Some(&[0; 2049]));
+    assert!(pool.collect_needs(now).is_empty());
+}
+
+#[test]
+fn accepts_the_newer_artifact_of_an_origin_that_overwrote_the_slot_and_asks_again_after_a_deferral() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(1));
+    advertise_body(&mut pool, now, 1, slot, Some(b"old"));
+    let digest = deliver_body(&mut pool, now, 1, slot, b"new").unwrap();
+    pool.handle_verdict(now, slot, digest, ArtifactVerdict::Defer);
+    advertise_body(&mut pool, now, 1, slot, Some(b"new"));
+    assert!(take_changes(&mut pool).is_empty());
+    pool.repeat_deferred_validations(now + Duration::from_secs(1));
+    assert!(matches!(pool.outputs[..], [ServiceOutput::ValidateArtifact { .. }]));
+    pool.handle_verdict(now, slot, digest, ArtifactVerdict::Accept);
+    assert_eq!(take_changes(&mut pool), [Some("new".into())]);
+    assert!(pool.collect_needs(now).is_empty());
+}
+
+#[test]
+fn artifact_outlives_a_crash_of_its_origin_but_not_a_restart_without_it() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(1));
+    advertise_body(&mut pool, now, 1, slot, Some(b"share"));
+    let digest = deliver_body(&mut pool, now, 1, slot, b"share").unwrap();
+    pool.handle_verdict(now, slot, digest, ArtifactVerdict::Accept);
+    pool.reset_link(now, to_id(1), false);
+    pool.send_adverts(now + Duration::from_secs(60), |_, _| true);
+    assert_eq!(take_changes(&mut pool), [Some("share".into())]);
+    pool.reset_link(now + Duration::from_secs(60), to_id(1), true);
+    pool.send_adverts(now + Duration::from_secs(80), |_, _| true);
+    assert_eq!(take_changes(&mut pool), [None]);
+}

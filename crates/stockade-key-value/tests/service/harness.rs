@@ -1,0 +1,221 @@
+//! The files and the API of a local group, and replicas that run on threads of the test.
+
+use std::{
+    net::{SocketAddr, TcpListener, UdpSocket},
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use bytes::Bytes;
+use serde_json::{Value, json};
+use stockade_accountability::Governance;
+use stockade_node::{
+    Application, LocalGroup, LocalReplicaSpec, NodeConfig, NodeError, ServiceHandle, run_wrapped_service,
+};
+use stockade_replica::{Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus};
+use stockade_types::{Message, Now, Parameters, ReplicaId, SecretKey};
+use tempfile::TempDir;
+
+const TIMEOUT: Duration = Duration::from_secs(90);
+
+#[track_caller]
+pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
+    let deadline = Instant::now() + TIMEOUT;
+    while !is_met() {
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+        thread::sleep(Duration::from_millis(10));
+    }
+}
+
+/// Returns an address below the ephemeral range whose TCP and UDP ports are free.
+fn find_address() -> SocketAddr {
+    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+    loop {
+        let offset = (std::process::id() * 61 + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % 1000;
+        let address = SocketAddr::from(([127, 0, 0, 1], 18_000 + offset as u16));
+        if TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok() {
+            return address;
+        }
+    }
+}
+
+pub fn create_request(payload: &str, lifetime_ms: u64) -> Value {
+    let expires_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + lifetime_ms;
+    json!({"payload": BASE64_STANDARD.encode(payload), "nonce": "", "expires_at_ms": expires_at_ms})
+}
+
+pub struct Group {
+    pub config_paths: Vec<PathBuf>,
+    pub configs: Vec<NodeConfig>,
+    _directory: TempDir,
+}
+
+impl Group {
+    pub fn create(replica_count: usize, configure: impl Fn(&mut NodeConfig)) -> Self {
+        let replicas = (0..replica_count).map(|index| {
+            let (key, address) = (SecretKey::from_seed([index as u8; 32]), find_address());
+            LocalReplicaSpec {
+                key,
+                peer_listen_address: address,
+                peer_address: address.to_string(),
+                api_address: address,
+            }
+        });
+        let parameters = Parameters { block_interval_ms: 5, ..Parameters::default() };
+        let leader_order = (0..replica_count).map(ReplicaId::from_index).collect();
+        let mut group = LocalGroup::new("test".into(), parameters, leader_order, replicas.collect()).unwrap();
+        group.configs.iter_mut().for_each(configure);
+        let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+        let config_paths = group.write_to(directory.path()).unwrap();
+        let configs = config_paths.iter().map(|path| NodeConfig::read_from(path).unwrap()).collect();
+        Self { config_paths, configs, _directory: directory }
+    }
+
+    /// Returns the HTTP status, or 0 without a reply, and the body.
+    fn send_request(&self, replica: usize, path: &str, body: Option<&Value>) -> (u16, Value) {
+        let config = ureq::Agent::config_builder()
+            .http_status_as_error(false)
+            .proxy(None)
+            .timeout_global(Some(TIMEOUT));
+        let (agent, url) = (
+            config.build().new_agent(),
+            format!("http://{}{path}", self.configs[replica].api_listen_address),
+        );
+        let response = match body {
+            Some(body) => agent.post(url).content_type("application/json").send(body.to_string()),
+            None => agent.get(url).call(),
+        };
+        let Ok(mut response) = response else { return (0, Value::Null) };
+        let body = response.body_mut().read_to_vec().unwrap_or_default();
+        (response.status().as_u16(), serde_json::from_slice(&body).unwrap_or_default())
+    }
+
+    pub fn get(&self, replica: usize, path: &str) -> (u16, Value) {
+        self.send_request(replica, path, None)
+    }
+
+    pub fn get_status(&self, replica: usize) -> Value {
+        self.get(replica, "/v1/status").1
+    }
+
+    pub fn post_message(&self, replica: usize, request: &Value) -> (u16, Value) {
+        self.send_request(replica, "/v1/messages", Some(request))
+    }
+
+    /// Retries while the replica is starting, busy or unavailable, and returns the first other reply.
+    #[track_caller]
+    pub fn post_until_answered(&self, replica: usize, request: &Value) -> (u16, Value) {
+        let mut reply = (0, Value::Null);
+        wait_until("the replica answers", || {
+            reply = self.post_message(replica, request);
+            ![0, 429, 503, 504].contains(&reply.0)
+        });
+        reply
+    }
+
+    /// The lifetime is short, since blocks are not pruned while their messages are live.
+    #[track_caller]
+    pub fn save_message(&self, replica: usize, payload: &str) -> Value {
+        loop {
+            let (status, reply) = self.post_until_answered(replica, &create_request(payload, 1_500));
+            if reply["error"]["code"] != "expired" {
+                assert_eq!(status, 200, "{reply}");
+                return reply;
+            }
+        }
+    }
+
+    /// Saves small messages until every one of `replicas` has pruned the message at `index`.
+    pub fn write_until_pruned(&self, replicas: std::ops::Range<usize>, index: u64) {
+        wait_until("the replicas have pruned", || {
+            let saved = self.save_message(replicas.start, &format!("set filler {}", "x".repeat(10_000)));
+            saved["index"].as_u64() > Some(index)
+                && replicas
+                    .clone()
+                    .all(|replica| self.get_status(replica)["first_index"].as_u64() > Some(index))
+        });
+    }
+
+    pub fn start_node(&self, replica: usize, application: Arc<dyn Application>) -> Node {
+        self.start_filtered_node(replica, application, Some)
+    }
+
+    /// `filter_output` can drop or replace each output of the replica.
+    pub fn start_filtered_node(
+        &self,
+        replica: usize,
+        application: Arc<dyn Application>,
+        filter_output: impl FnMut(Output) -> Option<Output> + Send + 'static,
+    ) -> Node {
+        let (config, handle) = (self.configs[replica].clone(), ServiceHandle::default());
+        let service = Some((application, handle.clone()));
+        let run = move || {
+            run_wrapped_service(&config, service, |replica, _| FilteredReplica { replica, filter_output })
+        };
+        Node { handle, thread: Some(thread::spawn(run)) }
+    }
+}
+
+pub fn enable_retention(config: &mut NodeConfig) {
+    config.snapshots.interval_blocks = Some(32);
+    config.snapshots.retention_s = Some(0);
+    config.snapshots.segment_bytes = Some(1 << 20);
+}
+
+pub struct Node {
+    pub handle: ServiceHandle,
+    thread: Option<JoinHandle<Result<(), NodeError>>>,
+}
+
+impl Drop for Node {
+    fn drop(&mut self) {
+        self.handle.stop_node();
+        let result = self.thread.take().unwrap().join();
+        assert!(matches!(result, Ok(Ok(()))) || thread::panicking(), "{result:?}");
+    }
+}
+
+struct FilteredReplica<F> {
+    replica: Replica,
+    filter_output: F,
+}
+
+impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
+    fn handle_input(&mut self, now: Now, input: Input) {
+        self.replica.handle_input(now, input);
+    }
+
+    fn submit_message(&mut self, now: Now, message: Message) -> Admission {
+        self.replica.submit_message(now, message)
+    }
+
+    fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
+        self.replica.submit_record(now, record)
+    }
+
+    fn make_progress(&mut self, now: Now) {
+        self.replica.make_progress(now);
+    }
+
+    fn poll_output(&mut self) -> Option<Output> {
+        std::iter::from_fn(|| self.replica.poll_output()).find_map(&mut self.filter_output)
+    }
+
+    fn get_deadline(&self) -> stockade_types::Instant {
+        self.replica.get_deadline()
+    }
+
+    fn get_governance(&self) -> &Arc<Governance> {
+        self.replica.get_governance()
+    }
+
+    fn get_status(&self, now: Now) -> ReplicaStatus {
+        self.replica.get_status(now)
+    }
+}
