@@ -55,7 +55,7 @@ fn run_state_sync(
     let create_value = |key: usize| format!("{key:08}").repeat(1 << 17);
     let saved =
         (0..size_mib).map(|key| group.save_message(key % late, &format!("set {key} {}", create_value(key))));
-    group.write_until_pruned(0..late, saved.last().unwrap()["index"].as_u64().unwrap());
+    group.write_until_pruned(0..late, saved.map(|reply| reply["index"].as_u64().unwrap()).max().unwrap());
 
     let (store, (sender, instants)) = (Arc::new(KeyValueStore::default()), std::sync::mpsc::channel());
     let _late = group.start_filtered_node(late, store.clone(), move |output| {

@@ -1,0 +1,1 @@
+"""A replicated word count that attaches to a Stockade replica over gRPC."""

@@ -1,0 +1,162 @@
+"""Four replica processes, each with the service in a process of its own."""
+
+import base64
+import collections
+import contextlib
+import http.client
+import json
+import os
+import random
+import shutil
+import socket
+import sqlite3
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+import pytest
+
+from stockade_word_count.digests import DigestExchange
+
+STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
+TIMEOUT_S = 90
+SETTINGS = """
+[service]
+socket_path = "service.sock"
+artifact_socket_path = "artifacts.sock"
+
+[snapshots]
+interval_blocks = 32
+retention_s = 0
+segment_bytes = 1048576
+"""
+
+
+def wait_until(description, is_met):
+    deadline = time.monotonic() + TIMEOUT_S
+    while not is_met():
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.01)
+
+
+def find_base_port():
+    while True:
+        base_port = random.randrange(18_000, 18_980)
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + 16):
+                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("127.0.0.1", port))
+            return base_port
+
+
+class Group:
+    def __init__(self, directory):
+        self.directory, self.base_port, self.processes = directory, find_base_port(), {}
+        self.expected_counts = collections.Counter()
+        options = f"--replicas 4 --output-directory . --base-port {self.base_port} --parameter block_interval_ms=5"
+        subprocess.run([STOCKADE, "init", *options.split()], cwd=directory, check=True)
+        for replica in range(4):
+            with open(self.get_path(replica, "config.toml"), "a") as config:
+                config.write(SETTINGS)
+
+    def get_path(self, replica, name):
+        return self.directory / f"replica-{replica}" / name
+
+    def start_process(self, role, replica):
+        service_options = "--socket service.sock --artifact-socket artifacts.sock --database counts.db"
+        command = {
+            "replica": [STOCKADE, "run", "--config", "config.toml"],
+            "service": [sys.executable, "-m", "stockade_word_count.cli", *service_options.split()],
+        }[role]
+        self.processes[role, replica] = subprocess.Popen(command, cwd=self.get_path(replica, ""))
+
+    def kill_process(self, role, replica):
+        process = self.processes.pop((role, replica))
+        process.kill()
+        process.wait()
+
+    def send_request(self, replica, path, body=None):
+        connection = http.client.HTTPConnection("127.0.0.1", self.base_port + replica, timeout=TIMEOUT_S)
+        with contextlib.closing(connection), contextlib.suppress(ConnectionError):
+            connection.request("POST" if body else "GET", path, body and json.dumps(body))
+            return json.load(connection.getresponse())
+        return {"error": {"code": "unavailable"}}
+
+    def submit_text(self, replica, text, retried_codes=("busy", "unavailable", "expired")):
+        replies = []
+
+        def is_answered():
+            # The lifetime is short, since blocks are not pruned while their messages are live.
+            body = {
+                "payload": base64.b64encode(text.encode()).decode(),
+                "expires_at_ms": int(time.time() * 1000) + 1500,
+            }
+            replies.append(self.send_request(replica, "/v1/messages", body))
+            return replies[-1].get("error", {}).get("code") not in retried_codes
+
+        wait_until("the replica answers", is_answered)
+        if "index" in replies[-1]:
+            self.expected_counts.update(text.split())
+        return replies[-1]
+
+    def wait_for_counts(self, replica):
+        def has_expected_counts():
+            database = sqlite3.connect(self.get_path(replica, "counts.db"))
+            with contextlib.closing(database), contextlib.suppress(sqlite3.OperationalError):
+                return dict(database.execute("SELECT * FROM counts")) == self.expected_counts
+
+        wait_until(f"service {replica} has the expected counts", has_expected_counts)
+
+
+@pytest.fixture
+def group():
+    # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
+    with tempfile.TemporaryDirectory() as directory:
+        group = Group(Path(directory))
+        yield group
+        for role, replica in list(group.processes):
+            group.kill_process(role, replica)
+
+
+def test_service_replays_after_crashes_and_state_syncs(group):
+    for replica in range(4):
+        group.start_process("replica", replica)
+        group.start_process("service", replica)
+    assert "index" in group.submit_text(0, "to be or not to be")
+    assert "payload has no word" in group.submit_text(1, " ")["error"]["message"]
+    # The snapshot spans several chunks of both the replica and the service.
+    assert "index" in group.submit_text(0, " ".join(f"{number:0200}" for number in range(8000)))
+
+    group.kill_process("service", 1)
+    assert group.submit_text(1, "refused", retried_codes=["unavailable"])["error"]["code"] == "busy"
+    group.submit_text(0, "while the service is down")
+    group.start_process("service", 1)
+    group.kill_process("replica", 2)
+    group.submit_text(1, "while the replica is down")
+    group.start_process("replica", 2)
+    for replica in range(4):
+        group.wait_for_counts(replica)
+
+    for role in ("replica", "service"):
+        group.kill_process(role, 3)
+    shutil.rmtree(group.get_path(3, "data"))
+    for path in group.get_path(3, "").glob("counts.db*"):
+        path.unlink()
+
+    def is_pruned():
+        group.submit_text(0, "filler" * 2000)
+        return all(group.send_request(replica, "/v1/status")["first_index"] > 3 for replica in range(3))
+
+    wait_until("the other replicas have pruned the first messages", is_pruned)
+    for role in ("replica", "service"):
+        group.start_process(role, 3)
+    assert "index" in group.submit_text(3, "after the state sync")
+    assert group.send_request(3, "/v1/messages?from_index=0")["error"]["code"] == "pruned"
+    for replica in range(4):
+        group.wait_for_counts(replica)
+
+    artifacts = DigestExchange(group.get_path(3, "artifacts.sock")).subscribe_artifacts()
+    assert any(artifact.origin == 0 and DigestExchange.is_well_formed(artifact.body) for artifact in artifacts)
