@@ -85,7 +85,7 @@ class Group:
             return json.load(connection.getresponse())
         return {"error": {"code": "unavailable"}}
 
-    def submit_text(self, replica, text, retried_codes=("busy", "unavailable", "expired")):
+    def submit_text(self, replica, text, retried_codes=("busy", "unavailable", "expired", "pruned")):
         replies = []
 
         def is_answered():

@@ -124,7 +124,8 @@ impl Group {
     pub fn save_message(&self, replica: usize, payload: &str) -> Value {
         loop {
             let (status, reply) = self.post_until_answered(replica, &create_request(payload, 1_500));
-            if reply["error"]["code"] != "expired" {
+            // A replica that has pruned part of the lifetime cannot call the message expired.
+            if !matches!(reply["error"]["code"].as_str(), Some("expired" | "pruned")) {
                 assert_eq!(status, 200, "{reply}");
                 return reply;
             }
