@@ -56,7 +56,6 @@ pub(super) fn prepare_faults(group: &Group) -> anyhow::Result<()> {
                 ("FAKETIME_TIMESTAMP_FILE", get_clock_path(replica).into()),
                 ("FAKETIME_CACHE_DURATION", "1".into()),
                 ("FAKETIME_DONT_FAKE_MONOTONIC", "1".into()),
-                ("FAKETIME_DISABLE_SHM", "1".into()),
                 ("NO_FAKE_STAT", "1".into()),
             ]);
         }

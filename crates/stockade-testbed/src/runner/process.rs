@@ -44,6 +44,15 @@ struct RunningProcess {
     sampled_cpu_ms: u64,
 }
 
+impl Drop for RunningProcess {
+    /// libfaketime, if preloaded, deletes its shared memory only when the process exits normally.
+    fn drop(&mut self) {
+        for prefix in ["faketime_shm", "sem.faketime_sem"] {
+            let _ = fs::remove_file(format!("/dev/shm/{prefix}_{}", self.child.id()));
+        }
+    }
+}
+
 /// Use since the previous sample of the same process.
 pub(super) struct ProcessSample {
     pub cpu_ms: u64,
