@@ -43,6 +43,9 @@ pub(crate) struct Link {
     pub credit: FrameCredit,
     /// The highest offset that this link was ever granted, per lane.
     pub granted_offsets: BTreeMap<LaneId, u64>,
+    pub requests_proposals: bool,
+    /// Whether a status on this link has named the peer as the leader, which requests every main lane from it.
+    pub has_led: bool,
     /// At most [`crate::wire::MAX_LANE_CREDITS`] entries.
     pub standing_requests: BTreeMap<LaneId, StandingRequest>,
     pub status_serial: u64,
@@ -60,6 +63,8 @@ impl Link {
             adverts: AdvertTable::new(link_key),
             credit: FrameCredit::new(now),
             granted_offsets: BTreeMap::new(),
+            requests_proposals: false,
+            has_led: false,
             standing_requests: BTreeMap::new(),
             status_serial: 0,
             sent_versions: [0; 3],

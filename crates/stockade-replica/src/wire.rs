@@ -49,6 +49,8 @@ pub struct Status {
     pub position: Position,
     /// Standing requests: the receiver may send each lane's batches up to this offset.
     pub lane_credits: Vec<(LaneId, u64)>,
+    /// A standing request: the receiver may relay the leader's proposals.
+    pub requests_proposals: bool,
     /// The sender's own votes in `position.view`.
     pub votes: Vec<Vote>,
     /// The sender has synced each of these tips and all its unordered ancestors. The slot is the lane id.

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_consensus::{BlockId, Vote};
+use stockade_consensus::{BlockId, Phase, Vote};
 use stockade_types::{FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Reason, Record, ReplicaId};
 
 use super::Replica;
@@ -27,6 +27,8 @@ pub(super) struct ComplaintState {
     pub convicted: MemberSet,
     /// Members whose dissenting vote was published in this watch interval.
     published_dissenters: MemberSet,
+    /// Members that were sent the leader's prepare vote in this watch interval.
+    answered_dissenters: MemberSet,
     recent_blocks: VecDeque<BlockId>,
     watched_at: Instant,
     /// Per member: the final height at which it was last unable to vote, and its stall excess at the last report.
@@ -38,6 +40,7 @@ impl Default for ComplaintState {
         Self {
             convicted: MemberSet::EMPTY,
             published_dissenters: MemberSet::EMPTY,
+            answered_dissenters: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
             watched_at: Instant::default(),
             baselines: [(0, 0); MAX_MEMBERS],
@@ -91,6 +94,19 @@ impl Replica {
         }
     }
 
+    /// An honest member prepares another block than the leader did only if the leader signed both. It gets the
+    /// missing half of the proof at once, because a split group finalizes nothing.
+    pub(super) fn answer_conflicting_prepare(&mut self, peer: ReplicaId, vote: Vote) {
+        let (epoch, view, signer) = (self.membership.epoch.number, self.voter.get_view(), self.get_leader());
+        if vote.phase == Phase::Prepare
+            && let Some(proposed) = self.votes.get_vote(signer, Phase::Prepare, vote.height)
+            && proposed.digest != vote.digest
+            && self.complaints.answered_dissenters.insert(peer)
+        {
+            self.send_control(peer, Control::Dissent { epoch, view, signer, vote: proposed });
+        }
+    }
+
     pub(super) fn handle_dissent(
         &mut self,
         peer: ReplicaId,
@@ -112,12 +128,21 @@ impl Replica {
         self.ledger.get_head().height.saturating_sub(voted_height)
     }
 
+    /// Returns the responsive members whose commit votes arrive in time to matter.
+    pub(super) fn get_timely_voters(&self) -> MemberSet {
+        let delay = 2 * self.timing.round_trip + 4 * self.timing.noise + Duration::from_millis(100);
+        let max_lag = delay.div_duration_f64(self.get_block_interval()) as u64 + 1;
+        let responsive = self.select_members(|peer| peer.is_responsive(self.now.instant));
+        responsive.iter().filter(|&member| self.get_vote_lag(member) <= max_lag).collect()
+    }
+
     pub(super) fn watch_members(&mut self) {
         let (now, height) = (self.now.instant, self.ledger.get_head().height);
         if now - self.complaints.watched_at < WATCH_INTERVAL {
             return;
         }
         (self.complaints.watched_at, self.complaints.published_dissenters) = (now, MemberSet::EMPTY);
+        self.complaints.answered_dissenters = MemberSet::EMPTY;
         self.votes
             .get_distrusted()
             .iter()

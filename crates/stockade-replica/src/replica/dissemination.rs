@@ -18,6 +18,8 @@ use crate::{
 const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 /// For batches that were sent only as datagrams, the timeout is three round trips and this much.
 const DATAGRAM_PUSH_SLACK: Duration = Duration::from_millis(150);
+/// A batch that is passed on to many members is verified once, while it is among this many.
+const MAX_VERIFIED_BATCHES: usize = 64;
 
 /// A batch that waits for a vote's packet still arrives this long before the proposal that names it.
 const SHARED_PACKET_MARGIN: Duration = Duration::from_millis(8);
@@ -122,7 +124,7 @@ impl Replica {
                         && !frames.contains_key(&batch.digest)
                         && !batch.verify_signature(&self.membership)
                     {
-                        forgers.push(owner);
+                        forgers.push(batch.header);
                         break;
                     }
                     let frame: &Bytes = frames
@@ -150,7 +152,7 @@ impl Replica {
             }
         }
         self.is_due(self.push_due_at);
-        forgers.into_iter().for_each(|owner| self.handle_forged_batch(owner));
+        forgers.into_iter().for_each(|header| self.lane_watch.record_forged_batch(header));
     }
 
     pub(super) fn repeat_stalled_pushes(&mut self) {
@@ -167,17 +169,33 @@ impl Replica {
         }
     }
 
-    /// A stored batch of `owner` has an invalid signature. Only the link that delivered it knows whom to blame.
-    pub(super) fn handle_forged_batch(&mut self, owner: ReplicaId) {
-        self.lane_watch.forgers.insert(owner);
+    /// Returns whether a stored batch of another member may be passed on. Its receiver blames a bad signature.
+    pub(super) fn verify_relayed_batch(&mut self, batch: &Batch) -> bool {
+        let verified = &mut self.lane_watch.verified_batches;
+        if verified.contains(&(batch.digest, batch.signature)) {
+            return true;
+        }
+        if !batch.verify_signature(&self.membership) {
+            self.lane_watch.record_forged_batch(batch.header);
+            return false;
+        }
+        verified.truncate(MAX_VERIFIED_BATCHES - 1);
+        verified.push_front((batch.digest, batch.signature));
+        true
     }
 
     pub(super) fn handle_pushed_batch(&mut self, peer: ReplicaId, encoding: Bytes) -> Verdict {
         let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
-        let granted_offset =
-            self.get_peer(peer).link.as_ref().and_then(|link| link.granted_offsets.get(&header.lane));
-        if header.offset > *granted_offset.ok_or(Reason::UnrequestedDelivery)? {
+        let Some(link) = &self.get_peer(peer).link else { return Ok(()) };
+        let is_backup = link.has_led && peer != header.lane.get_owner() && !header.lane.is_bulk();
+        if !is_backup
+            && header.offset > *link.granted_offsets.get(&header.lane).ok_or(Reason::UnrequestedDelivery)?
+        {
             return Err(Reason::CreditOverrun);
+        }
+        let is_from_leader = is_backup && peer == self.get_leader();
+        if is_from_leader {
+            self.make_adverts_prompt();
         }
         let (lane, owner) = (self.get_lane(header.lane), header.lane.get_owner());
         if header.sequence <= lane.get_final_tip().sequence
@@ -200,7 +218,8 @@ impl Replica {
             return Ok(());
         }
         let window_bytes = self.membership.epoch.parameters.get_window_bytes(header.lane);
-        self.accept_batch(Arc::new(batch), window_bytes / 2);
+        let is_new = self.accept_batch(Arc::new(batch), window_bytes / 2);
+        self.handle_fetched_lane(header.lane, is_new && is_from_leader);
         Ok(())
     }
 
@@ -252,6 +271,7 @@ impl Replica {
         }
         self.record_batch_statement(&batch);
         self.delay_nearby_batch(&batch);
+        self.record_batch_arrival(&batch);
         self.durability.unsynced_lanes.insert(lane);
         true
     }

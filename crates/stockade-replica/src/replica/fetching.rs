@@ -152,8 +152,13 @@ impl Replica {
         let since = *self.fetching.missing_block_since.get_or_insert(self.now.instant);
         self.is_due(since + self.get_reorder_grace()).then(|| {
             let holders = self.votes.get_preparers(block.height, block.digest).with(leader).without(self.id);
-            let count =
-                block.height.saturating_sub(self.pipeline.end.height).clamp(1, MAX_PROPOSALS_PER_REQUEST);
+            self.request_proposal_relays(holders, true);
+            // A count that changes with each block would restart the request.
+            let count = block
+                .height
+                .saturating_sub(self.pipeline.end.height)
+                .clamp(4, MAX_PROPOSALS_PER_REQUEST)
+                .next_power_of_two();
             let artifact =
                 Artifact::Proposals { height: block.height, digest: block.digest, count: count as u8 };
             (artifact, self.create_spec(holders, Urgency::Blocking, count * 2_000))
@@ -348,6 +353,9 @@ impl Replica {
             } else {
                 self.accept_batch(batch, window_bytes)
             };
+        }
+        if is_any_new {
+            self.lane_watch.record_fetched_batch(newest.header);
         }
         self.handle_fetched_lane(lane, is_any_new);
         Outcome::Delivered

@@ -6,14 +6,15 @@
 //! Memory: O(1) per lane.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::Duration,
 };
 
 use stockade_consensus::{Lane, get_hard_backlog_limit, get_soft_backlog_limit, select_largest};
 use stockade_gossip::Advert;
 use stockade_types::{
-    BULK_WINDOW_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, Reason, ReplicaId,
+    BULK_WINDOW_BYTES, BatchHeader, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet,
+    Reason, ReplicaId, Signature,
 };
 
 use super::Replica;
@@ -66,6 +67,8 @@ struct MemberWatch {
     relay: Penalty,
     relays: MemberSet,
     relays_chosen_at: Instant,
+    /// The highest sequence of the main lane that was stored from a response, whose signatures a holder may have altered.
+    fetched_sequence: u64,
 }
 
 /// A lane with tips that no block in the pipeline names.
@@ -75,6 +78,8 @@ struct Unproposed {
     proposed: (u64, Instant),
     /// Since when the lane has had that sequence in this view.
     waiting_since: Instant,
+    /// Whether the rules have allowed the leader to delay the lane at any time since.
+    may_wait: bool,
     /// A sequence that a quorum holds, and since when.
     quorum: Option<(u64, Instant)>,
     /// The highest sequence that the certified path allows.
@@ -87,8 +92,12 @@ pub(super) struct LaneWatch {
     pub incarnations: [Option<u64>; MAX_MEMBERS],
     /// Members of which a batch with an invalid signature was seen. All their batches are verified from then on.
     pub forgers: MemberSet,
+    /// The batches whose signatures were verified last.
+    pub verified_batches: VecDeque<(Digest, Signature)>,
     pub late_lanes: MemberSet,
     pub is_any_lane_omitted: bool,
+    /// The members whose main lane has a tip that a quorum holds and that the leader should have proposed.
+    pub overdue_lanes: MemberSet,
     members: [MemberWatch; MAX_MEMBERS],
     relayed_members: MemberSet,
     /// Lanes with an advert above the own chain.
@@ -103,8 +112,10 @@ impl Default for LaneWatch {
         Self {
             incarnations: [None; MAX_MEMBERS],
             forgers: MemberSet::EMPTY,
+            verified_batches: VecDeque::new(),
             late_lanes: MemberSet::EMPTY,
             is_any_lane_omitted: false,
+            overdue_lanes: MemberSet::EMPTY,
             members: [MemberWatch::default(); MAX_MEMBERS],
             relayed_members: MemberSet::EMPTY,
             advertised_ahead: BTreeSet::new(),
@@ -120,6 +131,21 @@ impl LaneWatch {
         self.forgers.remove(member);
         self.fetch_targets.retain(|lane, _| lane.get_owner() != member);
         self.unproposed.retain(|lane, _| lane.get_owner() != member);
+    }
+
+    /// A stored batch has an invalid signature. That counts against its owner only if the owner's link delivered it.
+    pub fn record_forged_batch(&mut self, header: BatchHeader) {
+        let owner = header.lane.get_owner();
+        if !header.lane.is_bulk() && header.sequence > self.members[owner.to_index()].fetched_sequence {
+            self.forgers.insert(owner);
+        }
+    }
+
+    pub fn record_fetched_batch(&mut self, header: BatchHeader) {
+        let member = &mut self.members[header.lane.get_owner().to_index()];
+        if !header.lane.is_bulk() {
+            member.fetched_sequence = member.fetched_sequence.max(header.sequence);
+        }
     }
 
     pub fn note_advert(&mut self, lane: &Lane, advert: Advert) {
@@ -143,7 +169,10 @@ impl LaneWatch {
     }
 
     pub fn is_certified_lane(&self, now: Instant, lane: LaneId) -> bool {
-        lane.is_bulk() || now < self.members[lane.get_owner().to_index()].certified_path.until
+        let owner = lane.get_owner();
+        lane.is_bulk()
+            || self.forgers.contains(owner)
+            || now < self.members[owner.to_index()].certified_path.until
     }
 
     /// Returns the highest sequence of `lane` that a leader may propose.
@@ -186,7 +215,7 @@ impl Replica {
     pub(super) fn watch_lanes(&mut self) {
         self.update_penalties();
         self.update_fetch_targets();
-        self.lane_watch.is_any_lane_omitted = false;
+        (self.lane_watch.is_any_lane_omitted, self.lane_watch.overdue_lanes) = Default::default();
         for lane in self.get_other_members().with(self.id).iter().flat_map(LaneId::both_of) {
             self.watch_unproposed_tips(lane);
         }
@@ -283,39 +312,47 @@ impl Replica {
         let initial = Unproposed {
             proposed: (proposed_sequence, now),
             waiting_since: now,
+            may_wait: false,
             quorum: None,
             certified_sequence: 0,
         };
         let mut state = self.lane_watch.unproposed.get(&lane_id).copied().unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
-            (state.proposed, state.waiting_since) = (initial.proposed, now);
+            (state.proposed, state.waiting_since, state.may_wait) = (initial.proposed, now, false);
         }
-        let round_trip = self.timing.round_trip;
-        let is_overdue = now - state.proposed.1 > 2 * round_trip + Duration::from_millis(200);
-        if is_overdue || (self.get_leader() == self.id && self.lane_watch.is_certified_lane(now, lane_id)) {
+        let (round_trip, owner) = (self.timing.round_trip, lane_id.get_owner());
+        let is_certified_lane = self.lane_watch.is_certified_lane(now, lane_id);
+        let is_overdue =
+            now - state.proposed.1 > round_trip + self.get_block_interval() + 2 * self.timing.noise;
+        if is_overdue || (self.get_leader() == self.id && is_certified_lane) {
             self.update_certified_sequence(lane_id, &mut state);
         }
+        // A leader that the owner skipped needs one round trip for a fetch, and another if the holders stall.
+        state.may_wait |= is_certified_lane || self.is_ordering_congested();
+        let may_wait = state.may_wait;
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT
-        } else {
+        } else if may_wait {
             self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
+        } else {
+            self.scale_timeout(round_trip * 7 / 2 + 2 * self.get_block_interval() + 2 * self.timing.noise)
         };
+        // The leader may hold another fork of a convicted lane, and cannot fetch a batch with an invalid signature.
+        let is_excused = (self.lane_watch.forgers | self.complaints.convicted).contains(owner);
         if state.certified_sequence < first_tip.sequence
             || now - state.waiting_since < self.get_capacity_allowance()
         {
             // The timeout counts from when a quorum held the tip and the group had capacity for it.
             state.proposed.1 =
-                state.proposed.1.max(Instant(now.0.saturating_sub((timeout / 2).as_micros() as u64)));
-        } else if now - state.proposed.1 > timeout && !self.lane_watch.forgers.contains(lane_id.get_owner()) {
-            // The leader cannot fetch a batch with an invalid signature, so that is the owner's fault.
-            let unproposed = self.get_lane(lane_id).get_chain_after(proposed_sequence).next_back();
-            if self.suspicion.cause.is_some()
-                || unproposed.is_some_and(|batch| batch.verify_signature(&self.membership))
-            {
-                self.lane_watch.is_any_lane_omitted = true;
-            } else {
-                self.handle_forged_batch(lane_id.get_owner());
+                state.proposed.1.max(Instant(now.0.saturating_sub((timeout * 2 / 5).as_micros() as u64)));
+        } else if !is_excused {
+            if is_overdue && !may_wait {
+                self.lane_watch.overdue_lanes.insert(owner);
             }
+            let newest = self.get_lane(lane_id).get_chain_after(proposed_sequence).next_back();
+            let omitted = newest.filter(|_| now - state.proposed.1 > timeout).cloned();
+            self.lane_watch.is_any_lane_omitted |=
+                omitted.is_some_and(|batch| self.verify_relayed_batch(&batch));
         }
         self.lane_watch.unproposed.insert(lane_id, state);
     }

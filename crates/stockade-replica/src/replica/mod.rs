@@ -4,6 +4,7 @@
 //! lost, repeated or reordered frame needs no special handling.
 
 mod admission;
+mod backup_push;
 mod complaints;
 mod dissemination;
 mod durability;
@@ -11,6 +12,7 @@ mod fetching;
 mod finality;
 mod ingress;
 mod lane_watch;
+mod proposal_relay;
 mod proposing;
 mod rejoin;
 mod service;
@@ -91,10 +93,12 @@ pub struct Replica {
     certificates: BTreeMap<u64, Arc<Certificate>>,
 
     own_lanes: admission::OwnLanes,
+    backup_push: backup_push::BackupPush,
     complaints: complaints::ComplaintState,
     durability: durability::Durability,
     fetching: fetching::FetchState,
     lane_watch: lane_watch::LaneWatch,
+    proposal_relays: proposal_relay::ProposalRelays,
     proposer: proposing::Proposer,
     rejoin: rejoin::RejoinState,
     service: service::ServiceState,
@@ -207,6 +211,7 @@ impl Replica {
         self.update_role();
         self.watch_lanes();
         self.watch_leader();
+        self.watch_pipeline_age();
         self.watch_members();
         self.repeat_view_start();
         self.repeat_stalled_pushes();
@@ -263,6 +268,7 @@ impl Protocol for Replica {
         self.request_sync();
         self.send_statuses();
         self.push_batches();
+        self.push_unadvertised_batches();
     }
 
     fn poll_output(&mut self) -> Option<Output> {

@@ -118,6 +118,8 @@ impl Replica {
             lane_watch: Default::default(),
             proposer: Default::default(),
             service: super::service::ServiceState::new(config.replica),
+            backup_push: Default::default(),
+            proposal_relays: Default::default(),
             suspicion: Default::default(),
             views: ViewState::default(),
             repeated_at: now.instant,

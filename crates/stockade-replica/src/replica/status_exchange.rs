@@ -26,7 +26,7 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 68 + 12 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 68 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
@@ -98,9 +98,11 @@ impl Replica {
     fn send_status(&mut self, peer_id: ReplicaId, position: Position) {
         let now = self.now.instant;
         let lane_credits = self.grant_lane_credits(peer_id);
+        let requests_proposals = self.is_proposal_relay(peer_id);
         let peer = &mut self.peers[peer_id.to_index()];
         let (is_lossy, needs_repeats) = (peer.is_lossy(now), peer.needs_repeats(now));
         let Some(link) = &mut peer.link else { return };
+        link.has_led |= self.membership.get_leader(position.view) == peer_id;
         let [last_version, second_version, third_version] = link.sent_versions;
         let (vote_version, advert_version) =
             if is_lossy { (third_version, second_version) } else { (last_version, last_version) };
@@ -121,7 +123,13 @@ impl Replica {
                 let adverts = tips.iter().map(|(_, tip)| {
                     link.adverts.create_advert(tip.lane.0, tip.sequence, &get_advert_identity(tip))
                 });
-                Status { position, lane_credits: lane_credits.clone(), votes, adverts: adverts.collect() }
+                Status {
+                    position,
+                    lane_credits: lane_credits.clone(),
+                    requests_proposals,
+                    votes,
+                    adverts: adverts.collect(),
+                }
             };
         let further_statuses =
             further_adverts.chunks((MAX_DATAGRAM_FRAME_BYTES - STATUS_PREFIX_BYTES) / ADVERT_BYTES);
@@ -142,7 +150,7 @@ impl Replica {
     }
 
     pub(super) fn handle_status(&mut self, peer_id: ReplicaId, serial: u64, status: Status) {
-        let Status { mut position, lane_credits, votes, adverts } = status;
+        let Status { mut position, lane_credits, requests_proposals, votes, adverts } = status;
         let peer = &mut self.peers[peer_id.to_index()];
         let Some(link) = &mut peer.link else { return };
         peer.heard_at = Some(self.now.instant);
@@ -158,6 +166,8 @@ impl Replica {
         }
         if serial > link.status_serial {
             link.status_serial = serial;
+            let is_new_request =
+                !std::mem::replace(&mut link.requests_proposals, requests_proposals) && requests_proposals;
             if position.epoch == peer.position.epoch {
                 position.next_view = position.next_view.max(peer.position.next_view);
             }
@@ -165,6 +175,9 @@ impl Replica {
                 != (peer.position.next_view, peer.position.suspected_until, peer.position.epoch);
             peer.position = position;
             self.update_standing_requests(peer_id, position.epoch, &lane_credits);
+            if is_new_request {
+                self.start_proposal_relay(peer_id);
+            }
         }
         for vote in votes {
             self.record_vote_statement(peer_id, position.epoch, position.view, vote);

@@ -21,8 +21,8 @@ const SILENCE_TIMEOUT: Duration = Duration::from_millis(150);
 const PROGRESS_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(10);
 /// Processing time that is allowed in addition to the network delay and the block interval.
-const TURNAROUND_SLACK: Duration = Duration::from_millis(30);
-const LATENCY_SLACK: Duration = Duration::from_millis(60);
+const TURNAROUND_SLACK: Duration = Duration::from_millis(8);
+const LATENCY_SLACK: Duration = Duration::from_millis(45);
 /// Accumulated excess at which the leader is suspected, and the excess that is forgiven per second.
 const TURNAROUND_LIMIT: ExcessLimit =
     ExcessLimit { total: Duration::from_millis(300), per_second: Duration::from_millis(15) };
@@ -33,8 +33,10 @@ const JOIN_DELAY: Duration = Duration::from_secs(2);
 /// The first interval between two handovers that one member's dispute causes; it doubles with each use.
 const DISPUTE_BACKOFF: Duration = Duration::from_secs(60);
 /// The interval between handovers for disputes by fewer than `f + 1` members, over the whole group.
-const DISPUTE_INTERVAL_MS: u64 = 30_000;
-/// A leader that was replaced as slow is skipped as a candidate for this long.
+const DISPUTE_INTERVAL_MS: u64 = 90_000;
+/// A leader that fails this soon after its predecessor is taken for its colluder.
+const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
+/// A leader that was replaced is skipped as a candidate for this long.
 const AVOID_DURATION: Duration = Duration::from_secs(300);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -101,10 +103,8 @@ impl ExcessMeter {
     }
 
     fn is_exceeded(&self, now: Instant, allowed: Option<Duration>, limit: &ExcessLimit) -> bool {
-        let outstanding = allowed
-            .zip(self.samples.front())
-            .map(|(allowed, oldest)| (now - oldest.1).saturating_sub(allowed));
-        self.accumulated + outstanding.unwrap_or_default() > limit.total
+        let excesses = self.samples.iter().map_while(|sample| (now - sample.1).checked_sub(allowed?));
+        self.accumulated + excesses.sum::<Duration>() > limit.total
     }
 }
 
@@ -132,11 +132,15 @@ pub(super) struct SuspicionState {
     failed_view_decay_at: Instant,
     /// Leaders that were replaced as slow, oldest first, with the time; at most one per member.
     slow_leaders: VecDeque<(ReplicaId, Instant)>,
+    /// Leaders that were replaced for any cause, likewise.
+    replaced_leaders: VecDeque<(ReplicaId, Instant)>,
     turnaround: ExcessMeter,
     latency: ExcessMeter,
     accusers: [Accuser; MAX_MEMBERS],
     dispute_budget: TokenBucket,
     joined_until: Instant,
+    /// Whether the joined accusation rests on more than the word of `f` members.
+    is_join_corroborated: bool,
 }
 
 impl Default for SuspicionState {
@@ -153,11 +157,13 @@ impl Default for SuspicionState {
             failed_view_count: 0,
             failed_view_decay_at: Instant::default(),
             slow_leaders: VecDeque::new(),
+            replaced_leaders: VecDeque::new(),
             turnaround: ExcessMeter::default(),
             latency: ExcessMeter::default(),
             accusers: [Accuser::default(); MAX_MEMBERS],
             dispute_budget: TokenBucket::new(1_000, DISPUTE_INTERVAL_MS),
             joined_until: Instant::default(),
+            is_join_corroborated: false,
         }
     }
 }
@@ -196,19 +202,32 @@ impl Replica {
         }
     }
 
+    fn is_at_capacity(&self) -> bool {
+        self.pipeline.end.backlog_bytes > get_soft_backlog_limit(&self.membership.epoch.parameters) / 2
+    }
+
+    fn is_pipeline_full(&self) -> bool {
+        let max_age = self.get_block_interval() * (MAX_PIPELINE_DEPTH as u32 * 3 / 4);
+        self.pipeline.blocks.front().is_some_and(|block| self.now.instant - block.added_at > max_age)
+    }
+
+    /// Returns whether the rules let the leader delay a lane that it holds.
+    pub(super) fn is_ordering_congested(&self) -> bool {
+        self.is_at_capacity()
+            || self.is_pipeline_full()
+            || self.governance.get_pending_epoch().is_some()
+            || self.voter.get_anchor(self.get_final_block()).is_none()
+    }
+
     /// Returns the allowed turnaround and commit latency, or `None` while the own lane has to wait by the rules.
     fn get_allowed_delays(&self) -> Option<(Duration, Duration)> {
         let (parameters, lane) = (&self.membership.epoch.parameters, LaneId::main_of(self.id));
         let interval = Duration::from_millis(parameters.block_interval_ms);
         let fair_bytes = parameters.capacity_bytes_per_s / self.membership.thresholds.member_count as u64 / 4;
-        let is_at_capacity = self.pipeline.end.backlog_bytes > get_soft_backlog_limit(parameters) / 2;
         let is_heavy = self.get_unordered_bytes(lane)
-            > if is_at_capacity { fair_bytes } else { parameters.lane_window_bytes / 4 };
-        let oldest_age =
-            self.pipeline.blocks.front().map_or(Duration::ZERO, |block| self.now.instant - block.added_at);
-        let is_pipeline_full = oldest_age > interval * (MAX_PIPELINE_DEPTH as u32 * 3 / 4);
+            > if self.is_at_capacity() { fair_bytes } else { parameters.lane_window_bytes / 4 };
         if is_heavy
-            || is_pipeline_full
+            || self.is_pipeline_full()
             || self.pipeline.end.is_closed
             || self.lane_watch.is_certified_lane(self.now.instant, lane)
             || self.is_lagging()
@@ -223,8 +242,18 @@ impl Replica {
         } else {
             self.get_peer(self.get_leader()).round_trip
         };
-        let turnaround =
-            leader_round_trip + interval + TURNAROUND_SLACK * slack_factor + 2 * self.timing.noise;
+        // On lossy links the leader delays the batches of nearby owners.
+        let nearby_delay = match self.get_peer(self.get_leader()).is_lossy(self.now.instant)
+            || self.get_leader() == self.id
+        {
+            true => self.timing.round_trip.saturating_sub(leader_round_trip) / 2,
+            false => Duration::ZERO,
+        };
+        let turnaround = leader_round_trip
+            + nearby_delay
+            + interval
+            + TURNAROUND_SLACK * slack_factor
+            + 2 * self.timing.noise;
         let latency =
             2 * self.timing.round_trip + interval + LATENCY_SLACK * slack_factor + 4 * self.timing.noise;
         Some((turnaround, latency))
@@ -244,6 +273,8 @@ impl Replica {
 
     pub(super) fn record_view_end(&mut self, leader: ReplicaId) {
         self.suspicion.failed_view_count += 1;
+        self.suspicion.replaced_leaders.retain(|entry| entry.0 != leader);
+        self.suspicion.replaced_leaders.push_back((leader, self.now.instant));
         if matches!(
             self.suspicion.cause,
             Some(Cause::SlowTurnaround | Cause::SlowCommits | Cause::OmittedLane)
@@ -262,6 +293,7 @@ impl Replica {
     pub(super) fn watch_leader(&mut self) {
         let now = self.now.instant;
         self.suspicion.slow_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
+        self.suspicion.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
         let responsive_count = self.select_members(|peer| peer.is_responsive(now)).len() + 1;
         let can_judge = self.role == Role::Voter
             && now >= self.suspicion.grace_until
@@ -276,7 +308,7 @@ impl Replica {
                 (now, None, Default::default(), Default::default());
             None
         };
-        let suspected_until = cause.map_or(0, |_| self.find_next_candidate_view());
+        let suspected_until = cause.map_or(0, |cause| self.find_next_candidate_view(cause));
         if std::mem::replace(&mut self.suspicion.cause, cause) != cause {
             tracing::debug!(view = self.voter.get_view(), ?cause, "suspicion changed");
         }
@@ -295,7 +327,8 @@ impl Replica {
     }
 
     fn is_unfit_to_lead(&self, member: ReplicaId) -> bool {
-        (self.governance.get_demoted() | self.governance.get_disconnected()).contains(member)
+        (self.governance.get_demoted() | self.governance.get_disconnected() | self.complaints.convicted)
+            .contains(member)
             || self.get_peer(member).is_hostile
     }
 
@@ -350,7 +383,8 @@ impl Replica {
             let accuser = &mut state.accusers[member.to_index()];
             accuser.accusing_since =
                 accuser.accusing_since.or(Some(now)).filter(|_| accusing.contains(member));
-            if accuser.accusing_since.is_some_and(|since| now - since >= JOIN_DELAY) {
+            let is_corroborated = self.lane_watch.overdue_lanes.contains(member);
+            if accuser.accusing_since.is_some_and(|since| is_corroborated || now - since >= JOIN_DELAY) {
                 persistent.insert(member);
             }
         }
@@ -364,6 +398,8 @@ impl Replica {
                 || state.dispute_budget.try_consume(now, DISPUTE_INTERVAL_MS));
         if is_honored {
             state.joined_until = now + JOIN_DELAY;
+            state.is_join_corroborated = persistent.len() >= self.membership.thresholds.one_honest
+                || !(persistent & self.lane_watch.overdue_lanes).is_empty();
             for member in
                 persistent.iter().filter(|_| persistent.len() < self.membership.thresholds.one_honest)
             {
@@ -375,25 +411,37 @@ impl Replica {
         is_honored || persistent.len() >= self.membership.thresholds.one_honest
     }
 
-    /// Returns the next view whose leader is responsive, caught up, and not known to be slow or hostile.
-    fn find_next_candidate_view(&self) -> u64 {
+    /// Returns the next view whose leader is caught up, votes in time, and is not known to be slow or hostile.
+    ///
+    /// Neighbors in the leader order tend to share an operator or a site. Unless the leader has shut down or is
+    /// merely disputed, the search therefore starts `f` entries later, beyond any run of colluders.
+    fn find_next_candidate_view(&self, cause: Cause) -> u64 {
         let (now, view, height) = (self.now.instant, self.voter.get_view(), self.ledger.get_head().height);
-        let avoided: MemberSet = self
-            .suspicion
-            .slow_leaders
-            .iter()
-            .rev()
-            .take(self.membership.thresholds.max_faulty)
-            .map(|entry| entry.0)
-            .collect();
+        let (state, leader, thresholds) = (&self.suspicion, self.get_leader(), self.membership.thresholds);
+        let replaced = state.replaced_leaders.iter().rev().take(thresholds.max_faulty);
+        let avoided: MemberSet = replaced.map(|entry| entry.0).chain([leader]).collect();
+        let timely_voters = self.get_timely_voters();
         let is_candidate = |member: ReplicaId| {
-            let peer = self.get_peer(member);
-            let is_available = peer.is_responsive(now)
-                && peer.position.is_voter
-                && peer.position.height.saturating_add(64) >= height;
+            let position = self.get_peer(member).position;
+            let is_available = timely_voters.contains(member)
+                && position.is_voter
+                && position.height.saturating_add(64) >= height;
             (member == self.id || is_available) && !self.is_unfit_to_lead(member) && !avoided.contains(member)
         };
-        let mut views = (1..=self.membership.epoch.leader_order.len() as u64).map(|step| view + step);
+        let is_failure = match cause {
+            Cause::Silent => {
+                (self.get_peer(leader).link.is_some() && self.get_peer(leader).position.is_voter)
+                    || self.is_unfit_to_lead(leader)
+                    || state
+                        .replaced_leaders
+                        .back()
+                        .is_some_and(|entry| now - entry.1 < REPEATED_FAILURE_INTERVAL)
+            }
+            Cause::Joined => state.is_join_corroborated,
+            _ => true,
+        };
+        let first_view = view + if is_failure { thresholds.max_faulty as u64 } else { 1 };
+        let mut views = first_view..first_view + self.membership.epoch.leader_order.len() as u64;
         views.find(|&view| is_candidate(self.membership.get_leader(view))).unwrap_or(view + 1)
     }
 }

@@ -26,6 +26,7 @@ impl Replica {
         {
             self.compare_votes(signer, signer, [stored, vote]);
         }
+        self.answer_conflicting_prepare(signer, vote);
     }
 
     pub(super) fn publish_vote(&mut self, vote: Vote) {
@@ -36,15 +37,19 @@ impl Replica {
     pub(super) fn handle_proposal(&mut self, peer: ReplicaId, proposal: Arc<Proposal>) -> Verdict {
         let (view, height) = (self.voter.get_view(), proposal.header.height);
         let is_expected = self.is_current_member(peer, proposal.header.epoch)
-            && (peer, proposal.view) == (self.get_leader(), view)
+            && proposal.view == view
+            && (peer == self.get_leader() || self.is_proposal_relay(peer))
             && self.is_height_in_window(height)
             && !self.get_peer(peer).is_hostile;
         if !is_expected {
             return Ok(());
         }
-        if height > self.pipeline.end.height {
+        if peer == self.get_leader() && height > self.pipeline.end.height {
             let interval = self.get_block_interval();
             self.own_lanes.cadence.observe_proposal(self.now.instant, proposal.header.timestamp_ms, interval);
+        }
+        if peer != self.get_leader() {
+            self.record_relayed_proposal(peer, height);
         }
         self.accept_proposal(proposal)
     }
@@ -79,6 +84,7 @@ impl Replica {
             };
             self.record_vote_statement(leader, block.epoch, block.view, vote);
             self.insert_vote(leader, vote, true);
+            self.relay_proposal(&proposal);
         }
         self.store_proposal(proposal);
         Ok(())

@@ -132,8 +132,7 @@ impl Adversary {
             }
         }
         if let (Some(status), Some(link)) = (outgoing.get_status_mut(), self.context.links.get_mut(&peer)) {
-            let (position, lane_credits) = (status.position, status.lane_credits.clone());
-            link.status = Status { position, lane_credits, ..Status::default() };
+            link.status = Status { votes: Vec::new(), adverts: Vec::new(), ..status.clone() };
         }
         match &outgoing.frame {
             // All peers share the encoding of an unchanged batch.

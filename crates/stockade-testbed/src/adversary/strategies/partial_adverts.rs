@@ -29,6 +29,8 @@ pub(super) struct PartialAdverts {
     delay_ms: Option<u32>,
     /// Colluders do not advertise each other's lanes to the targets, so that no vote can rest on their adverts.
     hides_adverts: bool,
+    /// Leaves requests for the colluders' batches to the replica, or to the `withholding` strategy.
+    answers_requests: bool,
     /// Defaults to 40.
     messages_per_s: Option<u32>,
     /// Defaults to 512.
@@ -70,7 +72,9 @@ impl Strategy for PartialAdverts {
         else {
             return true;
         };
-        let is_ignored = context.colluders.contains(lane.get_owner()) && !context.colluders.contains(peer);
+        let is_ignored = !self.answers_requests
+            && context.colluders.contains(lane.get_owner())
+            && !context.colluders.contains(peer);
         self.ignored_request_count += u64::from(is_ignored);
         !is_ignored
     }

@@ -79,6 +79,7 @@ impl Strategy for RequestFlood {
                 self.busiest_tips.iter().map(|tip| tip.lane).filter(|&lane| lane != LaneId::main_of(peer));
             status.lane_credits.extend(lanes.map(|lane| (lane, u64::MAX)));
             status.lane_credits.truncate(MAX_LANE_CREDITS);
+            status.requests_proposals = true;
             // A relay sends only what the requester has not advertised.
             status.adverts.retain(|advert| self.busiest_tips.iter().all(|tip| tip.lane.0 != advert.slot));
         }

@@ -64,6 +64,9 @@ impl Strategy for SlowLeader {
             // Prepare votes would tell the target early that it lacks a proposal.
             status.votes.retain(|vote| vote.phase == Phase::Commit);
         }
+        if matches!(outgoing.frame, Frame::Proposal(_)) && context.get_leader() != context.id {
+            return false;
+        }
         let is_affected = context.get_leader() == context.id
             && (self.mode == Mode::Silent || matches!(outgoing.frame, Frame::Proposal(_)));
         if is_affected {

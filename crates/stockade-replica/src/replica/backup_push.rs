@@ -1,0 +1,144 @@
+//! The leader sends a batch that it holds to each member that has not advertised it in time.
+//!
+//! Rationale: a voter that a lane skipped would notice only from the proposal, and its fetch costs a round trip. The
+//! leader notices at the same time from the missing advert, and its push costs a one-way delay. Pushes are on only
+//! while members lack batches, so an all-honest group without loss pays nothing.
+//! Invariant: each pair of lane and receiver has its own byte budget, so colluders cannot spend that of an honest pair.
+//! Memory: one entry per pair, and one per batch of the last [`MAX_ADVERT_TIMEOUT`].
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use stockade_gossip::TokenBucket;
+use stockade_types::{Batch, Channel, Instant, LaneId, MAX_MEMBERS, ReplicaId};
+
+use super::Replica;
+use crate::wire::Frame;
+
+/// Covers the receiver's wait for a sync and for a datagram.
+const ADVERT_SLACK: Duration = Duration::from_millis(18);
+const MAX_ADVERT_TIMEOUT: Duration = Duration::from_millis(500);
+const PAIR_BYTES_PER_S: u64 = 8_000;
+const PAIR_BURST_BYTES: u64 = 128_000;
+
+#[derive(Debug)]
+struct Pair {
+    budget: TokenBucket,
+    sent_sequence: u64,
+    /// After a missing advert the lane's next batches are pushed at once, until the receiver has found relays.
+    eager_until: Instant,
+}
+
+#[derive(Debug)]
+pub(super) struct BackupPush {
+    /// The batches that arrived recently, oldest first.
+    arrivals: VecDeque<(Instant, LaneId, u64)>,
+    expired_count: usize,
+    /// Per member: the number of arrivals, expired ones included, whose advert was checked.
+    checked_counts: [usize; MAX_MEMBERS],
+    /// The number of arrivals, expired ones included, that were offered to the eager pairs.
+    eager_count: usize,
+    pairs: BTreeMap<(LaneId, ReplicaId), Pair>,
+}
+
+impl Default for BackupPush {
+    fn default() -> Self {
+        Self {
+            arrivals: VecDeque::new(),
+            expired_count: 0,
+            checked_counts: [0; MAX_MEMBERS],
+            eager_count: 0,
+            pairs: BTreeMap::new(),
+        }
+    }
+}
+
+impl BackupPush {
+    /// Returns the arrival with this number, or the oldest one that has not expired, and its number.
+    fn get_arrival(&self, number: usize) -> Option<(usize, (Instant, LaneId, u64))> {
+        let number = number.max(self.expired_count);
+        Some((number, *self.arrivals.get(number - self.expired_count)?))
+    }
+}
+
+impl Replica {
+    pub(super) fn record_batch_arrival(&mut self, batch: &Batch) {
+        let (now, lane) = (self.now.instant, batch.header.lane);
+        if now < self.prompt_adverts_until
+            && self.get_leader() == self.id
+            && lane.get_owner() != self.id
+            && !self.lane_watch.is_certified_lane(now, lane)
+        {
+            self.backup_push.arrivals.push_back((now, lane, batch.header.sequence));
+        }
+    }
+
+    pub(super) fn push_unadvertised_batches(&mut self) {
+        let now = self.now.instant;
+        if self.backup_push.arrivals.is_empty() {
+            return;
+        }
+        while let Some((number, (_, lane, _))) = self.backup_push.get_arrival(self.backup_push.eager_count) {
+            self.backup_push.eager_count = number + 1;
+            let pairs = self.backup_push.pairs.range((lane, ReplicaId::from_index(0))..);
+            let eager = pairs.take_while(|(key, _)| key.0 == lane).filter(|(_, pair)| now < pair.eager_until);
+            for peer in eager.map(|(key, _)| key.1).collect::<Vec<_>>() {
+                self.push_lane(lane, peer);
+            }
+        }
+        for peer in self.select_members(|peer| peer.is_responsive(now) && !peer.is_hostile).iter() {
+            let round_trip = self.get_peer(peer).round_trip;
+            let timeout = round_trip / 2 + ADVERT_SLACK + self.timing.noise;
+            while let Some((number, (arrived_at, lane, sequence))) =
+                self.backup_push.get_arrival(self.backup_push.checked_counts[peer.to_index()])
+            {
+                let final_tip = self.get_lane(lane).get_final_tip();
+                if peer != lane.get_owner()
+                    && self.get_peer(peer).get_advertised_sequence(&final_tip) < sequence
+                {
+                    if !self.is_due(arrived_at + timeout) {
+                        break;
+                    }
+                    if let Some(pair) = self.push_lane(lane, peer).filter(|pair| now >= pair.eager_until) {
+                        pair.eager_until = now + 4 * round_trip;
+                    }
+                }
+                self.backup_push.checked_counts[peer.to_index()] = number + 1;
+            }
+        }
+        let state = &mut self.backup_push;
+        while state.arrivals.pop_front_if(|arrival| now - arrival.0 > MAX_ADVERT_TIMEOUT).is_some() {
+            state.expired_count += 1;
+        }
+    }
+
+    /// Sends `peer` the batches of `lane` that it has not advertised. Returns their pair if there was any.
+    fn push_lane(&mut self, lane_id: LaneId, peer_id: ReplicaId) -> Option<&mut Pair> {
+        let (now, peer, lane) =
+            (self.now.instant, &self.peers[peer_id.to_index()], &self.lanes[lane_id.to_index()]);
+        // A status that names this replica as the leader is the standing request.
+        let is_requested = peer.link.as_ref()?.status_serial > 0
+            && peer.position.epoch == self.membership.epoch.number
+            && self.membership.get_leader(peer.position.view) == self.id;
+        let pair = self.backup_push.pairs.entry((lane_id, peer_id)).or_insert_with(|| Pair {
+            budget: TokenBucket::new(PAIR_BYTES_PER_S, PAIR_BURST_BYTES),
+            sent_sequence: 0,
+            eager_until: now,
+        });
+        let known_sequence = pair.sent_sequence.max(peer.get_advertised_sequence(&lane.get_final_tip()));
+        let batches: Vec<_> = (lane.get_chain_after(known_sequence))
+            .take_while(|batch| is_requested && pair.budget.try_consume(now, batch.charge_bytes))
+            .cloned()
+            .collect();
+        pair.sent_sequence = batches.last()?.header.sequence;
+        for batch in batches {
+            if !self.verify_relayed_batch(&batch) {
+                return None;
+            }
+            self.send_frame(peer_id, Channel::Protected, Frame::Batch(batch.encoding.clone()).encode());
+        }
+        self.backup_push.pairs.get_mut(&(lane_id, peer_id))
+    }
+}
