@@ -32,6 +32,7 @@ const THROTTLE_DURATION: Duration = Duration::from_secs(600);
 pub(crate) enum Notification {
     Storage(StorageEvent),
     History(HistoryResponse),
+    Damage(Vec<stockade_replica::DamagedBlock>),
     Service(ServiceNotification),
     Stop(Result<(), NodeError>),
 }
@@ -113,6 +114,7 @@ impl<P: Protocol> Driver<P> {
                         notification,
                         (&mut self.protocol, &self.writer, &self.api),
                     ),
+                    Notification::Damage(blocks) => self.protocol.handle_input(now, Input::Damage(blocks)),
                     Notification::Stop(result) => return result,
                 }
             }
@@ -203,6 +205,10 @@ impl<P: Protocol> Driver<P> {
                 self.transport.send_frame(peer, channel, frame);
             }
             Output::Service(output) => self.service.execute_output(output, &self.writer),
+            Output::Repair(repaired) => {
+                tracing::info!(height = repaired.block.header.height, "repaired a damaged block");
+                self.writer.repair_block(repaired.block, repaired.batches);
+            }
             Output::Append(record) => self.writer.append(record),
             Output::Sync { token, signing_state } => self.writer.sync(token, signing_state),
             Output::ServeHistory { peer, request_id, request } => {

@@ -57,6 +57,7 @@
 
 mod api;
 mod config;
+mod damage_monitor;
 mod driver;
 mod handle;
 mod history_server;

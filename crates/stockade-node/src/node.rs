@@ -114,6 +114,7 @@ pub fn run_wrapped_service<P: Protocol>(
     let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
     let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
+    let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
     let transport = Transport::bind(TransportConfig {
         local_id: config.replica,
         secret_key: key.to_seed(),

@@ -51,6 +51,8 @@ pub enum Input {
     },
     /// While `true`, the replica replies busy and grants no lane credit. The driver sets it when disk space is low.
     SpaceLow(bool),
+    /// Replaces the list of stored blocks that cannot be read.
+    Damage(Vec<crate::DamagedBlock>),
     Service(ServiceInput),
 }
 
@@ -76,6 +78,8 @@ pub enum Output {
         request_id: u64,
         request: HistoryRequest,
     },
+    /// Replaces a block that [`Input::Damage`] listed.
+    Repair(crate::RepairedBlock),
     /// The next final block. It follows the append of its [`LogRecord::Final`].
     Deliver(Arc<DeliveredBlock>),
     /// The epoch chain of the delivered log; emitted at start and before the delivery of each closing block.

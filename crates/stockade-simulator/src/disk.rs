@@ -3,7 +3,11 @@
 //! Invariant: a power loss keeps everything up to the last completed sync and an arbitrary prefix of the rest. A
 //! signing state becomes durable only after the records that were appended before it.
 
-use std::{collections::HashMap, ops::Range, sync::Arc};
+use std::{
+    collections::{BTreeSet, HashMap},
+    ops::Range,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use stockade_types::{
@@ -24,6 +28,8 @@ pub struct Disk {
     synced_record_count: usize,
     /// The durable signing state.
     pub signing_state: Option<SigningState>,
+    /// Heights that were reported to the replica as damaged and are not repaired yet. They stay readable.
+    pub damaged_heights: BTreeSet<u64>,
     pending_sync: Option<PendingSync>,
     final_blocks: Vec<Arc<FinalBlock>>,
     /// Each batch with the index of its first record. Never iterated.

@@ -6,8 +6,13 @@
 use std::{hash::Hash, time::Duration};
 
 use bytes::Bytes;
-use stockade_replica::{Input, Output, Protocol, Replica, ReplicaConfig, build_history_response};
-use stockade_types::{Channel, EpochChain, Instant, Member, MemberSet, Now, PublicKey, ReplicaId, SecretKey};
+use stockade_replica::{
+    Input, Output, Protocol, RepairedBlock, Replica, ReplicaConfig, build_history_response,
+};
+use stockade_types::{
+    Channel, EpochChain, FinalBlock, HistoryReader, Instant, Member, MemberSet, Now, PublicKey, ReplicaId,
+    SecretKey,
+};
 
 use crate::{
     Disk, Envelope, HostId, Invariant, Simulation, Violation,
@@ -195,6 +200,21 @@ impl Simulation {
         match output {
             Output::Send { peer, channel, frame } => self.send_frame(host, peer, channel, frame)?,
             Output::Service(_) => {}
+            Output::Repair(RepairedBlock { block, batches }) => {
+                let stored = self.hosts[host].disk.read_final_block(block.header.height);
+                let is_equal = stored.is_some_and(|stored| {
+                    *stored
+                        == FinalBlock { certificate: stored.certificate.clone(), ..FinalBlock::clone(&block) }
+                        && batches.iter().map(|batch| batch.to_tip()).eq(stored.batches.iter().copied())
+                });
+                let height = block.header.height;
+                require!(
+                    is_equal || !self.hosts[host].is_honest,
+                    Agreement,
+                    "host {host} repaired height {height} with a different block"
+                );
+                self.hosts[host].disk.damaged_heights.remove(&height);
+            }
             Output::Append(record) => self.hosts[host].disk.append_record(record),
             Output::Sync { token, signing_state } => {
                 let is_started = self.hosts[host].disk.start_sync(token, signing_state);

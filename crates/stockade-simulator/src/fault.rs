@@ -5,10 +5,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use stockade_consensus::Phase;
 use stockade_replica::{
-    Input,
+    DamagedBlock, Input,
     wire::{Control, Frame},
 };
-use stockade_types::{MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{HistoryReader, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use crate::{Disk, HostId, MembershipChange, Simulation, Violation};
 
@@ -34,6 +34,8 @@ pub enum Fault {
         host: HostId,
         is_exposed: bool,
     },
+    /// Reports the newest blocks of the host as damaged, so that it fetches replacements.
+    ReportDamage(HostId),
     SetSpaceLow {
         host: HostId,
         is_low: bool,
@@ -147,6 +149,16 @@ impl Simulation {
                     self.replace_disk(host, backup);
                     self.hosts[host].is_honest &= is_exposed;
                 }
+            }
+            Fault::ReportDamage(host) => {
+                let disk = &mut self.hosts[host].disk;
+                disk.damaged_heights = (1..=disk.get_height()).rev().take(20).collect();
+                let describe_damage = |&height: &u64| DamagedBlock {
+                    height,
+                    summary_digest: disk.read_final_block(height + 1).map(|child| child.summary.previous),
+                };
+                let blocks = disk.damaged_heights.iter().map(describe_damage).collect();
+                self.push_input(host, Input::Damage(blocks));
             }
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
             Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,

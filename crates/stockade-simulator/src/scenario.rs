@@ -301,6 +301,7 @@ impl Scenario {
             _ => {
                 let [fault, undo] = [true, false].map(|is_low| Fault::SetSpaceLow { host, is_low });
                 self.add_interval(time, duration, fault, undo);
+                self.add_interval(time, duration, Fault::ReportDamage(host), Fault::ReportDamage(host));
             }
         }
     }

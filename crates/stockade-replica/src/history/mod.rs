@@ -16,6 +16,7 @@ mod chunks;
 mod claims;
 mod encoding;
 mod headers;
+mod repair;
 mod serving;
 #[cfg(test)]
 mod tests;
@@ -28,8 +29,11 @@ use stockade_types::{
     Batch, BlockHeader, Certificate, Digest, EpochChain, HistoryRequest, LaneTip, ReplicaId,
 };
 
-pub use self::serving::build_history_response;
 use self::{chunks::ChunkWindow, claims::HeightClaims, headers::HeaderWindow};
+pub use self::{
+    repair::{BlockRepair, DamagedBlock, RepairedBlock},
+    serving::build_history_response,
+};
 
 /// A verified final block with all of its data.
 #[derive(Debug)]

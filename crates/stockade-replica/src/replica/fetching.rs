@@ -33,6 +33,7 @@ type Need = (Artifact, FetchSpec);
 #[derive(Default)]
 pub(super) struct FetchState {
     pub history: HistorySync,
+    pub repair: crate::BlockRepair,
     /// The highest height that any peer claims, and that `f + 1` peers claim.
     highest_claim: u64,
     honest_claim: u64,
@@ -99,6 +100,10 @@ impl Replica {
             self.collect_batch_needs(&mut needs);
         }
         needs.extend(self.collect_service_needs());
+        self.outputs
+            .extend(std::iter::from_fn(|| self.fetching.repair.poll_block()).map(crate::Output::Repair));
+        let repair_needs = self.fetching.repair.get_needs(self.now.instant, self.peer_set);
+        needs.extend(repair_needs.into_iter().map(|(request, spec)| (Artifact::History(request), spec)));
         self.fetcher.set_needs(self.now.instant, needs);
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
             tracing::debug!(%peer, ?artifact, "requested an artifact");
@@ -286,7 +291,10 @@ impl Replica {
                 }
             }
             (Artifact::History(request), Some(body)) => {
-                self.fetching.history.handle_response(get_history_position!(self), request, body)
+                let (now, epochs) = (self.now.instant, &self.config.epochs);
+                self.fetching.repair.handle_response(now, epochs, peer, request, &body).unwrap_or_else(|| {
+                    self.fetching.history.handle_response(get_history_position!(self), request, body)
+                })
             }
         };
         self.fetcher.record_outcome(self.now.instant, peer, request_id, outcome);

@@ -232,6 +232,7 @@ impl Protocol for Replica {
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
             Input::Synced { token } => self.handle_synced(token),
+            Input::Damage(blocks) => self.fetching.repair.set_damaged_blocks(&blocks),
             Input::Service(input) => self.handle_service_input(input),
             Input::SpaceLow(is_low) => self.own_lanes.is_space_low = is_low,
         }

@@ -151,3 +151,16 @@ fn retry_gets_the_same_index_after_a_restart_from_a_checkpoint() -> TestResult {
     }
     Ok(())
 }
+
+#[test]
+fn damaged_blocks_are_repaired_while_one_member_is_down() -> TestResult {
+    let mut config = Config::new(4, 0);
+    config.load.messages_per_s = 50.0;
+    let mut simulation = start_group(config)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.apply_fault(Fault::Crash(3))?;
+    simulation.apply_fault(Fault::ReportDamage(1))?;
+    assert!(simulation.get_disk(1).damaged_heights.len() > 10);
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_disk(1).damaged_heights.is_empty())?;
+    simulation.verify_recovery().map(drop)
+}

@@ -6,4 +6,5 @@ mod faults;
 mod harness;
 mod membership;
 mod messages;
+mod recovery;
 mod setup;

@@ -2,4 +2,5 @@
 
 mod fixture;
 mod network;
+mod repair;
 mod verification;

@@ -1,0 +1,241 @@
+//! Fetches and verifies replacements for damaged blocks of the stored history.
+//!
+//! Invariants:
+//! - A replacement's summary is proven by a certificate or by the stored successor. The summary proves the header
+//!   and the message ids, and the header's cut proves the batches.
+//! - No digest covers where a lane's range starts, or which of two copies of a message was delivered. `f + 1`
+//!   members must therefore return the same record, which fixes locations, expiries, records and the batch list.
+//!
+//! Memory: [`MAX_JOBS`] final blocks, and [`MAX_FETCHED_BYTES`] of batches or those of one larger block.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_gossip::{FetchSpec, Outcome, Urgency};
+use stockade_types::{
+    Batch, Certificate, Digest, Epoch, EpochChain, FinalBlock, HistoryRequest, Instant, LaneTip,
+    MAX_BATCH_BODY_BYTES, MemberSet, MerkleTree, ReceiptError, ReplicaId,
+};
+
+use super::encoding::{split_batch, split_entry_prefix};
+
+const MAX_JOBS: usize = 16;
+const MAX_FETCHED_BYTES: u64 = 8 << 20;
+/// A job without progress for this long gives way to other heights, and is retried after them.
+const JOB_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPECTED_RECORD_BYTES: u64 = 16 << 10;
+
+/// A final height whose record or batches cannot be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DamagedBlock {
+    pub height: u64,
+    /// `summary.previous` of the stored block at `height + 1`, if that block is readable.
+    pub summary_digest: Option<Digest>,
+}
+
+/// A verified copy of a damaged block.
+#[derive(Clone, Debug)]
+pub struct RepairedBlock {
+    pub block: Arc<FinalBlock>,
+    /// Parallel to `block.batches`.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+#[derive(Debug, Default)]
+struct Job {
+    progressed_at: Instant,
+    summary_digest: Option<Digest>,
+    certificate: Option<Arc<Certificate>>,
+    /// The digest of each member's record, without its certificate.
+    record_digests: BTreeMap<ReplicaId, Digest>,
+    /// The record that `f + 1` members returned.
+    block: Option<FinalBlock>,
+    /// The verified batches, by index in the cut.
+    entries: BTreeMap<u16, Vec<Arc<Batch>>>,
+}
+
+#[derive(Debug, Default)]
+pub struct BlockRepair {
+    /// Summary digests by height. Storage bounds the count.
+    damaged_blocks: BTreeMap<u64, Option<Digest>>,
+    jobs: BTreeMap<u64, Job>,
+    /// Jobs start in descending order, because a block proves its parent. The next one is below this height.
+    started_height: u64,
+}
+
+fn get_entry_tips(block: &FinalBlock, entry_index: u16) -> impl Iterator<Item = &LaneTip> {
+    let lane = block.header.cut.get(usize::from(entry_index)).map(|tip| tip.lane);
+    block.batches.iter().filter(move |tip| Some(tip.lane) == lane)
+}
+
+/// Returns an upper bound on the size of an entry's first batch plus the charges of the others.
+fn estimate_entry_bytes(block: &FinalBlock, entry_index: u16) -> u64 {
+    let mut offsets = get_entry_tips(block, entry_index).map(|tip| tip.offset);
+    let first_offset = offsets.next().unwrap_or(0);
+    offsets.last().unwrap_or(0).saturating_sub(first_offset) + first_offset.min(MAX_BATCH_BODY_BYTES as u64)
+}
+
+/// Checks everything in `block` that its summary determines.
+fn is_consistent(block: &FinalBlock, height: u64) -> bool {
+    let FinalBlock { header, summary, .. } = block;
+    let ids = block.messages.iter().map(|message| message.id).collect();
+    let last_tips = block.batches.chunk_by(|left, right| left.lane == right.lane).filter_map(<[_]>::last);
+    (header.height, summary.height, summary.block) == (height, height, header.compute_digest())
+        && (summary.message_count as usize, summary.root)
+            == (block.messages.len(), MerkleTree::from_leaves(ids).get_root())
+        && last_tips.eq(&header.cut)
+        && header.next_epoch == block.next_epoch.as_ref().map(Epoch::compute_digest)
+        && (header.next_epoch.is_none() || block.certificate.is_some())
+}
+
+impl Job {
+    fn accept_record(&mut self, epochs: &EpochChain, peer: ReplicaId, height: u64, body: &[u8]) -> Outcome {
+        let block = borsh::from_slice::<FinalBlock>(body).ok().filter(|block| is_consistent(block, height));
+        let Some(mut block) = block else { return Outcome::Invalid };
+        let summary_digest = block.summary.compute_digest();
+        if self.summary_digest.is_some_and(|expected| expected != summary_digest) {
+            return Outcome::Invalid;
+        }
+        if let Some(certificate) = block.certificate.take().filter(|_| self.certificate.is_none()) {
+            if (certificate.summary, certificate.block.digest) != (summary_digest, block.summary.block) {
+                return Outcome::Invalid;
+            }
+            match epochs.verify_certificate(&certificate) {
+                Ok(()) => (self.summary_digest, self.certificate) = (Some(summary_digest), Some(certificate)),
+                Err(ReceiptError::UnknownEpoch { .. }) => return Outcome::Missing,
+                Err(_) => return Outcome::Invalid,
+            }
+        }
+        let digest = Digest::of_value("stockade/repaired-record", &block);
+        self.record_digests.insert(peer, digest);
+        let membership = epochs.get_newest();
+        let agreeing = (self.record_digests.iter())
+            .filter(|&(&member, &other)| other == digest && membership.members.contains(member));
+        if self.block.is_none() && agreeing.count() >= membership.thresholds.one_honest {
+            self.block = Some(block);
+        }
+        Outcome::Delivered
+    }
+
+    fn accept_entry(&mut self, entry_index: u16, mut body: Bytes) -> Option<()> {
+        let block = self.block.as_ref()?;
+        let expected_prefix =
+            ((block.header.height, entry_index), get_entry_tips(block, entry_index).count() as u32);
+        split_entry_prefix(&mut body).filter(|&prefix| prefix == expected_prefix)?;
+        let decode_next = |tip: &LaneTip| {
+            let batch = Batch::decode(block.header.group_id, split_batch(&mut body)?).ok()?;
+            (batch.to_tip() == *tip).then(|| Arc::new(batch))
+        };
+        let batches = get_entry_tips(block, entry_index).map(decode_next).collect::<Option<_>>()?;
+        body.is_empty().then(|| _ = self.entries.insert(entry_index, batches))
+    }
+
+    fn is_complete(&self) -> bool {
+        self.block.as_ref().is_some_and(|block| {
+            self.entries.len() == block.header.cut.len()
+                && self.summary_digest == Some(block.summary.compute_digest())
+        })
+    }
+}
+
+impl BlockRepair {
+    /// Replaces the list of damaged blocks.
+    pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
+        self.damaged_blocks = blocks.iter().map(|block| (block.height, block.summary_digest)).collect();
+        self.jobs.retain(|height, job| {
+            let summary_digest = self.damaged_blocks.get(height);
+            job.summary_digest = job.summary_digest.or(summary_digest.copied().flatten());
+            summary_digest.is_some()
+        });
+    }
+
+    /// Returns the requests that should be in flight. No peer has advertised an old block, so all are fallbacks.
+    pub fn get_needs(&mut self, now: Instant, peers: MemberSet) -> Vec<(HistoryRequest, FetchSpec)> {
+        self.jobs.retain(|_, job| now - job.progressed_at < JOB_TIMEOUT);
+        let (lower, upper) = (
+            self.damaged_blocks.range(..self.started_height),
+            self.damaged_blocks.range(self.started_height..),
+        );
+        for (&height, &summary_digest) in lower.rev().chain(upper.rev()) {
+            if self.jobs.len() >= MAX_JOBS {
+                break;
+            }
+            self.jobs.entry(height).or_insert_with(|| {
+                self.started_height = height;
+                Job { progressed_at: now, summary_digest, ..Job::default() }
+            });
+        }
+        let create_spec = |fallback, expected_bytes| FetchSpec {
+            holders: MemberSet::EMPTY,
+            fallback,
+            urgency: Urgency::Background,
+            expected_bytes,
+        };
+        let (mut needs, mut fetched_bytes) = (Vec::new(), 0);
+        // Jobs that already hold batches come first, so that all held batches count toward the bound.
+        let mut jobs: Vec<_> = self.jobs.iter().rev().collect();
+        jobs.sort_by_key(|(_, job)| job.entries.is_empty());
+        for (&height, job) in jobs {
+            let Some(block) = &job.block else {
+                let unasked = peers - job.record_digests.keys().copied().collect();
+                needs.push((
+                    HistoryRequest::FinalBlock { height },
+                    create_spec(unasked, EXPECTED_RECORD_BYTES),
+                ));
+                continue;
+            };
+            if fetched_bytes >= MAX_FETCHED_BYTES {
+                continue;
+            }
+            // One request per entry, so that holders with different damage complement each other.
+            for first_entry in 0..block.header.cut.len() as u16 {
+                let entry_bytes = estimate_entry_bytes(block, first_entry);
+                fetched_bytes += entry_bytes;
+                if !job.entries.contains_key(&first_entry) {
+                    let request = HistoryRequest::Batches { height, first_entry, entry_count: 1 };
+                    needs.push((request, create_spec(peers, entry_bytes)));
+                }
+            }
+        }
+        needs
+    }
+
+    /// Verifies the body of a response. Returns `None` if `request` belongs to no repair.
+    pub fn handle_response(
+        &mut self,
+        now: Instant,
+        epochs: &EpochChain,
+        peer: ReplicaId,
+        request: HistoryRequest,
+        body: &Bytes,
+    ) -> Option<Outcome> {
+        let (job, outcome) = match request {
+            HistoryRequest::FinalBlock { height } => {
+                let job = self.jobs.get_mut(&height)?;
+                let outcome = job.accept_record(epochs, peer, height, body);
+                (job, outcome)
+            }
+            HistoryRequest::Batches { height, first_entry, entry_count: 1 } => {
+                let job = self.jobs.get_mut(&height).filter(|job| job.block.is_some())?;
+                let outcome = job.accept_entry(first_entry, body.clone());
+                (job, outcome.map_or(Outcome::Invalid, |()| Outcome::Delivered))
+            }
+            _ => return None,
+        };
+        if outcome == Outcome::Delivered {
+            job.progressed_at = now;
+        }
+        Some(outcome)
+    }
+
+    /// Returns a completely verified block, and forgets its damage.
+    pub fn poll_block(&mut self) -> Option<RepairedBlock> {
+        let (height, job) = self.jobs.extract_if(.., |_, job| job.is_complete()).next()?;
+        let block = FinalBlock { certificate: job.certificate, ..job.block? };
+        self.damaged_blocks.remove(&height);
+        if let Some(parent) = self.jobs.get_mut(&height.saturating_sub(1)) {
+            parent.summary_digest = Some(block.summary.previous);
+        }
+        Some(RepairedBlock { block: Arc::new(block), batches: job.entries.into_values().flatten().collect() })
+    }
+}

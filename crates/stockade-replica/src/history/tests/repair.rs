@@ -1,0 +1,99 @@
+//! Repair of damaged blocks with hostile holders.
+
+use bytes::Bytes;
+use stockade_gossip::Outcome;
+use stockade_types::*;
+
+use super::fixture::{History, MAX_FRAME_BYTES};
+use crate::{BlockRepair, DamagedBlock, RepairedBlock};
+
+struct Fixture {
+    history: History,
+    repair: BlockRepair,
+    height: u64,
+}
+
+impl Fixture {
+    /// Block 1 has no certificate, and block 2 has one.
+    fn new(height: u64) -> Self {
+        let mut history = History::new(4);
+        history.append_blocks(2, 2, 100, 2);
+        let mut repair = BlockRepair::default();
+        repair.set_damaged_blocks(&[DamagedBlock { height, summary_digest: None }]);
+        repair.get_needs(Instant(0), history.group.epochs.get_newest().members);
+        Self { history, repair, height }
+    }
+
+    fn get_block(&self) -> FinalBlock {
+        FinalBlock::clone(&self.history.blocks[self.height as usize - 1].0)
+    }
+
+    fn respond(&mut self, peer: usize, request: HistoryRequest, body: Bytes) -> Outcome {
+        let (epochs, peer) = (&self.history.group.epochs, ReplicaId::from_index(peer));
+        self.repair.handle_response(Instant(0), epochs, peer, request, &body).unwrap()
+    }
+
+    fn send_record(&mut self, peer: usize, edit: impl FnOnce(&mut FinalBlock)) -> Outcome {
+        let mut block = self.get_block();
+        edit(&mut block);
+        self.respond(peer, HistoryRequest::FinalBlock { height: self.height }, encode(&block).into())
+    }
+
+    /// Answers each request for batches with a corrupt body, and then with the correct one.
+    fn fetch_batches(&mut self) -> Option<RepairedBlock> {
+        for (request, _) in self.repair.get_needs(Instant(0), MemberSet::EMPTY) {
+            if matches!(request, HistoryRequest::Batches { .. }) {
+                let body = self.history.serve_request(request, MAX_FRAME_BYTES).unwrap();
+                let mut corrupt_body = body.to_vec();
+                *corrupt_body.last_mut().unwrap() ^= 1;
+                assert_eq!(self.respond(1, request, corrupt_body.into()), Outcome::Invalid);
+                assert_eq!(self.respond(2, request, body), Outcome::Delivered);
+            }
+        }
+        self.repair.poll_block()
+    }
+}
+
+#[test]
+fn hostile_holder_cannot_change_any_part_of_a_repaired_block() {
+    let edits: [fn(&mut FinalBlock); 8] = [
+        |block| block.header.timestamp_ms += 1,
+        |block| block.summary.first_index += 1,
+        |block| block.certificate = None,
+        |block| std::sync::Arc::make_mut(block.certificate.as_mut().unwrap()).signatures.truncate(1),
+        |block| _ = block.batches.remove(0),
+        |block| _ = block.batches.pop(),
+        |block| block.records.push((ReplicaId::from_index(1), Bytes::from_static(b"record"))),
+        |block| {
+            let message =
+                DeliveredMessage { id: Digest::ZERO, expires_at_ms: 0, batch_index: 0, entry_index: 0 };
+            block.messages.push(message)
+        },
+    ];
+    for (edit_index, edit) in edits.into_iter().enumerate() {
+        let mut fixture = Fixture::new(2);
+        for _ in 0..3 {
+            fixture.send_record(1, edit);
+        }
+        assert!(fixture.fetch_batches().is_none(), "edit_index={edit_index}");
+        for peer in [2, 3] {
+            assert_eq!(fixture.send_record(peer, |_| {}), Outcome::Delivered);
+        }
+        let repaired = fixture.fetch_batches().unwrap();
+        assert_eq!(*repaired.block, fixture.get_block(), "edit_index={edit_index}");
+        assert!(repaired.batches.iter().map(|batch| &batch.encoding).eq(&fixture.history.blocks[1].1));
+    }
+}
+
+#[test]
+fn block_without_a_certificate_waits_for_its_successor() {
+    let mut fixture = Fixture::new(1);
+    for peer in [2, 3] {
+        fixture.send_record(peer, |_| {});
+    }
+    assert!(fixture.fetch_batches().is_none());
+    let summary_digest = Some(fixture.get_block().summary.compute_digest());
+    fixture.repair.set_damaged_blocks(&[DamagedBlock { height: 1, summary_digest }]);
+    assert_eq!(fixture.send_record(1, |block| block.summary.first_index += 1), Outcome::Invalid);
+    assert_eq!(*fixture.repair.poll_block().unwrap().block, fixture.get_block());
+}
