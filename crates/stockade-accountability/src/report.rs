@@ -1,9 +1,11 @@
 //! Read-only views of the governance state for the API and the command line.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use stockade_types::{
     ChangeProposal, Class, Complaint, ComplaintStatement, Digest, EpochChain, Evidence, EvidenceDocument,
-    ReplicaId, Signature, Thresholds,
+    Reason, ReplicaId, Signature, Thresholds,
 };
 
 use crate::Governance;
@@ -21,6 +23,23 @@ pub enum MemberState {
 pub struct MemberStatus {
     pub replica: ReplicaId,
     pub state: MemberState,
+}
+
+/// The open complaints of one class about one member, without their signatures.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ComplaintTally {
+    pub accused: ReplicaId,
+    pub class: Class,
+    pub accusers: Vec<ReplicaId>,
+    pub reasons: BTreeSet<Reason>,
+}
+
+/// A conviction or a current demotion, without its evidence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SanctionSummary {
+    pub replica: ReplicaId,
+    pub class: Class,
+    pub reason: String,
 }
 
 /// The reply to `GET /v1/evidence`.
@@ -110,6 +129,28 @@ impl Governance {
     pub fn get_member_states(&self) -> Vec<MemberStatus> {
         let replicas = (self.members | self.removed).iter();
         replicas.map(|replica| MemberStatus { replica, state: self.get_member_state(replica) }).collect()
+    }
+
+    pub fn list_complaint_tallies(&self) -> Vec<ComplaintTally> {
+        let tallies = self.sanctions.tallies.iter().map(|(&(accused, class), tally)| ComplaintTally {
+            accused,
+            class,
+            accusers: tally.keys().copied().collect(),
+            reasons: tally.values().map(|complaint| complaint.statement.reason).collect(),
+        });
+        tallies.collect()
+    }
+
+    pub fn list_sanctions(&self) -> Vec<SanctionSummary> {
+        let convictions = self.sanctions.convictions.values().map(|conviction| &conviction.evidence);
+        let demotions = self.sanctions.demotions.iter().filter(|entry| self.get_demoted().contains(*entry.0));
+        let summaries =
+            convictions.chain(demotions.map(|entry| &entry.1.evidence)).map(|evidence| SanctionSummary {
+                replica: evidence.get_accused(),
+                class: evidence.get_class(),
+                reason: evidence.get_reason_name().into(),
+            });
+        summaries.collect()
     }
 
     /// Builds the report. Each document contains the epoch proofs that it needs, taken from `epochs`.

@@ -30,6 +30,9 @@ pub struct NodeConfig {
     pub group_file: PathBuf,
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
+    /// The Unix socket for `stockade drain`.
+    #[serde(default = "get_default_admin_socket")]
+    pub admin_socket: PathBuf,
     /// UDP. Peers connect to the `peer_address` of the group file, which may differ.
     pub peer_listen_address: SocketAddr,
     /// TCP. Clients connect to the `api_address` of the group file, which may differ.
@@ -54,6 +57,10 @@ pub struct NodeConfig {
     pub service: ServiceConfig,
     #[serde(default, skip_serializing_if = "is_default")]
     pub snapshots: SnapshotConfig,
+}
+
+fn get_default_admin_socket() -> PathBuf {
+    "admin.sock".into()
 }
 
 fn get_default_api_thread_count() -> NonZeroUsize {
@@ -136,6 +143,7 @@ impl NodeConfig {
             group_file: "../group.toml".into(),
             key_file: "replica.key".into(),
             data_directory: "data".into(),
+            admin_socket: get_default_admin_socket(),
             peer_listen_address,
             api_listen_address,
             api_thread_count: get_default_api_thread_count(),
@@ -174,7 +182,9 @@ impl NodeConfig {
 
     pub fn resolve_paths(mut self, config_path: &Path) -> Self {
         let directory = config_path.parent().unwrap_or(Path::new(""));
-        for path in [&mut self.group_file, &mut self.key_file, &mut self.data_directory] {
+        for path in
+            [&mut self.group_file, &mut self.key_file, &mut self.data_directory, &mut self.admin_socket]
+        {
             *path = directory.join(&*path);
         }
         self.api.resolve_paths(directory);

@@ -23,6 +23,8 @@ use crate::{
 };
 
 const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
+/// A drain waits for snapshots.
+const DRAINING_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(30);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
 const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A peer is read at the base quota for this long after its last offence.
@@ -34,6 +36,7 @@ pub(crate) enum Notification {
     History(HistoryResponse),
     Damage(Vec<stockade_replica::DamagedBlock>),
     Service(ServiceNotification),
+    Drain(bool),
     Stop(Result<(), NodeError>),
 }
 
@@ -115,6 +118,10 @@ impl<P: Protocol> Driver<P> {
                         (&mut self.protocol, &self.writer, &self.api),
                     ),
                     Notification::Damage(blocks) => self.protocol.handle_input(now, Input::Damage(blocks)),
+                    Notification::Drain(is_draining) => {
+                        self.protocol.handle_input(now, Input::Drain(is_draining));
+                        self.publish_snapshot(now);
+                    }
                     Notification::Stop(result) => return result,
                 }
             }
@@ -266,10 +273,13 @@ impl<P: Protocol> Driver<P> {
             governance: self.protocol.get_governance().clone(),
             links: self.state.peers.iter().filter_map(get_link).collect(),
             is_space_low: self.state.is_space_low,
+            peer_bytes_per_s: self.api.get_snapshot().peer_bytes_per_s,
             service: self.service.refresh_status(now, &mut self.protocol),
         };
         self.state.status_log.log_changes(now, &snapshot);
+        let interval =
+            if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };
         self.api.set_snapshot(snapshot);
-        self.state.snapshot_deadline = now.instant + SNAPSHOT_INTERVAL;
+        self.state.snapshot_deadline = now.instant + interval;
     }
 }

@@ -39,6 +39,8 @@ pub struct NodeSnapshot {
     /// Transport counters of each peer.
     pub links: Vec<(ReplicaId, PeerStats)>,
     pub is_space_low: bool,
+    /// The configured quota of each peer.
+    pub peer_bytes_per_s: u64,
     pub service: crate::ServiceStatus,
 }
 
@@ -215,6 +217,10 @@ impl DriverHandle {
     /// Returns whether the API is more than [`MAX_QUEUED_EVENT_BYTES`] behind.
     pub fn is_event_queue_full(&self) -> bool {
         lock(&self.0.events).size_bytes > MAX_QUEUED_EVENT_BYTES
+    }
+
+    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
+        lock(&self.0.snapshot).clone()
     }
 
     pub fn set_snapshot(&self, snapshot: NodeSnapshot) {

@@ -55,6 +55,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod admin;
 mod api;
 mod config;
 mod damage_monitor;
@@ -68,6 +69,7 @@ mod service;
 mod setup;
 mod status_log;
 
+pub use admin::{AdminRequest, DrainReport, call_admin_socket};
 pub use api::*;
 pub use config::*;
 pub use handle::*;

@@ -6,7 +6,7 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     path::PathBuf,
-    sync::{Arc, mpsc},
+    sync::{Arc, OnceLock, mpsc},
     time,
 };
 
@@ -17,7 +17,9 @@ use stockade_types::{EpochChainError, FORMAT_VERSION};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeSnapshot, ServeError, create_handles,
+    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, ServeError,
+    admin::{AdminSocket, drain_before_stop},
+    create_handles,
     driver::{Clock, Driver, DriverState, Notification, Notifier},
     generate_seed,
     history_server::HistoryServer,
@@ -47,6 +49,8 @@ pub enum NodeError {
     EpochConflict { data_directory: PathBuf, group_file: PathBuf, cause: EpochChainError },
     #[error("cannot listen on api_listen_address {address}: {cause}")]
     ApiListen { address: SocketAddr, cause: io::Error },
+    #[error("cannot listen on admin_socket {path}: {cause}")]
+    AdminListen { path: PathBuf, cause: io::Error },
     #[error("cannot start a thread or a signal handler: {0}")]
     Thread(#[from] io::Error),
     #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
@@ -57,7 +61,8 @@ pub enum NodeError {
     ApiPanic(tokio::task::JoinError),
 }
 
-/// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails.
+/// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails. SIGTERM drains
+/// the replica first.
 ///
 /// `wrap_replica` lets a program put its own [`Protocol`] around the started replica.
 pub fn run_node<P: Protocol>(
@@ -93,7 +98,8 @@ pub fn run_wrapped_service<P: Protocol>(
 
     let (sender, notifications) = mpsc::channel();
     let notifier = Notifier { sender, waker: Arc::default() };
-    let runtime = start_runtime(config, notifier.clone())?;
+    let started_node = Arc::new(OnceLock::new());
+    let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
     let storage_config = config.to_storage_config(key.get_public_key());
     let Storage { recovered, replay, writer, reader } = stockade_storage::open(&storage_config, {
         let notifier = notifier.clone();
@@ -111,6 +117,8 @@ pub fn run_wrapped_service<P: Protocol>(
 
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
+    let admin_socket = AdminSocket::bind(&config.admin_socket)
+        .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
     let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
@@ -142,10 +150,13 @@ pub fn run_wrapped_service<P: Protocol>(
         governance: protocol.get_governance().clone(),
         links: Vec::new(),
         is_space_low: false,
+        peer_bytes_per_s: config.peer_bytes_per_s,
         service: Default::default(),
     };
     let height = snapshot.status.height;
     let (node, events, api) = create_handles(snapshot, Some(waker));
+    started_node.get_or_init(|| node.clone());
+    admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
     let server = runtime.spawn(serve_api(listener, config.api.clone(), node, events, reader));
     runtime.spawn(async move {
         let result = match server.await {
@@ -171,7 +182,11 @@ pub fn run_wrapped_service<P: Protocol>(
 }
 
 /// Starts the API's threads and the signal handlers. A signal during start-up takes effect when that has finished.
-fn start_runtime(config: &NodeConfig, notifier: Notifier) -> io::Result<tokio::runtime::Runtime> {
+fn start_runtime(
+    config: &NodeConfig,
+    notifier: Notifier,
+    started_node: Arc<OnceLock<NodeHandle>>,
+) -> io::Result<tokio::runtime::Runtime> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.api_thread_count.get())
         .max_blocking_threads(MAX_READ_THREADS)
@@ -181,8 +196,12 @@ fn start_runtime(config: &NodeConfig, notifier: Notifier) -> io::Result<tokio::r
     let _context = runtime.enter();
     for kind in [SignalKind::terminate(), SignalKind::interrupt()] {
         let (mut signals, notifier) = (signal(kind)?, notifier.clone());
+        let started_node = started_node.clone();
         runtime.spawn(async move {
             signals.recv().await;
+            if let Some(node) = started_node.get().filter(|_| kind == SignalKind::terminate()) {
+                drain_before_stop(node, &notifier).await;
+            }
             notifier.send_notification(Notification::Stop(Ok(())));
         });
     }

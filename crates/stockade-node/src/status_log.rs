@@ -34,10 +34,12 @@ impl StatusLog {
         }
         self.next_comparison = now.instant + COMPARE_INTERVAL;
         let status = &snapshot.status;
-        let &ReplicaStatus { role, is_ready, epoch, view, leader, height, .. } = status;
+        let &ReplicaStatus { role, is_ready, is_draining, epoch, view, leader, height, .. } = status;
         let previous = self.compared.replace(status.clone());
-        if previous.as_ref().is_none_or(|previous| (previous.role, previous.is_ready) != (role, is_ready)) {
-            tracing::info!(?role, is_ready, height, "role changed");
+        if previous.as_ref().is_none_or(|previous| {
+            (previous.role, previous.is_ready, previous.is_draining) != (role, is_ready, is_draining)
+        }) {
+            tracing::info!(?role, is_ready, is_draining, height, "role changed");
         }
         if previous.is_none_or(|previous| (previous.epoch, previous.view) != (epoch, view)) {
             let member_count = snapshot.epochs.get_newest().members.len();

@@ -53,6 +53,8 @@ pub enum Input {
     SpaceLow(bool),
     /// Replaces the list of stored blocks that cannot be read.
     Damage(Vec<crate::DamagedBlock>),
+    /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
+    Drain(bool),
     Service(ServiceInput),
 }
 

@@ -17,8 +17,9 @@ pub enum Role {
 pub struct ReplicaStatus {
     pub replica: ReplicaId,
     pub role: Role,
-    /// Whether the replica is a caught-up voter with links to a quorum.
+    /// Whether the replica is a caught-up voter with links to a quorum, and is not draining.
     pub is_ready: bool,
+    pub is_draining: bool,
     pub epoch: u64,
     pub view: u64,
     pub leader: ReplicaId,
@@ -42,6 +43,11 @@ pub struct ReplicaStatus {
 pub struct PeerStatus {
     pub replica: ReplicaId,
     pub is_connected: bool,
+    /// The peer's own claim, like `is_draining`.
+    pub is_voter: bool,
+    pub is_draining: bool,
+    /// The peer did something that no correct member does.
+    pub has_violated_protocol: bool,
     /// Time since the peer's last status frame; `None` if it has sent none.
     pub silence_ms: Option<u64>,
     pub round_trip_ms: f64,
@@ -55,4 +61,28 @@ pub struct PeerStatus {
     pub stalled_request_count: u64,
     /// Requests to this peer that another holder was asked in addition for.
     pub hedged_request_count: u64,
+}
+
+/// Ten heartbeats.
+const MAX_SILENCE_MS: u64 = 1_000;
+/// About two seconds under load.
+const MAX_VOTE_LAG_BLOCKS: u64 = 100;
+
+impl PeerStatus {
+    pub fn is_silent(&self) -> bool {
+        !self.is_connected || self.silence_ms.is_none_or(|silence_ms| silence_ms > MAX_SILENCE_MS)
+    }
+
+    /// Returns whether the peer's votes currently arrive.
+    pub fn is_voting(&self) -> bool {
+        !self.is_silent() && self.is_voter && self.vote_lag_blocks <= MAX_VOTE_LAG_BLOCKS
+    }
+}
+
+impl ReplicaStatus {
+    /// Returns the members whose votes currently arrive, including the replica itself.
+    pub fn list_voters(&self) -> impl Iterator<Item = ReplicaId> {
+        let peers = self.peers.iter().filter(|peer| peer.is_voting()).map(|peer| peer.replica);
+        peers.chain((self.role == Role::Voter).then_some(self.replica))
+    }
 }

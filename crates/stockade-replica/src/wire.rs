@@ -26,6 +26,8 @@ pub struct Position {
     /// Height of the newest delivered block.
     pub height: u64,
     pub is_voter: bool,
+    /// The sender is about to stop, and asks not to lead.
+    pub is_draining: bool,
     /// Whether the sender has verified the start of `view`.
     pub has_anchor: bool,
     /// The sender has irrevocably voted to leave every view below this one.

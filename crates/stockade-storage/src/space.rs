@@ -20,6 +20,8 @@ pub struct DiskUsage {
     pub used_bytes: u64,
     /// Available space of the file system.
     pub free_bytes: u64,
+    /// What can still be written before space is low.
+    pub headroom_bytes: u64,
     pub is_space_low: bool,
 }
 
@@ -74,9 +76,12 @@ impl SpaceMonitor {
         let is_below = |available_bytes: u64, reserve_bytes: u64| {
             available_bytes < reserve_bytes.saturating_add(if was_low { reserve_bytes / 4 } else { 0 }).max(1)
         };
-        let is_space_low = is_below(free_bytes, reserve_bytes)
-            || is_below(max_disk_bytes.saturating_sub(used_bytes), reserve_bytes.min(max_disk_bytes / 4));
-        *usage = DiskUsage { used_bytes, free_bytes, is_space_low };
+        let (unused_bytes, limit_reserve_bytes) =
+            (max_disk_bytes.saturating_sub(used_bytes), reserve_bytes.min(max_disk_bytes / 4));
+        let is_space_low = is_below(free_bytes, reserve_bytes) || is_below(unused_bytes, limit_reserve_bytes);
+        let headroom_bytes =
+            free_bytes.saturating_sub(reserve_bytes).min(unused_bytes.saturating_sub(limit_reserve_bytes));
+        *usage = DiskUsage { used_bytes, free_bytes, headroom_bytes, is_space_low };
         if is_space_low != was_low {
             tracing::warn!(is_space_low, used_bytes, max_disk_bytes, free_bytes, "low-space signal changed");
             // Called under the lock, so that changes are reported in order.

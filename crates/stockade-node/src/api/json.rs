@@ -27,6 +27,7 @@ use super::{
     body::RequestBody,
     error::ApiError,
     history::{History, MAX_PAGE_BYTES, create_receipt},
+    monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT},
     queries::Lookup,
     quota::ClientQuota,
     submit::SavedMessage,
@@ -117,6 +118,10 @@ enum Route<'a> {
     Evidence,
     Proposals,
     Record,
+    Metrics,
+    Samples,
+    Page,
+    Script,
 }
 
 /// Returns the routes of `path` for GET and for POST.
@@ -124,6 +129,10 @@ fn find_routes(path: &str) -> [Option<Route<'_>>; 2] {
     let get_route = match path {
         "/v1/messages" => return [Some(Route::Read), Some(Route::Submit)],
         "/v1/records" => return [None, Some(Route::Record)],
+        "/" => Some(Route::Page),
+        "/status.js" => Some(Route::Script),
+        "/metrics" => Some(Route::Metrics),
+        "/v1/samples" => Some(Route::Samples),
         "/livez" => Some(Route::Liveness),
         "/readyz" => Some(Route::Readiness),
         "/v1/epochs" => Some(Route::Epochs),
@@ -144,6 +153,19 @@ fn create_response(status: StatusCode, mut json: String) -> Response<Body> {
     *response.status_mut() = status;
     response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
     response.headers_mut().insert(header::X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    response
+}
+
+fn create_route_response(route: Option<Route<'_>>, text: String) -> Response<Body> {
+    let mut response = create_response(StatusCode::OK, text);
+    let content_type = match route {
+        Some(Route::Metrics) => "application/openmetrics-text; version=1.0.0; charset=utf-8",
+        Some(Route::Page) => "text/html; charset=utf-8",
+        Some(Route::Script) => "text/javascript; charset=utf-8",
+        _ => return response,
+    };
+    response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static(content_type));
+    response.headers_mut().insert(header::CONTENT_SECURITY_POLICY, HeaderValue::from_static(PAGE_POLICY));
     response
 }
 
@@ -194,7 +216,7 @@ pub(super) async fn handle_request(
         }
     };
     match result {
-        Ok(json) => create_response(StatusCode::OK, json),
+        Ok(text) => create_route_response(route, text),
         Err(error) => {
             body.meter.release_received();
             if !head.headers.contains_key(header::EXPECT) {
@@ -302,6 +324,11 @@ async fn handle_route(
             })
         }
         Route::Status => return Ok(encode_json(&api.build_status())),
+        // The response adds the final line break, after which OpenMetrics allows nothing.
+        Route::Metrics => return Ok(api.encode_metrics().trim_end().into()),
+        Route::Samples => return client.unsent_bytes.check_room(0, 100).map(|()| api.encode_samples()),
+        Route::Page => return Ok(STATUS_PAGE.into()),
+        Route::Script => return Ok(STATUS_SCRIPT.into()),
         Route::Evidence => return api.encode_evidence(client).await,
         Route::Proposals => return Ok(encode_json(&api.build_proposals())),
         Route::Record => {

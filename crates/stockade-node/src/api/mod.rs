@@ -10,6 +10,7 @@ mod error;
 mod grpc;
 mod history;
 mod json;
+mod monitoring;
 mod queries;
 mod quota;
 mod result_stream;
@@ -57,6 +58,7 @@ struct Api {
     node: NodeHandle,
     quotas: quota::Quotas,
     waiters: Mutex<waiters::Waiters>,
+    samples: Mutex<monitoring::SampleLog>,
     history: Arc<history::History>,
     head: watch::Sender<Head>,
 }
@@ -84,6 +86,7 @@ pub async fn serve_api(
         group_id: node.get_snapshot().epochs.get_group_id(),
         quotas: quota::Quotas::new(&config),
         waiters: Mutex::default(),
+        samples: Mutex::default(),
         history: Arc::new(history::History::new(reader, node.clone())),
         head: watch::Sender::new(head),
         config,
@@ -98,6 +101,7 @@ pub async fn serve_api(
     };
     tokio::select! {
         () = api.handle_events(events, health) => Ok(()),
+        never = api.record_samples() => match never {},
         never = Arc::new(server).accept_connections(listener) => match never {},
     }
 }

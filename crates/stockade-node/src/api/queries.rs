@@ -7,16 +7,19 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::Serialize;
-use stockade_accountability::{EvidenceReport, MemberStatus, ProposalReport};
+use stockade_accountability::{
+    ComplaintTally, EvidenceReport, MemberStatus, ProposalReport, SanctionSummary,
+};
 use stockade_client::proto::ErrorCode;
 use stockade_replica::ReplicaStatus;
-use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, Thresholds, encode};
+use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, ReplicaId, Thresholds, encode};
 
 use super::{
     Api,
     error::ApiError,
     history::{History, Location, MAX_PAGE_BYTES},
     lock,
+    monitoring::LinkStatus,
     quota::ClientQuota,
 };
 
@@ -37,16 +40,22 @@ pub(super) struct StatusDocument {
     #[serde(flatten)]
     service: crate::ServiceStatus,
     pub group_id: Digest,
-    group_name: String,
-    members: Vec<MemberStatus>,
-    thresholds: Thresholds,
+    pub group_name: String,
+    pub members: Vec<MemberStatus>,
+    pub thresholds: Thresholds,
     /// The first index that is not pruned.
     first_index: u64,
-    disk_used_bytes: u64,
-    disk_free_bytes: u64,
-    is_space_low: bool,
-    damaged_block_count: usize,
-    version: &'static str,
+    pub disk_used_bytes: u64,
+    pub disk_free_bytes: u64,
+    pub is_space_low: bool,
+    pub damaged_block_count: usize,
+    pub version: &'static str,
+    /// The members whose votes arrive.
+    voters: Vec<ReplicaId>,
+    pub complaints: Vec<ComplaintTally>,
+    sanctions: Vec<SanctionSummary>,
+    links: Vec<LinkStatus>,
+    peer_bytes_per_s: u64,
 }
 
 impl Api {
@@ -147,6 +156,11 @@ impl Api {
             status.certified_height = status.certified_height.max(summary.height);
         }
         StatusDocument {
+            voters: status.list_voters().collect(),
+            complaints: snapshot.governance.list_complaint_tallies(),
+            sanctions: snapshot.governance.list_sanctions(),
+            links: snapshot.links.iter().map(LinkStatus::from_stats).collect(),
+            peer_bytes_per_s: snapshot.peer_bytes_per_s,
             status,
             group_id: self.group_id,
             group_name: membership.epoch.name.clone(),

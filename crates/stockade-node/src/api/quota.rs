@@ -16,7 +16,7 @@ use std::{
 use stockade_types::Digest;
 use tokio::sync::Semaphore;
 
-use super::{ApiConfig, error::ApiError, lock};
+use super::{ApiConfig, error::ApiError, lock, monitoring::RefusalCounts};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ClientKey {
@@ -109,6 +109,8 @@ pub(super) struct ClientQuota {
     pub unsent_bytes: Arc<Budget>,
     pub subscriptions: Arc<Budget>,
     pub reads: Arc<Semaphore>,
+    /// Shared by all clients.
+    pub refusals: Arc<RefusalCounts>,
 }
 
 pub(super) struct Quotas {
@@ -118,6 +120,7 @@ pub(super) struct Quotas {
     pub lane_bytes: Arc<Budget>,
     unsent_bytes: Arc<Budget>,
     subscriptions: Arc<Budget>,
+    pub refusals: Arc<RefusalCounts>,
     clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
 }
 
@@ -130,6 +133,7 @@ impl Quotas {
             lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
+            refusals: Arc::default(),
             clients: Mutex::default(),
         }
     }
@@ -162,6 +166,7 @@ impl Quotas {
                 config.client_max_subscriptions,
                 Some(&self.subscriptions),
             ),
+            refusals: self.refusals.clone(),
             reads: Arc::new(Semaphore::new(config.client_max_reads)),
         });
         clients.insert(key, Arc::downgrade(&client));

@@ -17,6 +17,7 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     error::ApiError,
+    monitoring::LatencyRecorder,
     quota::{Charge, ClientKey, ClientQuota},
 };
 
@@ -39,6 +40,9 @@ impl Session {
     }
 
     pub fn send_reply(&self, reply: Reply) {
+        if let Reply::Refused { tags, error } = &reply {
+            self.client.refusals.add_refusals(error.code, tags.len());
+        }
         // A client that has disconnected needs no reply.
         let _ = self.replies.send(reply);
     }
@@ -151,6 +155,7 @@ pub(super) struct Waiters {
     uncertified: Vec<UncertifiedBlock>,
     active_clients: HashMap<ClientKey, Instant>,
     pub next_serial: u64,
+    pub latencies: LatencyRecorder,
     /// Of the newest delivered block.
     pub summary: Option<DeliverySummary>,
 }
@@ -226,7 +231,10 @@ impl Waiters {
                 break;
             }
             let Some((first, others)) = self.by_id.remove(&message.id) else { continue };
-            for Waiter { session, tag, .. } in std::iter::once(first).chain(others) {
+            for Waiter { session, tag, deadline: waiter_deadline, .. } in std::iter::once(first).chain(others)
+            {
+                // Both deadlines are one timeout after their event.
+                self.latencies.record_latency(deadline - waiter_deadline);
                 sessions
                     .entry(Arc::as_ptr(&session).addr())
                     .or_insert((session, Vec::new()))

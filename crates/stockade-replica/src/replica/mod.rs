@@ -7,6 +7,7 @@ mod admission;
 mod backup_push;
 mod complaints;
 mod dissemination;
+mod drain;
 mod durability;
 mod fetching;
 mod finality;
@@ -85,6 +86,7 @@ pub struct Replica {
 
     role: Role,
     is_ready: bool,
+    is_draining: bool,
     voter: Voter,
     votes: VoteTable,
     blocks: BlockStore,
@@ -234,6 +236,7 @@ impl Protocol for Replica {
             Input::Synced { token } => self.handle_synced(token),
             Input::Damage(blocks) => self.fetching.repair.set_damaged_blocks(&blocks),
             Input::Service(input) => self.handle_service_input(input),
+            Input::Drain(is_draining) => self.set_draining(is_draining),
             Input::SpaceLow(is_low) => self.own_lanes.is_space_low = is_low,
         }
     }
@@ -291,6 +294,9 @@ impl Protocol for Replica {
             PeerStatus {
                 replica,
                 is_connected: peer.link.is_some(),
+                is_voter: peer.position.is_voter,
+                is_draining: peer.position.is_draining,
+                has_violated_protocol: peer.is_hostile,
                 silence_ms: peer.heard_at.map(|heard_at| (now.instant - heard_at).as_millis() as u64),
                 round_trip_ms: peer.round_trip.as_secs_f64() * 1e3,
                 height: peer.position.height,
@@ -305,6 +311,7 @@ impl Protocol for Replica {
             replica: self.id,
             role: self.role,
             is_ready: self.is_ready,
+            is_draining: self.is_draining,
             epoch: self.membership.epoch.number,
             view: self.voter.get_view(),
             leader: self.get_leader(),

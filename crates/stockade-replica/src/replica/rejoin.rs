@@ -204,6 +204,7 @@ impl Replica {
             .len()
             + 1;
         self.is_ready = self.role == Role::Voter
+            && !self.is_draining
             && voter_count >= membership.thresholds.quorum
             && self.get_group_height() <= self.ledger.get_head().height + MAX_READY_LAG_BLOCKS;
     }

@@ -102,6 +102,7 @@ impl Replica {
             reporter: Reporter::default(),
             role: Role::Recovering,
             is_ready: false,
+            is_draining: false,
             voter: Voter::new(
                 group_id,
                 config.key.clone(),

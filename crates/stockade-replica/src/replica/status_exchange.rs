@@ -26,7 +26,7 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 68 + 13 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 69 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
@@ -38,6 +38,7 @@ impl Replica {
             view: if is_live { self.voter.get_view() } else { 0 },
             height: self.ledger.get_head().height,
             is_voter: self.role == Role::Voter,
+            is_draining: self.is_draining,
             has_anchor: self.voter.get_anchor(self.get_final_block()).is_some(),
             next_view: self.views.published_next_view,
             suspected_until: self.suspicion.suspected_until,

@@ -44,6 +44,7 @@ const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) enum Cause {
     Silent,
     Demoted,
+    Draining,
     NoProgress,
     SlowTurnaround,
     SlowCommits,
@@ -57,6 +58,7 @@ impl fmt::Display for Cause {
         formatter.write_str(match self {
             Self::Silent => "the leader is silent or is not a voter",
             Self::Demoted => "the leader is demoted or has misbehaved",
+            Self::Draining => "the leader is draining",
             Self::NoProgress => "no block was certified within the timeout",
             Self::SlowTurnaround => "the leader proposes this replica's batches late",
             Self::SlowCommits => "this replica's batches become final late",
@@ -350,6 +352,8 @@ impl Replica {
             Some(Cause::Silent)
         } else if self.is_unfit_to_lead(leader) {
             Some(Cause::Demoted)
+        } else if self.find_handover_view().is_some() {
+            Some(Cause::Draining)
         } else if state.turnaround.is_exceeded(now, allowed.map(|delays| delays.0), &TURNAROUND_LIMIT) {
             Some(Cause::SlowTurnaround)
         } else if now
@@ -416,18 +420,8 @@ impl Replica {
     /// Neighbors in the leader order tend to share an operator or a site. Unless the leader has shut down or is
     /// merely disputed, the search therefore starts `f` entries later, beyond any run of colluders.
     fn find_next_candidate_view(&self, cause: Cause) -> u64 {
-        let (now, view, height) = (self.now.instant, self.voter.get_view(), self.ledger.get_head().height);
+        let (now, view) = (self.now.instant, self.voter.get_view());
         let (state, leader, thresholds) = (&self.suspicion, self.get_leader(), self.membership.thresholds);
-        let replaced = state.replaced_leaders.iter().rev().take(thresholds.max_faulty);
-        let avoided: MemberSet = replaced.map(|entry| entry.0).chain([leader]).collect();
-        let timely_voters = self.get_timely_voters();
-        let is_candidate = |member: ReplicaId| {
-            let position = self.get_peer(member).position;
-            let is_available = timely_voters.contains(member)
-                && position.is_voter
-                && position.height.saturating_add(64) >= height;
-            (member == self.id || is_available) && !self.is_unfit_to_lead(member) && !avoided.contains(member)
-        };
         let is_failure = match cause {
             Cause::Silent => {
                 (self.get_peer(leader).link.is_some() && self.get_peer(leader).position.is_voter)
@@ -441,7 +435,26 @@ impl Replica {
             _ => true,
         };
         let first_view = view + if is_failure { thresholds.max_faulty as u64 } else { 1 };
-        let mut views = first_view..first_view + self.membership.epoch.leader_order.len() as u64;
-        views.find(|&view| is_candidate(self.membership.get_leader(view))).unwrap_or(view + 1)
+        let views = first_view..first_view + self.membership.epoch.leader_order.len() as u64;
+        self.find_handover_view().or_else(|| self.find_candidate_view(views)).unwrap_or(view + 1)
+    }
+
+    pub(super) fn find_candidate_view(&self, mut views: impl Iterator<Item = u64>) -> Option<u64> {
+        let (state, leader, thresholds) = (&self.suspicion, self.get_leader(), self.membership.thresholds);
+        let height = self.ledger.get_head().height;
+        let replaced = state.replaced_leaders.iter().rev().take(thresholds.max_faulty);
+        let avoided: MemberSet = replaced.map(|entry| entry.0).chain([leader]).collect();
+        let timely_voters = self.get_timely_voters();
+        let is_candidate = |member: ReplicaId| {
+            let position = self.get_peer(member).position;
+            let is_available = timely_voters.contains(member)
+                && position.is_voter
+                && position.height.saturating_add(64) >= height;
+            (member == self.id || is_available) && !self.is_unfit_to_lead(member) && !avoided.contains(member)
+        };
+        views.find(|&view| {
+            let member = self.membership.get_leader(view);
+            is_candidate(member) && !self.is_member_draining(member)
+        })
     }
 }

@@ -50,6 +50,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         replica: REPLICA,
         role: Role::Voter,
         is_ready,
+        is_draining: false,
         epoch: 0,
         view: 0,
         leader: REPLICA,
@@ -69,6 +70,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         governance,
         links: Vec::new(),
         is_space_low: false,
+        peer_bytes_per_s: 1,
         service: Default::default(),
     }
 }

@@ -1,0 +1,210 @@
+//! `GET /metrics`, in the OpenMetrics text format.
+//!
+//! Invariant: label values come from fixed sets, the member list or the group's name, so no client or peer can add
+//! a series. Each series has the labels `group` and `replica`.
+
+use std::fmt;
+
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, NoLabelSet, text},
+    metrics::MetricType::{self, Counter, Gauge},
+    registry::Registry,
+};
+use stockade_accountability::MemberState;
+use stockade_client::proto::ErrorCode;
+use stockade_replica::{PeerStatus, Role};
+use stockade_transport::PeerStats;
+use stockade_types::Class;
+
+use crate::api::{Api, lock, queries::StatusDocument};
+
+const REFUSAL_CODES: [ErrorCode; 7] = [
+    ErrorCode::Busy,
+    ErrorCode::Unavailable,
+    ErrorCode::Invalid,
+    ErrorCode::TooLarge,
+    ErrorCode::Expired,
+    ErrorCode::Pruned,
+    ErrorCode::OutcomeUnknown,
+];
+const MEMBER_STATES: [(MemberState, &str); 4] = [
+    (MemberState::Active, "active"),
+    (MemberState::Demoted, "demoted"),
+    (MemberState::Disconnected, "disconnected"),
+    (MemberState::Removed, "removed"),
+];
+
+type Labels = Vec<(&'static str, String)>;
+/// The type, the name (without `_total`), the help text and the function that reads the value.
+type Definition<T> = (MetricType, &'static str, &'static str, fn(&T) -> f64);
+
+#[rustfmt::skip]
+const STATUS_METRICS: &[Definition<StatusDocument>] = &[
+    (Gauge, "stockade_ready", "1 if the replica admits messages.", |d| d.status.is_ready.into()),
+    (Gauge, "stockade_voter", "1 if the replica votes.", |d| (d.status.role == Role::Voter).into()),
+    (Gauge, "stockade_draining", "1 if the replica is draining.", |d| d.status.is_draining.into()),
+    (Gauge, "stockade_epoch", "Current epoch.", |d| d.status.epoch as f64),
+    (Gauge, "stockade_view", "Current view; it restarts with each epoch.", |d| d.status.view as f64),
+    (Gauge, "stockade_leader", "Replica id of the leader.", |d| d.status.leader.to_index() as f64),
+    (Gauge, "stockade_leader_suspected", "1 if the replica suspects the leader.", |d| d.status.suspicion.is_some().into()),
+    (Gauge, "stockade_height", "Height of the newest delivered block.", |d| d.status.height as f64),
+    (Gauge, "stockade_lag_blocks", "Certified blocks that are not delivered yet.", |d| d.status.certified_height.saturating_sub(d.status.height) as f64),
+    (Gauge, "stockade_block_timestamp_seconds", "Unix time of the newest delivered block.", |d| d.status.block_timestamp_ms as f64 / 1e3),
+    (Gauge, "stockade_members", "Members of the current epoch.", |d| d.thresholds.member_count as f64),
+    (Gauge, "stockade_complaint_threshold", "Accusers that a sanction needs.", |d| d.thresholds.complaint as f64),
+    (Gauge, "stockade_spare_votes", "Votes that arrive beyond the quorum.", |d| d.status.list_voters().count() as f64 - d.thresholds.quorum as f64),
+    (Counter, "stockade_saved_messages", "Messages in the group's log.", |d| d.status.message_count as f64),
+    (Gauge, "stockade_unordered_bytes", "Admitted bytes that are not ordered yet.", |d| d.status.unordered_bytes as f64),
+    (Gauge, "stockade_disk_used_bytes", "Size of the log and its indexes.", |d| d.disk_used_bytes as f64),
+    (Gauge, "stockade_disk_free_bytes", "Available space of the file system.", |d| d.disk_free_bytes as f64),
+    (Gauge, "stockade_disk_space_low", "1 if the replica replies busy for lack of disk space.", |d| d.is_space_low.into()),
+    (Gauge, "stockade_damaged_blocks", "Stored blocks that failed their checksum.", |d| d.damaged_block_count as f64),
+];
+
+#[rustfmt::skip]
+const PEER_METRICS: &[Definition<PeerStatus>] = &[
+    (Gauge, "stockade_peer_voting", "1 if the peer's votes arrive.", |peer| peer.is_voting().into()),
+    (Gauge, "stockade_peer_violated_protocol", "1 if the peer did something that no correct member does.", |peer| peer.has_violated_protocol.into()),
+    (Gauge, "stockade_peer_round_trip_seconds", "Round-trip time of the link.", |peer| peer.round_trip_ms / 1e3),
+    (Gauge, "stockade_peer_vote_lag_blocks", "Blocks since the peer's last commit vote.", |peer| peer.vote_lag_blocks as f64),
+    (Counter, "stockade_peer_rejected_frames", "Frames that were beyond credit, unrequested or malformed.", |peer| peer.rejected_frame_count as f64),
+    (Counter, "stockade_peer_requests", "Fetch requests to the peer.", |peer| peer.request_count as f64),
+    (Counter, "stockade_peer_stalled_requests", "Requests that the peer did not answer in time.", |peer| peer.stalled_request_count as f64),
+    (Counter, "stockade_peer_hedged_requests", "Requests for which another holder was asked too.", |peer| peer.hedged_request_count as f64),
+];
+
+#[rustfmt::skip]
+const LINK_METRICS: &[Definition<PeerStats>] = &[
+    (Counter, "stockade_peer_sent_bytes", "UDP payload sent to the peer.", |link| link.sent_bytes as f64),
+    (Counter, "stockade_peer_received_bytes", "UDP payload read from the peer.", |link| link.received_bytes as f64),
+    (Counter, "stockade_peer_quota_drops", "Packets and frames of the peer that a quota dropped.", |link| link.quota_drops as f64),
+    (Counter, "stockade_peer_read_pauses", "Times that the peer exhausted its byte or packet quota.", |link| link.read_pauses as f64),
+];
+
+#[derive(Debug)]
+struct Family {
+    kind: MetricType,
+    name: &'static str,
+    help: &'static str,
+    series: Vec<(Labels, f64)>,
+}
+
+/// The values of one scrape.
+#[derive(Debug, Default)]
+struct Scrape {
+    families: Vec<Family>,
+    latency_histogram: (f64, Vec<(f64, u64)>),
+}
+
+impl Scrape {
+    fn add_family(
+        &mut self,
+        (kind, name, help): (MetricType, &'static str, &'static str),
+        series: impl IntoIterator<Item = (Labels, f64)>,
+    ) {
+        self.families.push(Family { kind, name, help, series: series.into_iter().collect() });
+    }
+
+    fn add_definitions<T>(&mut self, definitions: &[Definition<T>], sources: &[(Labels, &T)]) {
+        for &(kind, name, help, read_value) in definitions {
+            let series = sources.iter().map(|(labels, source)| (labels.clone(), read_value(source)));
+            self.add_family((kind, name, help), series);
+        }
+    }
+
+    fn add_accountability(&mut self, document: &StatusDocument) {
+        let states = document.members.iter().flat_map(|member| {
+            let names = MEMBER_STATES.iter().filter(|entry| entry.0 == member.state);
+            names.map(|entry| (vec![("member", member.replica.to_string()), ("state", entry.1.into())], 1.0))
+        });
+        self.add_family((Gauge, "stockade_member_state", "1 for the current state of each member."), states);
+        let tallies = document.complaints.iter().map(|tally| {
+            let class = if tally.class == Class::Statistical { "statistical" } else { "blamable" };
+            (
+                vec![("member", tally.accused.to_string()), ("class", class.into())],
+                tally.accusers.len() as f64,
+            )
+        });
+        self.add_family(
+            (Gauge, "stockade_member_complaints", "Members with an open complaint about it."),
+            tallies,
+        );
+    }
+
+    fn add_process(&mut self) {
+        let Ok(stat) = procfs::process::Process::myself().and_then(|process| process.stat()) else { return };
+        let cpu_s = (stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64;
+        let rss_bytes = (stat.rss * procfs::page_size()) as f64;
+        self.add_family((Counter, "process_cpu_seconds", "User and system CPU time."), [(vec![], cpu_s)]);
+        self.add_family(
+            (Gauge, "process_resident_memory_bytes", "Resident set size."),
+            [(vec![], rss_bytes)],
+        );
+    }
+}
+
+impl Collector for Scrape {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        for family in &self.families {
+            let mut family_encoder =
+                encoder.encode_descriptor(family.name, family.help, None, family.kind)?;
+            for (labels, value) in &family.series {
+                let mut series_encoder = family_encoder.encode_family(labels)?;
+                match family.kind {
+                    Counter => series_encoder.encode_counter::<NoLabelSet, _, u64>(value, None)?,
+                    _ => series_encoder.encode_gauge(value)?,
+                }
+            }
+        }
+        let (sum_s, buckets) = &self.latency_histogram;
+        let help = "Time from the arrival of a message at this replica to its delivery.";
+        encoder
+            .encode_descriptor("stockade_save_latency_seconds", help, None, MetricType::Histogram)?
+            .encode_histogram::<NoLabelSet>(*sum_s, buckets.iter().map(|bucket| bucket.1).sum(), buckets, None)
+    }
+}
+
+impl Api {
+    pub fn encode_metrics(&self) -> String {
+        let (document, snapshot) = (self.build_status(), self.node.get_snapshot());
+        let (latency_histogram, time_until_full_s) = {
+            let samples = lock(&self.samples);
+            (samples.get_latency_histogram(), samples.estimate_time_until_full_s())
+        };
+        let mut scrape = Scrape { latency_histogram, ..Scrape::default() };
+        let identity = vec![("version", document.version.into()), ("group_id", self.group_id.to_string())];
+        scrape.add_family((Gauge, "stockade_build_info", "Always 1."), [(identity, 1.0)]);
+        scrape.add_definitions(STATUS_METRICS, &[(vec![], &document)]);
+        let peers = document.status.peers.iter().map(|peer| (vec![("peer", peer.replica.to_string())], peer));
+        scrape.add_definitions(PEER_METRICS, &peers.collect::<Vec<_>>());
+        let links = snapshot.links.iter().map(|(peer, link)| (vec![("peer", peer.to_string())], link));
+        scrape.add_definitions(LINK_METRICS, &links.collect::<Vec<_>>());
+        scrape.add_accountability(&document);
+        scrape.add_process();
+        let refusals = REFUSAL_CODES.map(|code| {
+            (vec![("code", code.get_name().into())], self.quotas.refusals.get_count(code) as f64)
+        });
+        scrape.add_family((Counter, "stockade_refused_messages", "Submissions that got an error."), refusals);
+        scrape.add_family(
+            (Gauge, "stockade_api_connections", "Open client connections."),
+            [(vec![], self.quotas.connections.get_used() as f64)],
+        );
+        scrape.add_family(
+            (
+                Gauge,
+                "stockade_disk_time_until_full_seconds",
+                "Time until disk space is low, at the recent rate.",
+            ),
+            [(vec![], time_until_full_s)],
+        );
+
+        let labels = [("group", document.group_name), ("replica", document.status.replica.to_string())];
+        let mut registry =
+            Registry::with_labels(labels.into_iter().map(|(name, value)| (name.into(), value.into())));
+        registry.register_collector(Box::new(scrape));
+        let mut output = String::new();
+        text::encode(&mut output, &registry).expect("writing to a string cannot fail");
+        output
+    }
+}

@@ -1,0 +1,153 @@
+// Renders the status page. Values reach the document only as text nodes and numeric attributes.
+"use strict";
+
+const REFRESH_INTERVAL_MS = 2000;
+const PLOT = { left: 56, right: 592, top: 8, bottom: 166 };
+let previous = null;
+
+function createElement(tag, text, className = "") {
+  return Object.assign(document.createElement(tag), { textContent: text, className });
+}
+
+function createParent(tag, children) {
+  const parent = document.createElement(tag);
+  parent.append(...children);
+  return parent;
+}
+
+function createShape(tag, attributes, text = "") {
+  const shape = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => shape.setAttribute(name, value));
+  shape.textContent = text;
+  return shape;
+}
+
+function replaceContent(id, children) {
+  document.getElementById(id).replaceChildren(...children);
+}
+
+function formatNumber(value) {
+  return Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) : "–";
+}
+
+function drawChart(id, samples, keys) {
+  if (samples.length === 0) return;
+  const peak = Math.max(4, ...samples.flatMap((sample) => keys.map((key) => sample[key] ?? 0)));
+  const magnitude = 10 ** Math.floor(Math.log10(peak / 4));
+  const step = magnitude * [1, 1.5, 2, 3, 5, 10].find((factor) => 4 * factor * magnitude >= peak);
+  const endMs = samples.at(-1).unix_ms;
+  const spanMs = Math.max(30000, endMs - samples[0].unix_ms);
+  const toX = (timeMs) => PLOT.right - ((endMs - timeMs) / spanMs) * (PLOT.right - PLOT.left);
+  const toY = (value) => PLOT.bottom - (value / (4 * step)) * (PLOT.bottom - PLOT.top);
+  const grid = [0, 1, 2, 3, 4].map((index) => index * step).flatMap((value) => [
+    createShape("line", { x1: PLOT.left, x2: PLOT.right, y1: toY(value), y2: toY(value) }),
+    createShape("text", { x: PLOT.left - 6, y: toY(value) + 4, "text-anchor": "end" }, formatNumber(value)),
+  ]);
+  const times = ["end", "middle", "start"].map((anchor, index) => {
+    const timeMs = endMs - (index * spanMs) / 2;
+    const label = `${new Date(timeMs).toISOString().slice(11, 19)} UTC`;
+    return createShape("text", { x: toX(timeMs), y: PLOT.bottom + 18, "text-anchor": anchor }, label);
+  });
+  const lines = keys.map((key, keyIndex) => {
+    const segments = samples.map((sample, index) => sample[key] === null ? ""
+      : `${(samples[index - 1]?.[key] ?? null) === null ? "M" : "L"}${toX(sample.unix_ms)} ${toY(sample[key])}h0`);
+    return createShape("path", { d: segments.join(""), class: ["first", "second"][keyIndex] });
+  });
+  replaceContent(id, [...grid, ...times, ...lines]);
+}
+
+function findEntry(entries, replica) {
+  return entries?.find((entry) => entry.replica === replica);
+}
+
+function describeVotes(status, replica) {
+  if (replica === status.replica) return [status.is_draining ? "draining" : status.role, ""];
+  const peer = findEntry(status.peers, replica);
+  if (!peer) return ["–", ""];
+  if (!peer.is_connected) return ["no link", "bad"];
+  if (!status.voters.includes(replica)) return ["missing", "bad"];
+  return peer.is_draining ? ["draining", "warning"] : ["arriving", "good"];
+}
+
+function describeComplaints(status, replica) {
+  const tallies = status.complaints.filter((tally) => tally.accused === replica).map((tally) =>
+    `${tally.accusers.length} of ${status.thresholds.complaint} needed: ${tally.reasons.join(", ")} (by ${tally.accusers.join(", ")})`);
+  const sanctions = status.sanctions.filter((sanction) => sanction.replica === replica).map((sanction) => `sanctioned for ${sanction.reason}`);
+  const violation = findEntry(status.peers, replica)?.has_violated_protocol ? ["violated the protocol here"] : [];
+  return [...sanctions, ...tallies, ...violation].join("; ");
+}
+
+function createMemberRow(status, { replica, state }, elapsedS) {
+  const getValue = (list, key, source = status) => findEntry(source?.[list], replica)?.[key];
+  const getRate = (list, key) => Math.max(0, getValue(list, key) - getValue(list, key, previous?.status ?? null)) / elapsedS;
+  const describeCount = (list, key) => [formatNumber(getValue(list, key)), getRate(list, key) > 0 ? "bad" : ""];
+  const receivedPerS = getRate("links", "received_bytes");
+  const isAtQuota = getRate("links", "read_pause_count") > 0;
+  const quotaPercent = Number.isFinite(receivedPerS) ? `${formatNumber((100 * receivedPerS) / status.peer_bytes_per_s)}%` : "–";
+  const roles = [replica === status.replica && "this replica", replica === status.leader && "leader"].filter(Boolean);
+  const cells = [
+    [roles.length ? `${replica} (${roles.join(", ")})` : replica],
+    [state, { active: "good", demoted: "warning" }[state] ?? "bad"],
+    describeVotes(status, replica),
+    [formatNumber(getValue("peers", "round_trip_ms"))],
+    [formatNumber(getValue("peers", "vote_lag_blocks"))],
+    [formatNumber(receivedPerS / 1000)],
+    isAtQuota ? ["exhausted", "bad"] : [quotaPercent],
+    [formatNumber(getRate("links", "sent_bytes") / 1000)],
+    describeCount("links", "quota_drop_count"),
+    describeCount("peers", "rejected_frame_count"),
+    describeCount("peers", "stalled_request_count"),
+    describeCount("peers", "hedged_request_count"),
+    [describeComplaints(status, replica)],
+  ];
+  return createParent("tr", cells.map((cell) => createElement("td", ...cell)));
+}
+
+function renderStatus(status, samples) {
+  const nowMs = performance.now();
+  const spareVoteCount = status.voters.length - status.thresholds.quorum;
+  const newest = samples.at(-1);
+  document.title = document.getElementById("title").textContent = `${status.group_name}: replica ${status.replica}`;
+  document.getElementById("identity").textContent = `Group ${status.group_id} · Stockade ${status.version}`;
+  const notices = [
+    spareVoteCount < 0 && `Votes arrive from ${status.voters.length} members, but a quorum is ${status.thresholds.quorum}.`,
+    status.suspicion && `This replica suspects leader ${status.leader}: ${status.suspicion}.`,
+    status.is_space_low && "Disk space is low, so this replica replies busy.",
+    status.damaged_block_count > 0 && `${status.damaged_block_count} stored blocks are damaged.`,
+  ];
+  replaceContent("notices", notices.filter(Boolean).map((notice) => createElement("div", notice)));
+  const figures = {
+    "This replica": status.is_ready ? ["ready", "good"] : [status.is_draining ? "draining" : "not ready", "bad"],
+    "Leader": [status.leader],
+    "Spare votes": [spareVoteCount, spareVoteCount > 0 ? "good" : "bad"],
+    "Saved per second": [formatNumber(newest?.saved_per_s)],
+    "p99, ms": [formatNumber(newest?.p99_ms)],
+    "Epoch / view": [`${status.epoch} / ${status.view}`],
+    "Height": [formatNumber(status.height)],
+    "Free disk, GB": [formatNumber(status.disk_free_bytes / 1e9)],
+  };
+  replaceContent("figures", Object.entries(figures).map(([name, value]) =>
+    createParent("div", [createElement("dt", name), createElement("dd", ...value)])));
+  drawChart("latency", samples, ["p50_ms", "p99_ms"]);
+  drawChart("throughput", samples, ["saved_per_s", "busy_per_s"]);
+  replaceContent("rows", status.members.map((member) => createMemberRow(status, member, (nowMs - previous?.timeMs) / 1000)));
+  previous = { status, timeMs: nowMs };
+}
+
+async function fetchDocument(path) {
+  const response = await fetch(path, { cache: "no-store", signal: AbortSignal.timeout(5000) });
+  if (!response.ok) throw new Error(`${path} returned status ${response.status}`);
+  return response.json();
+}
+
+async function refreshPage() {
+  try {
+    const [status, { samples }] = await Promise.all([fetchDocument("v1/status"), fetchDocument("v1/samples")]);
+    renderStatus(status, samples);
+  } catch (error) {
+    replaceContent("notices", [createElement("div", `The replica does not answer, so the values below are outdated: ${error.message}`)]);
+  }
+  setTimeout(refreshPage, REFRESH_INTERVAL_MS);
+}
+
+refreshPage();
