@@ -162,7 +162,7 @@ async fn handle_call(
     let user_id = stream.peer_cred()?.uid();
     let mut line = String::new();
     tokio::io::BufReader::new((&mut stream).take(MAX_LINE_BYTES)).read_line(&mut line).await?;
-    let reply = match serde_json::from_str(&line) {
+    let reply = match serde_json::from_str::<AdminRequest>(&line) {
         _ if user_id != owner_id && user_id != 0 => Err(format!("user {user_id} does not own the replica")),
         Err(error) => Err(format!("the request is not valid: {error}")),
         Ok(request) => {

@@ -3,6 +3,8 @@
 mod check;
 mod client;
 mod dev;
+mod diagnosis;
+mod drain;
 mod group_update;
 mod load;
 mod member;
@@ -57,6 +59,9 @@ enum Command {
     Submit(messages::SubmitArguments),
     Subscribe(messages::SubscribeArguments),
     Status(status::StatusArguments),
+    Peers(diagnosis::PeersArguments),
+    Doctor(diagnosis::DoctorArguments),
+    Drain(drain::DrainArguments),
     Load(load::LoadArguments),
     Member(member::MemberArguments),
     Verify(verify::VerifyArguments),
@@ -96,6 +101,9 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Submit(arguments) => block_on(messages::run_submit(arguments)),
         Command::Subscribe(arguments) => block_on(messages::run_subscribe(arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),
+        Command::Peers(arguments) => block_on(diagnosis::run_peers(arguments)),
+        Command::Doctor(arguments) => block_on(diagnosis::run_doctor(arguments)),
+        Command::Drain(arguments) => drain::run_drain(arguments),
         Command::Load(arguments) => block_on(load::run_load(arguments)),
         Command::Member(arguments) => block_on(member::run_member(arguments)),
         Command::Verify(arguments) => verify::run_verify(arguments),

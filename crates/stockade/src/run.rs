@@ -8,7 +8,7 @@ use nix::{
 };
 use stockade_node::{NodeConfig, run_node};
 
-/// Run one replica until SIGTERM or SIGINT
+/// Run one replica until SIGTERM, which first drains it for up to 3 s, or SIGINT
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade run --config local/replica-0/config.toml")]
 pub struct RunArguments {

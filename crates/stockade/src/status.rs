@@ -54,12 +54,12 @@ struct GroupStatus {
 }
 
 #[derive(Serialize)]
-struct MemberStatus {
-    replica: ReplicaId,
+pub struct MemberStatus {
+    pub replica: ReplicaId,
     api_address: String,
     /// The member's reply to `GET /v1/status`; null if there is an `error`.
-    status: Value,
-    error: Option<String>,
+    pub status: Value,
+    pub error: Option<String>,
 }
 
 async fn query_members(client: &Client) -> Vec<MemberStatus> {
@@ -77,13 +77,16 @@ async fn query_members(client: &Client) -> Vec<MemberStatus> {
     replicas
 }
 
-async fn query_group(group_file: String, client: Client) -> GroupStatus {
-    let mut replicas = query_members(&client).await;
+/// Queries the members of the newest epoch that any member can prove.
+pub async fn query_current_members(client: &Client) -> Vec<MemberStatus> {
+    let replicas = query_members(client).await;
     let known_epoch = client.get_epochs().get_newest().epoch.number;
     let is_outdated = replicas.iter().any(|member| member.status["epoch"].as_u64() > Some(known_epoch));
-    if is_outdated && client.refresh_epochs().await.is_ok() {
-        replicas = query_members(&client).await;
-    }
+    if is_outdated && client.refresh_epochs().await.is_ok() { query_members(client).await } else { replicas }
+}
+
+async fn query_group(group_file: String, client: Client) -> GroupStatus {
+    let replicas = query_current_members(&client).await;
     let membership = client.get_epochs().get_newest().clone();
     let get_attested = |field: &str| {
         let mut values: Vec<_> = replicas.iter().filter_map(|member| member.status[field].as_u64()).collect();
@@ -104,7 +107,7 @@ async fn query_group(group_file: String, client: Client) -> GroupStatus {
     }
 }
 
-fn format_value(value: &Value) -> String {
+pub fn format_value(value: &Value) -> String {
     match value {
         Value::Null => "-".into(),
         Value::Number(number) => number.to_string(),
@@ -113,7 +116,7 @@ fn format_value(value: &Value) -> String {
     }
 }
 
-fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
+pub fn format_table(header: &[&str], rows: impl Iterator<Item = Vec<String>>) -> String {
     let rows: Vec<_> = [header.iter().map(ToString::to_string).collect()].into_iter().chain(rows).collect();
     let get_width =
         |column| rows.iter().filter_map(|row| row.get(column)).map(String::len).max().unwrap_or(0);

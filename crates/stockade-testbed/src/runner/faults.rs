@@ -140,7 +140,7 @@ impl ActiveFault {
                 let rule = LinkRule { added_delay_ms: delay_ms, ..LinkRule::default() };
                 self.apply_rule(rule, self.group.placement.layout.members, direction, None).await?;
             }
-            FaultKind::RollingRestart {} => self.restart_in_turn().await?,
+            FaultKind::RollingRestart { drain } => self.restart_in_turn(drain).await?,
             FaultKind::RemoveMember {} => {
                 for replica in self.iter_local_targets() {
                     members::remove_member(&self.group, replica).await;
@@ -221,12 +221,15 @@ impl ActiveFault {
     }
 
     /// On a fleet, hosts cannot wait for each other, so each member has a turn of twice `duration_s`.
-    async fn restart_in_turn(&self) -> anyhow::Result<()> {
+    async fn restart_in_turn(&self, drain: bool) -> anyhow::Result<()> {
         let (group, downtime_s) = (&self.group, self.fault.duration_s.unwrap_or(0.0));
         for replica in self.iter_local_targets() {
             if group.run.options.fleet.is_some() {
                 let turn = self.targets.iter().take_while(|&id| id != replica.id).count();
                 self.timeline.sleep_until(self.fault.start_s + 2.0 * downtime_s * turn as f64).await;
+            }
+            if drain && !group.hostile.contains(replica.id) {
+                members::drain_member(group, replica).await;
             }
             self.stop_replica(replica, Signal::SIGTERM).await?;
             tokio::time::sleep(Duration::from_secs_f64(downtime_s)).await;

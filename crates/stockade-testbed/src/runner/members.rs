@@ -1,4 +1,4 @@
-//! Membership changes, made with `stockade member` as operators would make them.
+//! Membership changes and drains, made with the command line as operators would make them.
 //!
 //! Every key derives from the seed, so the host of the affected member acts for the operators of all the others.
 
@@ -22,6 +22,13 @@ pub(super) async fn remove_member(group: &Group, replica: &ReplicaProcess) {
 
 pub(super) async fn reinstate_member(group: &Group, replica: &ReplicaProcess) {
     change_membership(group, replica, "--reinstate", replica.id.to_string()).await;
+}
+
+pub(super) async fn drain_member(group: &Group, replica: &ReplicaProcess) {
+    let binary = group.run.options.stockade_binary.clone();
+    if let Err(error) = run_command(binary, replica.get_config_path(), vec!["drain".into()]).await {
+        group.record_violation(Promise::Expectation, format!("{error:#}"));
+    }
 }
 
 /// Gives the id of the stopped `replica` to a new key, and starts that with an empty disk.
@@ -91,13 +98,19 @@ async fn collect_approvals(
         .collect::<Result<_, _>>()?;
     let binary = &group.run.options.stockade_binary;
     let [option, value] = change;
-    let proposal =
-        run_member_command(binary.clone(), config_paths[0].clone(), vec!["propose".into(), option, value])
-            .await?;
+    let proposal = run_command(
+        binary.clone(),
+        config_paths[0].clone(),
+        vec!["member".into(), "propose".into(), option, value],
+    )
+    .await?;
     let proposal_id = proposal["id"].as_str().context("`member propose` printed no id")?;
     let approvals = config_paths[1..].iter().map(|path| {
-        let approval =
-            run_member_command(binary.clone(), path.clone(), vec!["approve".into(), proposal_id.into()]);
+        let approval = run_command(
+            binary.clone(),
+            path.clone(),
+            vec!["member".into(), "approve".into(), proposal_id.into()],
+        );
         async { approval.await.map(drop) }
     });
     join_tasks(approvals.collect()).await?;
@@ -114,18 +127,18 @@ async fn collect_approvals(
         .with_context(|| format!("a quorum approved, but epoch {epoch} did not end"))?
 }
 
-async fn run_member_command(
+async fn run_command(
     binary: PathBuf,
     config_path: PathBuf,
     arguments: Vec<String>,
 ) -> anyhow::Result<serde_json::Value> {
     let mut command = tokio::process::Command::new(binary);
-    command.arg("member").args(&arguments).arg("--json").arg("--config").arg(config_path);
+    command.args(&arguments).arg("--json").arg("--config").arg(config_path);
     let output = command.stdin(Stdio::null()).kill_on_drop(true).output().await?;
     ensure!(
         output.status.success(),
-        "`member {}` failed: {}",
-        arguments[0],
+        "`{}` failed: {}",
+        arguments.join(" "),
         String::from_utf8_lossy(&output.stderr).trim()
     );
     Ok(serde_json::from_slice(&output.stdout)?)

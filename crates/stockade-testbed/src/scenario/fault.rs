@@ -41,7 +41,11 @@ pub enum FaultKind {
     /// SIGSTOP, then SIGCONT.
     Pause {},
     /// Stops one target at a time with SIGTERM for `duration_s`, and waits until it is ready again.
-    RollingRestart {},
+    RollingRestart {
+        /// Runs `stockade drain` before each stop.
+        #[serde(default)]
+        drain: bool,
+    },
     /// Cuts the links between the targets and `from`, which defaults to all other members.
     Partition {
         from: Option<Selection>,
@@ -112,7 +116,11 @@ impl Fault {
         let fields = document.as_object().into_iter().flatten();
         let settings: Vec<_> = fields
             .filter(|(key, value)| {
-                *key != "kind" && !value.is_null() && *value != "both" && *value != "intact"
+                *key != "kind"
+                    && !value.is_null()
+                    && *value != "both"
+                    && *value != "intact"
+                    && *value != false
             })
             .map(|(key, value)| format!("{key} {value}").replace('"', ""))
             .collect();
@@ -149,7 +157,7 @@ impl Fault {
                 self.kind,
                 FaultKind::Restart { .. }
                     | FaultKind::ReplaceMember {}
-                    | FaultKind::RollingRestart {}
+                    | FaultKind::RollingRestart { .. }
                     | FaultKind::External {}
             );
         ensure!(self.duration_s.is_some() || !needs_duration, "{kind} needs duration_s");

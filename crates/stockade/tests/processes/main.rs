@@ -6,5 +6,6 @@ mod faults;
 mod harness;
 mod membership;
 mod messages;
+mod operations;
 mod recovery;
 mod setup;

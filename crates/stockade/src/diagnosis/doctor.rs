@@ -1,0 +1,344 @@
+//! `doctor`: compares two rounds of views, and reports what blocks progress and who misbehaves.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    time::Duration,
+};
+
+use anyhow::ensure;
+use serde::Serialize;
+use stockade_accountability::MemberState;
+use stockade_replica::{PeerStatus, Role};
+use stockade_types::{Class, Membership, ReplicaId};
+
+use super::{
+    REQUEST_TIMEOUT, View, Views, collect_views, escape_text, format_ids, select_agreed, select_attested,
+};
+use crate::{
+    client::{ClientOptions, parse_seconds},
+    output::OutputFormat,
+};
+
+/// Fewer dropped, delayed or rejected frames in one interval occur after a pause or a reconnect.
+const MIN_FLOOD_FRAMES: u64 = 20;
+/// Fewer stalled requests in one interval occur on a lossy link.
+const MIN_STALLS: u64 = 2;
+
+/// Report what blocks progress, how many votes are spare, and which members are likely attackers
+///
+/// Asks every member twice and compares their views. A finding about a member is confirmed only if f + 1 other members
+/// report it. Exits with status 1 if the group makes no progress or lacks a quorum.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade doctor --group group.toml")]
+pub struct DoctorArguments {
+    /// Time between the two rounds; an idle group makes one block per second
+    #[arg(long, value_name = "S", default_value = "3", value_parser = parse_seconds)]
+    interval_s: Duration,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    client: ClientOptions,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(super) enum Symptom {
+    Silent,
+    NotVoting,
+    ProtocolViolation,
+    Flooding,
+    Withholding,
+}
+
+impl Symptom {
+    const ALL: [Self; 5] =
+        [Self::Silent, Self::NotVoting, Self::ProtocolViolation, Self::Flooding, Self::Withholding];
+
+    fn get_description(self) -> &'static str {
+        match self {
+            Self::Silent => "is silent",
+            Self::NotVoting => "is connected but does not vote",
+            Self::ProtocolViolation => "violated the protocol",
+            Self::Flooding => "exceeds its quota or sends frames that are rejected",
+            Self::Withholding => "stalls requests for data that it advertised",
+        }
+    }
+
+    /// Returns whether one member's two views show the symptom in `replica`.
+    fn is_observed(self, before: Option<&View>, after: &View, replica: ReplicaId) -> bool {
+        let Some(peer) = after.find_peer(replica) else { return false };
+        let get_increase = |read: &dyn Fn(&View, &PeerStatus) -> u64| {
+            let previous = before.and_then(|view| Some(read(view, view.find_peer(replica)?)));
+            previous.map_or(0, |previous| read(after, peer).saturating_sub(previous))
+        };
+        match self {
+            Self::Silent => peer.is_silent(),
+            Self::NotVoting => !peer.is_silent() && !peer.is_voting(),
+            Self::ProtocolViolation => peer.has_violated_protocol,
+            Self::Flooding => {
+                let count_excess = |view: &View, peer: &PeerStatus| {
+                    let link = view.get_link(replica);
+                    link.quota_drop_count
+                        .saturating_add(link.read_pause_count)
+                        .saturating_add(peer.rejected_frame_count)
+                };
+                get_increase(&count_excess) >= MIN_FLOOD_FRAMES
+            }
+            Self::Withholding => {
+                let request_count = get_increase(&|_, peer| peer.request_count);
+                !peer.is_silent()
+                    && get_increase(&|_, peer| peer.stalled_request_count)
+                        >= MIN_STALLS.max(request_count / 2)
+            }
+        }
+    }
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Finding {
+    pub replica: ReplicaId,
+    pub symptom: Symptom,
+    pub witnesses: Vec<ReplicaId>,
+    pub is_confirmed: bool,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Sanction {
+    replica: ReplicaId,
+    state: MemberState,
+    class: Class,
+    reason: String,
+}
+
+/// Complaints in the log that have not led to a sanction. They do not show which side is at fault.
+#[derive(Debug, Serialize)]
+pub(super) struct Dispute {
+    pub accused: ReplicaId,
+    pub accusers: Vec<ReplicaId>,
+}
+
+#[derive(Debug, Serialize)]
+pub(super) struct Diagnosis {
+    name: String,
+    epoch: u64,
+    member_count: usize,
+    quorum: usize,
+    complaint_threshold: usize,
+    /// `None`, like `leader` and `spare_vote_count`, if fewer than `f + 1` members answer or agree.
+    pub height: Option<u64>,
+    leader: Option<ReplicaId>,
+    pub is_progressing: bool,
+    voters: Vec<ReplicaId>,
+    pub spare_vote_count: Option<i64>,
+    /// Empty if the group makes progress and has a quorum.
+    pub blockers: Vec<String>,
+    pub likely_attackers: Vec<ReplicaId>,
+    pub findings: Vec<Finding>,
+    sanctions: Vec<Sanction>,
+    pub disputes: Vec<Dispute>,
+    /// What members say about themselves, and why some gave no answer.
+    notes: BTreeMap<ReplicaId, String>,
+}
+
+fn list_findings(membership: &Membership, before: &Views, after: &Views) -> Vec<Finding> {
+    let pairs = membership.members.iter().flat_map(|replica| Symptom::ALL.map(|symptom| (replica, symptom)));
+    let findings = pairs.map(|(replica, symptom)| {
+        let witnesses: Vec<_> = (after.iter())
+            .filter(|&(id, view)| *id != replica && symptom.is_observed(before.get(id), view, replica))
+            .map(|entry| *entry.0)
+            .collect();
+        Finding {
+            replica,
+            symptom,
+            is_confirmed: witnesses.len() >= membership.thresholds.one_honest,
+            witnesses,
+        }
+    });
+    findings.filter(|finding| !finding.witnesses.is_empty()).collect()
+}
+
+fn list_sanctions(views: &Views, witness_count: usize) -> Vec<Sanction> {
+    let claims = views.values().flat_map(|view| &view.sanctions);
+    let sanctions =
+        claims.map(|sanction| sanction.replica).collect::<BTreeSet<_>>().into_iter().filter_map(|replica| {
+            let claims = views.values().filter_map(|view| {
+                Some((
+                    view.find_state(replica)?,
+                    view.sanctions.iter().find(|sanction| sanction.replica == replica)?,
+                ))
+            });
+            let (state, sanction) = select_agreed(claims, witness_count)?;
+            Some(Sanction { replica, state, class: sanction.class, reason: escape_text(&sanction.reason) })
+        });
+    sanctions.collect()
+}
+
+fn list_disputes(membership: &Membership, views: &Views) -> Vec<Dispute> {
+    let disputes = membership.members.iter().map(|accused| {
+        let list_accusers = |view: &View| -> BTreeSet<_> {
+            let tallies = view.complaints.iter().filter(|tally| tally.accused == accused);
+            tallies.flat_map(|tally| tally.accusers.iter().copied()).collect()
+        };
+        let claims: Vec<_> = views.values().map(list_accusers).collect();
+        let is_attested = |accuser: &ReplicaId| {
+            claims.iter().filter(|claim| claim.contains(accuser)).count() >= membership.thresholds.one_honest
+        };
+        Dispute { accused, accusers: membership.members.iter().filter(is_attested).collect() }
+    });
+    disputes.filter(|dispute| !dispute.accusers.is_empty()).collect()
+}
+
+fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
+    let status = &view.status;
+    let notes = [
+        (status.role == Role::Recovering).then(|| "waits for a quorum to confirm its signing state".into()),
+        (status.role == Role::Observer).then(|| "follows the log without voting".into()),
+        (!status.is_ready && status.height < group_height)
+            .then(|| format!("is {} blocks behind", group_height - status.height)),
+        status.is_draining.then(|| "is draining".into()),
+        view.is_space_low.then(|| "is low on disk space".into()),
+        (view.damaged_block_count > 0).then(|| format!("has {} damaged blocks", view.damaged_block_count)),
+        status
+            .suspicion
+            .as_ref()
+            .map(|reason| format!("suspects leader {}: {}", status.leader, escape_text(reason))),
+    ];
+    Some(notes.into_iter().flatten().collect::<Vec<_>>().join("; ")).filter(|note| !note.is_empty())
+}
+
+pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Views) -> Diagnosis {
+    let (thresholds, witness_count) = (membership.thresholds, membership.thresholds.one_honest);
+    let height = select_attested(after.values().map(|view| view.status.height), witness_count);
+    let has_advanced = |(id, view): &(&ReplicaId, &View)| {
+        before.get(id).is_some_and(|old| view.status.height > old.status.height)
+    };
+    let is_progressing = after.iter().filter(has_advanced).count() >= witness_count;
+    let leader = select_agreed(after.values().map(|view| view.status.leader), witness_count);
+    let (findings, sanctions) =
+        (list_findings(membership, before, after), list_sanctions(after, witness_count));
+    let is_voting = |replica: &ReplicaId| {
+        let supporters = after.iter().filter(|&(id, view)| match id == replica {
+            true => view.status.role == Role::Voter,
+            false => view.find_peer(*replica).is_some_and(PeerStatus::is_voting),
+        });
+        supporters.count() >= witness_count
+    };
+    let (voters, absent): (Vec<_>, Vec<_>) = membership.members.iter().partition(is_voting);
+    let spare_vote_count = height.map(|_| voters.len() as i64 - thresholds.quorum as i64);
+
+    let mut blockers = Vec::new();
+    if height.is_none() {
+        blockers.push(format!("{} members answer, but a diagnosis needs {witness_count}", after.len()));
+    } else if voters.len() < thresholds.quorum {
+        let (voter_count, quorum, absent) = (voters.len(), thresholds.quorum, format_ids(&absent));
+        blockers.push(format!(
+            "{voter_count} members vote, but a quorum is {quorum}; votes are missing from {absent}"
+        ));
+    } else if !is_progressing {
+        let suspicions =
+            after.values().filter_map(|view| Some((view.status.leader, view.status.suspicion.as_ref()?)));
+        blockers.push(match select_agreed(suspicions, witness_count) {
+            Some((leader, reason)) => format!("members suspect leader {leader}: {}", escape_text(reason)),
+            None => {
+                "a quorum is connected, but no block became final; see the members' notes and links".into()
+            }
+        });
+    }
+
+    // Silence and missing votes are also what a crash or a slow machine causes.
+    let misbehaving = (findings.iter())
+        .filter(|finding| {
+            finding.is_confirmed && !matches!(finding.symptom, Symptom::Silent | Symptom::NotVoting)
+        })
+        .map(|finding| finding.replica);
+    let sanctioned = sanctions
+        .iter()
+        .filter(|sanction| sanction.reason != "missing_votes")
+        .map(|sanction| sanction.replica);
+    let notes =
+        after.iter().filter_map(|(&id, view)| Some((id, describe_own_state(view, height.unwrap_or(0))?)));
+    Diagnosis {
+        name: membership.epoch.name.clone(),
+        epoch: membership.epoch.number,
+        member_count: thresholds.member_count,
+        quorum: thresholds.quorum,
+        complaint_threshold: thresholds.complaint,
+        likely_attackers: misbehaving.chain(sanctioned).collect::<BTreeSet<_>>().into_iter().collect(),
+        disputes: list_disputes(membership, after),
+        notes: notes.collect(),
+        height,
+        leader,
+        is_progressing,
+        voters,
+        spare_vote_count,
+        blockers,
+        findings,
+        sanctions,
+    }
+}
+
+fn format_known(value: Option<impl ToString>) -> String {
+    value.map_or_else(|| "unknown".into(), |value| value.to_string())
+}
+
+impl fmt::Display for Diagnosis {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { epoch, member_count, quorum, complaint_threshold, .. } = self;
+        let (name, height, leader) =
+            (self.name.escape_debug(), format_known(self.height), format_known(self.leader));
+        writeln!(formatter, "{name}: epoch {epoch}, height {height}, leader {leader}")?;
+        match self.blockers.is_empty() {
+            true => writeln!(formatter, "progress: yes")?,
+            false => writeln!(formatter, "progress: NO, {}", self.blockers.join("; "))?,
+        }
+        let (spare_votes, voter_count) = (format_known(self.spare_vote_count), self.voters.len());
+        writeln!(
+            formatter,
+            "spare votes: {spare_votes} ({voter_count} of {member_count} members vote; a quorum is {quorum})"
+        )?;
+        write!(formatter, "likely attackers: {}", format_ids(&self.likely_attackers))?;
+
+        let describe_findings = |is_confirmed: bool| -> Vec<_> {
+            let findings = self.findings.iter().filter(|finding| finding.is_confirmed == is_confirmed);
+            let describe_finding = |Finding { replica, symptom, witnesses, .. }: &Finding| {
+                format!("replica {replica} {} (seen by {})", symptom.get_description(), format_ids(witnesses))
+            };
+            findings.map(describe_finding).collect()
+        };
+        let sanctions = self.sanctions.iter().map(|Sanction { replica, state, reason, .. }| {
+            format!("replica {replica} is {}: {reason}", format!("{state:?}").to_lowercase())
+        });
+        let disputes = self.disputes.iter().map(|Dispute { accused, accusers }| {
+            format!(
+                "replica {accused} is accused by {}; a sanction needs {complaint_threshold} of one class",
+                format_ids(accusers)
+            )
+        });
+        let notes = self.notes.iter().map(|(replica, note)| format!("replica {replica} {note}"));
+        for (heading, lines) in [
+            ("Confirmed by f + 1 members", describe_findings(true)),
+            ("Sanctions", sanctions.collect()),
+            ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
+            ("Open complaints; either side may be at fault", disputes.collect()),
+            ("Notes", notes.collect()),
+        ] {
+            if !lines.is_empty() {
+                write!(formatter, "\n\n{heading}:\n  {}", lines.join("\n  "))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<()> {
+    let client = arguments.client.create_client(|config| config.request_timeout = REQUEST_TIMEOUT)?;
+    let (before, _) = collect_views(&client).await;
+    tokio::time::sleep(arguments.interval_s).await;
+    let (after, errors) = collect_views(&client).await;
+    let mut diagnosis = diagnose_group(client.get_epochs().get_newest(), &before, &after);
+    diagnosis.notes.extend(errors.into_iter().map(|(id, error)| (id, format!("gave no answer ({error})"))));
+    arguments.format.print_result(&diagnosis, &diagnosis)?;
+    ensure!(diagnosis.blockers.is_empty(), "the group makes no progress: {}", diagnosis.blockers.join("; "));
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! `drain`: prepares a local replica for a stop, through its administrative socket.
+
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail};
+use serde::Serialize;
+use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
+
+use crate::{client::parse_seconds, diagnosis::format_ids, output::OutputFormat};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// Hand over leadership, stop admitting messages, and report whether stopping this replica is safe
+///
+/// The replica keeps voting until it is stopped. The command waits until the replica has drained and the other
+/// members form a quorum without it, and exits with status 1 if that does not happen within --timeout-s. The
+/// replica drains until it restarts or until `drain --undo`.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade drain --config /var/lib/stockade/payments/config.toml \
+                        && systemctl restart stockade@payments")]
+pub struct DrainArguments {
+    /// The replica's configuration file
+    #[arg(long, value_name = "FILE")]
+    config: PathBuf,
+    /// Let a draining replica admit messages and lead again
+    #[arg(long)]
+    undo: bool,
+    /// Votes beyond the quorum that must remain without this replica
+    #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "undo")]
+    min_spare_votes: u8,
+    /// How long to wait
+    #[arg(long, value_name = "S", default_value = "30", value_parser = parse_seconds)]
+    timeout_s: Duration,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+#[derive(Serialize)]
+struct DrainResult {
+    #[serde(flatten)]
+    report: DrainReport,
+    is_safe_to_stop: bool,
+}
+
+/// Returns why stopping is not safe; it is safe if the list is empty.
+fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
+    let DrainReport { replica, leader, unordered_bytes, spare_vote_count, .. } = *report;
+    let obstacles = [
+        (!report.is_draining).then(|| "it is not draining".into()),
+        (leader == replica).then(|| "it still leads".into()),
+        (unordered_bytes > 0).then(|| format!("{unordered_bytes} admitted bytes are not ordered")),
+        (spare_vote_count < min_spare_votes.into()).then(|| {
+            format!(
+                "spare votes without it would be {spare_vote_count}, below --min-spare-votes {min_spare_votes} (members \
+                 that are not voting, draining or hostile: {})",
+                format_ids(&report.uncounted_members)
+            )
+        }),
+    ];
+    obstacles.into_iter().flatten().collect()
+}
+
+pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
+    let DrainArguments { undo, min_spare_votes, format, .. } = arguments;
+    let path = NodeConfig::read_from(&arguments.config)?.admin_socket;
+    let call_replica = |request| {
+        call_admin_socket(&path, request).with_context(|| {
+            format!("cannot call admin_socket {}; is the replica running as this user?", path.display())
+        })
+    };
+    let deadline = Instant::now() + arguments.timeout_s;
+    call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
+    let (report, obstacles) = loop {
+        std::thread::sleep(POLL_INTERVAL);
+        let report = call_replica(AdminRequest::GetDrainReport)?;
+        let obstacles = list_obstacles(&report, min_spare_votes);
+        if (if undo { !report.is_draining } else { obstacles.is_empty() }) || Instant::now() >= deadline {
+            break (report, obstacles);
+        }
+    };
+    let DrainReport { replica, leader, spare_vote_count, is_draining, .. } = report;
+    let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
+    let outcome = match (undo, is_draining) {
+        (true, false) => Ok(format!("replica {replica} is no longer draining")),
+        (true, true) => Err(format!("replica {replica} is still draining")),
+        (false, _) if obstacles.is_empty() => Ok(format!(
+            "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}"
+        )),
+        (false, _) => Err(format!(
+            "replica {replica} is not safe to stop: {}. It keeps voting; `stockade drain --undo` ends the drain",
+            obstacles.join("; ")
+        )),
+    };
+    match outcome {
+        Ok(text) => format.print_result(&result, text),
+        Err(message) if format.json => format.print_result(&result, "").and_then(|()| bail!(message)),
+        Err(message) => bail!(message),
+    }
+}
