@@ -67,7 +67,9 @@ fn accuse_member(view: &mut Value) {
 #[test]
 fn f_lying_members_cannot_frame_another() {
     let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
-        (observer >= 5).then(|| accuse_member(view)).unwrap_or(())
+        if observer >= 5 {
+            accuse_member(view)
+        }
     });
     let diagnosis = diagnose_views(&views);
     assert_eq!((diagnosis.height, diagnosis.spare_vote_count), (Some(20), Some(2)));
@@ -85,7 +87,9 @@ fn f_lying_members_cannot_frame_another() {
 #[test]
 fn f_plus_one_witnesses_name_an_attacker() {
     let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
-        (observer >= 4).then(|| accuse_member(view)).unwrap_or(())
+        if observer >= 4 {
+            accuse_member(view)
+        }
     });
     let diagnosis = diagnose_views(&views);
     assert_eq!(diagnosis.likely_attackers, [ReplicaId::from_index(3)]);
