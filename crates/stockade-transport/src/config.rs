@@ -102,7 +102,7 @@ impl Default for Limits {
             window_bytes: 1 << 20,
             socket_buffer_bytes: 1 << 20,
             max_udp_payload_bytes: MAX_UDP_PAYLOAD_BYTES,
-            tick: Duration::from_micros(2500),
+            tick: Duration::from_millis(4),
             max_queue_delay: Duration::from_millis(10),
             idle_timeout: Duration::from_secs(5),
         }
