@@ -88,7 +88,7 @@ struct LatencyArguments {
     /// Zipf exponent of the choice of entry replica.
     #[arg(long, default_value_t = 1.0)]
     zipf: f64,
-    /// Members that are down from the start.
+    /// Members that are down from the start; a value above f counts as f.
     #[arg(long, default_value_t = 0)]
     silent: usize,
     /// Makes the other faulty members, up to f in all, run this strategy.
