@@ -1,6 +1,25 @@
 //! The parts of Stockade's ordering protocol: lanes, blocks, votes, view change and delivery. No I/O.
 //!
 //! [`Voter`] holds every rule on which safety depends. The other parts decide when a vote is useful.
+//!
+//! A voter never prepares two blocks at one height of a view, even after a restart:
+//!
+//! ```
+//! use stockade_consensus::{BlockId, BlockStore, Voter};
+//! use stockade_types::{Digest, SecretKey, SigningState};
+//!
+//! let (group_id, key, blocks) = (Digest([1; 32]), SecretKey::from_seed([2; 32]), BlockStore::default());
+//! let base = BlockId { height: 0, digest: group_id };
+//! let [block, rival] = [3, 4].map(|byte| BlockId { height: 1, digest: Digest([byte; 32]) });
+//!
+//! let mut voter = Voter::new(group_id, key.clone(), SigningState::default());
+//! assert!(voter.sign_prepare(block, base.digest, base, &blocks).is_some());
+//! // The caller syncs this state before it sends the vote.
+//! let synced_state = voter.take_changed_state().unwrap();
+//!
+//! let mut restarted = Voter::new(group_id, key, synced_state);
+//! assert!(restarted.sign_prepare(rival, base.digest, base, &blocks).is_none());
+//! ```
 
 mod block_rules;
 mod block_store;

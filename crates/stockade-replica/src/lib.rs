@@ -1,4 +1,48 @@
 //! The deterministic, sans-I/O replica. The server and the simulator drive it through [`Protocol`].
+//!
+//! Four replicas save a message, with an instant network and disk and a virtual clock:
+//!
+//! ```
+//! use stockade_replica::{Input, Output, Protocol, Replica, ReplicaConfig};
+//! use stockade_types::{testing::TestGroup, *};
+//!
+//! let group = TestGroup::new(4);
+//! let get_time = |ms: u64| Now { instant: Instant(1000 * ms), unix_ms: 1_900_000_000_000 + ms };
+//! let mut replicas = Vec::new();
+//! for (index, key) in group.keys.iter().cloned().enumerate() {
+//!     let (id, epochs) = (ReplicaId::from_index(index), group.epochs.clone());
+//!     let config = ReplicaConfig { replica: id, key, epochs, seed: [index as u8; 32], uplink_bytes_per_s: 1 << 24 };
+//!     let recovered = RecoveredState { signing_state: Some(SigningState::default()), ..Default::default() };
+//!     let mut replica = Replica::start(get_time(0), config, recovered, std::iter::empty())?;
+//!     for peer in group.membership.members.without(id).iter() {
+//!         replica.handle_input(get_time(0), Input::Connected { peer, link_key: [0; 16] });
+//!     }
+//!     replicas.push(replica);
+//! }
+//!
+//! let message = Message::new(group.epochs.get_group_id(), b"", get_time(30_000).unix_ms, b"hello")?;
+//! let mut delivery_count = 0;
+//! for now in (0..3000).map(get_time) {
+//!     // Repeating a submission is safe, and covers the time until the replica is ready.
+//!     replicas[1].submit_message(now, message.clone());
+//!     for index in 0..replicas.len() {
+//!         replicas[index].make_progress(now);
+//!         while let Some(output) = replicas[index].poll_output() {
+//!             match output {
+//!                 Output::Send { peer, frame, .. } => {
+//!                     let input = Input::Frame { peer: ReplicaId::from_index(index), frame };
+//!                     replicas[peer.to_index()].handle_input(now, input);
+//!                 }
+//!                 Output::Sync { token, .. } => replicas[index].handle_input(now, Input::Synced { token }),
+//!                 Output::Deliver(block) => delivery_count += block.messages.len(),
+//!                 _ => {}
+//!             }
+//!         }
+//!     }
+//! }
+//! assert_eq!(delivery_count, replicas.len());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod cadence;
 mod history;

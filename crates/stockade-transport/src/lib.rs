@@ -2,6 +2,49 @@
 //!
 //! One thread owns the [`Transport`] and repeats: [`wait`](Transport::wait), [`poll_event`](Transport::poll_event)
 //! until it returns `None`, any number of [`send_frame`](Transport::send_frame), then [`flush`](Transport::flush).
+//!
+//! ```
+//! use std::time::{Duration, Instant};
+//!
+//! use stockade_transport::{Event, Limits, PeerConfig, Transport, TransportConfig};
+//! use stockade_types::{Channel, ReplicaId, testing::TestGroup};
+//!
+//! let (mut transports, mut members) = (Vec::new(), Vec::new());
+//! for (index, key) in TestGroup::new(4).keys[..2].iter().enumerate() {
+//!     let id = ReplicaId::from_index(index);
+//!     let transport = Transport::bind(TransportConfig {
+//!         local_id: id,
+//!         secret_key: key.to_seed(),
+//!         group_id: [7; 32],
+//!         protocol_version: 1,
+//!         listen_address: "127.0.0.1:0".parse()?,
+//!         limits: Limits::default(),
+//!     })?;
+//!     let address = transport.get_local_address().to_string();
+//!     members.push(PeerConfig { id, public_key: key.get_public_key().0, address });
+//!     transports.push(transport);
+//! }
+//! transports[0].set_peers(&members[1..]);
+//! transports[1].set_peers(&members[..1]);
+//!
+//! let deadline = Instant::now() + Duration::from_secs(60);
+//! let mut received = Vec::new();
+//! while received.len() < 2 && Instant::now() < deadline {
+//!     for transport in &mut transports {
+//!         transport.wait(Instant::now() + Duration::from_millis(1));
+//!         while let Some(event) = transport.poll_event() {
+//!             match event {
+//!                 Event::Connected { peer, .. } => _ = transport.send_frame(peer, Channel::Control, "hello".into()),
+//!                 Event::Frame { bytes, .. } => received.push(bytes),
+//!                 _ => {}
+//!             }
+//!         }
+//!         transport.flush(Instant::now());
+//!     }
+//! }
+//! assert_eq!(received, ["hello", "hello"]);
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod config;
 mod context;

@@ -2,6 +2,35 @@
 //!
 //! Everything that is hashed, signed, stored or sent is encoded with [Borsh](https://borsh.io), hashed with
 //! SHA-256 and signed with Ed25519 under the ZIP-215 validity rule.
+//!
+//! A [`Receipt`] proves that a [`Message`] is saved, to anyone who has the group's [`EpochChain`]:
+//!
+//! ```
+//! use stockade_types::{testing::TestGroup, *};
+//!
+//! let group = TestGroup::new(4);
+//! let message = Message::new(group.epochs.get_group_id(), b"nonce", 1_900_000_000_000, b"hello")?;
+//! # let (block, tree) = (Digest::ZERO, MerkleTree::from_leaves(vec![message.get_id()]));
+//! # let summary = DeliverySummary {
+//! #     previous: group.epochs.get_group_id(), height: 1, block, timestamp_ms: 0, first_index: 0, message_count: 1,
+//! #     root: tree.get_root(),
+//! # };
+//! # let certificate =
+//! #     group.create_certificate(BlockRef { epoch: 0, view: 0, height: 1, digest: block }, summary.compute_digest());
+//! # let reply = encode(&Receipt {
+//! #     format_version: FORMAT_VERSION,
+//! #     inclusion: Inclusion { message_id: message.get_id(), index: 0, path: tree.get_path(0) },
+//! #     proof: BlockProof { summaries: vec![summary], certificate }.into(),
+//! # });
+//! // `reply` holds the bytes that a replica returned.
+//! let mut receipt: Receipt = borsh::from_slice(&reply)?;
+//! assert_eq!(receipt.inclusion.message_id, message.get_id());
+//! assert_eq!(receipt.verify(&group.epochs)?.height, 1);
+//!
+//! receipt.inclusion.index += 1;
+//! assert!(receipt.verify(&group.epochs).is_err());
+//! # Ok::<(), Box<dyn std::error::Error>>(())
+//! ```
 
 mod address;
 mod batch;
