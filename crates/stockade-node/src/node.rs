@@ -117,8 +117,6 @@ pub fn run_wrapped_service<P: Protocol>(
 
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
-    let admin_socket = AdminSocket::bind(&config.admin_socket)
-        .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
     let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
@@ -131,6 +129,8 @@ pub fn run_wrapped_service<P: Protocol>(
         listen_address: config.peer_listen_address,
         limits,
     })?;
+    let admin_socket = AdminSocket::bind(&config.admin_socket)
+        .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
 
     let replica_config = ReplicaConfig {

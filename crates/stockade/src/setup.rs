@@ -132,7 +132,7 @@ pub struct GroupCreateArguments {
     #[arg(long = "member", value_name = "KEY,PEER_ADDRESS,API_ADDRESS", value_parser = parse_member)]
     #[arg(required_unless_present = "members_file")]
     members: Vec<MemberSpec>,
-    /// TOML with one [[members]] table of public_key, peer_address and api_address per member
+    /// TOML with one `[[members]]` table of public_key, peer_address and api_address per member
     #[arg(long, value_name = "FILE", conflicts_with = "members")]
     members_file: Option<PathBuf>,
     /// Receives the group file

@@ -159,7 +159,7 @@ fn create_response(status: StatusCode, mut json: String) -> Response<Body> {
 fn create_route_response(route: Option<Route<'_>>, text: String) -> Response<Body> {
     let mut response = create_response(StatusCode::OK, text);
     let content_type = match route {
-        Some(Route::Metrics) => "application/openmetrics-text; version=1.0.0; charset=utf-8",
+        Some(Route::Metrics) => prometheus_client::encoding::prometheus_text::CONTENT_TYPE,
         Some(Route::Page) => "text/html; charset=utf-8",
         Some(Route::Script) => "text/javascript; charset=utf-8",
         _ => return response,
@@ -324,8 +324,7 @@ async fn handle_route(
             })
         }
         Route::Status => return Ok(encode_json(&api.build_status())),
-        // The response adds the final line break, after which OpenMetrics allows nothing.
-        Route::Metrics => return Ok(api.encode_metrics().trim_end().into()),
+        Route::Metrics => return Ok(api.encode_metrics()),
         Route::Samples => return client.unsent_bytes.check_room(0, 100).map(|()| api.encode_samples()),
         Route::Page => return Ok(STATUS_PAGE.into()),
         Route::Script => return Ok(STATUS_SCRIPT.into()),

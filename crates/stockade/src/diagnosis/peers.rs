@@ -37,7 +37,7 @@ pub(super) struct PeerRow {
     state: Option<MemberState>,
     is_voting: Option<bool>,
     round_trip_ms: Option<u64>,
-    /// Blocks that the member has delivered fewer than its observer.
+    /// Blocks that the member has delivered fewer than the most advanced one.
     lag_blocks: Option<u64>,
     /// Blocks since the member's last commit vote.
     vote_lag_blocks: Option<u64>,
@@ -63,7 +63,11 @@ pub(super) fn build_row(views: &Views, replica: ReplicaId, witness_count: usize)
     let select_link = |read: fn(LinkCounters) -> u64| {
         select_attested(observations().map(|entry| read(entry.0.get_link(replica))), witness_count)
     };
-    let lags = observations().map(|(view, peer)| view.status.height.saturating_sub(peer.height));
+    let lags = observations().map(|(view, peer)| {
+        // Peers' heights are older than the observer's own, so they are compared with each other.
+        let highest = view.status.peers.iter().map(|other| other.height).max().unwrap_or(0);
+        highest.min(view.status.height).saturating_sub(peer.height)
+    });
     PeerRow {
         replica,
         state: select_agreed(views.values().filter_map(|view| view.find_state(replica)), witness_count),

@@ -80,8 +80,8 @@ fn metrics_count_messages_and_match_the_dashboard_alerts_and_manual() {
         metrics = fetch_text(&group, 1, "/metrics");
         metrics.contains(&format!("stockade_save_latency_seconds_count{{{labels}}} 1\n"))
     });
-    assert!(metrics.ends_with("\n# EOF\n"));
     for line in [
+        format!("stockade_save_latency_seconds_bucket{{{labels},le=\"+Inf\"}} 1"),
         format!("stockade_saved_messages_total{{{labels}}} 1"),
         format!("stockade_refused_messages_total{{{labels},code=\"expired\"}} 1"),
     ] {

@@ -1,4 +1,4 @@
-//! `GET /metrics`, in the OpenMetrics text format.
+//! `GET /metrics`, in the Prometheus text format.
 //!
 //! Invariant: label values come from fixed sets, the member list or the group's name, so no client or peer can add
 //! a series. Each series has the labels `group` and `replica`.
@@ -7,7 +7,7 @@ use std::fmt;
 
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, NoLabelSet, text},
+    encoding::{DescriptorEncoder, NoLabelSet, prometheus_text},
     metrics::MetricType::{self, Counter, Gauge},
     registry::Registry,
 };
@@ -204,7 +204,7 @@ impl Api {
             Registry::with_labels(labels.into_iter().map(|(name, value)| (name.into(), value.into())));
         registry.register_collector(Box::new(scrape));
         let mut output = String::new();
-        text::encode(&mut output, &registry).expect("writing to a string cannot fail");
+        prometheus_text::encode(&mut output, &registry).expect("writing to a string cannot fail");
         output
     }
 }

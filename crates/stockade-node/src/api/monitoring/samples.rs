@@ -95,9 +95,9 @@ impl SampleLog {
         self.entries.iter().filter_map(|entry| entry.1).collect()
     }
 
-    /// Returns the sum in seconds, and each bucket's bound and count. The last bound is `f64::MAX`.
+    /// Returns the sum in seconds, and each bucket's bound and count. The last bound is infinite.
     pub(super) fn get_latency_histogram(&self) -> (f64, Vec<(f64, u64)>) {
-        let bounds = BUCKET_BOUNDS_MS.iter().map(|&bound| bound as f64 / 1e3).chain([f64::MAX]);
+        let bounds = BUCKET_BOUNDS_MS.iter().map(|&bound| bound as f64 / 1e3).chain([f64::INFINITY]);
         (self.latency_sum_s, bounds.zip(self.bucket_counts).collect())
     }
 
@@ -153,7 +153,7 @@ mod tests {
         log.add_sample(create_counters(Instant::now(), 0, 1), &latencies);
         let (sum_s, mut buckets) = log.get_latency_histogram();
         buckets.retain(|bucket| bucket.1 > 0);
-        assert_eq!(buckets, [(0.005, 1), (0.26, 2), (f64::MAX, 1)]);
+        assert_eq!(buckets, [(0.005, 1), (0.26, 2), (f64::INFINITY, 1)]);
         assert!((sum_s / 60.491 - 1.0).abs() < 0.01, "{sum_s}");
     }
 }

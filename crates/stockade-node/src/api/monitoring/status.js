@@ -120,7 +120,7 @@ function renderStatus(status, samples) {
     "This replica": status.is_ready ? ["ready", "good"] : [status.is_draining ? "draining" : "not ready", "bad"],
     "Leader": [status.leader],
     "Spare votes": [spareVoteCount, spareVoteCount > 0 ? "good" : "bad"],
-    "Saved per second": [formatNumber(newest?.saved_per_s)],
+    "Saved/s": [formatNumber(newest?.saved_per_s)],
     "p99, ms": [formatNumber(newest?.p99_ms)],
     "Epoch / view": [`${status.epoch} / ${status.view}`],
     "Height": [formatNumber(status.height)],
