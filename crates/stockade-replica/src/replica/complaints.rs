@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use stockade_consensus::{BlockId, Phase, Vote};
-use stockade_types::{FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Reason, Record, ReplicaId};
+use stockade_types::{FinalBlock, Instant, LaneId, MAX_MEMBERS, MemberSet, Proof, Reason, Record, ReplicaId};
 
 use super::Replica;
 use crate::{Output, wire::Control};
@@ -18,8 +18,37 @@ const LOSSY_DURATION: Duration = Duration::from_secs(10);
 const MAX_VOTE_LAG_BLOCKS: u64 = 400;
 /// A responsive member is reported once its stalled requests exceed its delivered ones by this number.
 const MAX_STALL_EXCESS: u64 = 8;
+/// A watch interval counts as skipped if a lane grew by this many batches, of which its owner sent fewer than half.
+const MIN_SKIPPED_BATCHES: u64 = 3;
+/// Each skipped interval adds the first value to a lane's score, and each other one takes 1 off. From the second value
+/// on the owner is reported, so that random loss and a single outage cause no complaint.
+const SKIP_SCORE: (u32, u32) = (4, 10);
 /// Votes are compared with a final block this many blocks later, when late votes have arrived too.
 const DISSENT_DELAY_BLOCKS: usize = 8;
+
+/// How a member's main lane reaches this replica.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LaneSupply {
+    /// Batches that the owner sent in this watch interval.
+    pub direct_count: u64,
+    head_sequence: u64,
+    skip_score: u32,
+}
+
+impl LaneSupply {
+    /// Ends a watch interval, and returns whether the owner persistently skips this replica.
+    fn end_interval(&mut self, head_sequence: u64, is_excused: bool) -> bool {
+        let added_count = head_sequence.saturating_sub(self.head_sequence);
+        let is_skipped =
+            !is_excused && added_count >= MIN_SKIPPED_BATCHES && 2 * self.direct_count < added_count;
+        let skip_score = match is_skipped {
+            true => (self.skip_score + SKIP_SCORE.0).min(2 * SKIP_SCORE.1),
+            false => self.skip_score.saturating_sub(1),
+        };
+        *self = Self { direct_count: 0, head_sequence, skip_score };
+        is_skipped && skip_score >= SKIP_SCORE.1
+    }
+}
 
 #[derive(Debug)]
 pub(super) struct ComplaintState {
@@ -31,6 +60,7 @@ pub(super) struct ComplaintState {
     answered_dissenters: MemberSet,
     recent_blocks: VecDeque<BlockId>,
     watched_at: Instant,
+    pub supplies: [LaneSupply; MAX_MEMBERS],
     /// Per member: the final height at which it was last unable to vote, and its stall excess at the last report.
     baselines: [(u64, u64); MAX_MEMBERS],
 }
@@ -43,6 +73,7 @@ impl Default for ComplaintState {
             answered_dissenters: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
             watched_at: Instant::default(),
+            supplies: [LaneSupply::default(); MAX_MEMBERS],
             baselines: [(0, 0); MAX_MEMBERS],
         }
     }
@@ -54,6 +85,12 @@ impl Replica {
             tracing::warn!(%member, ?reason, "a member violated the protocol");
             self.outputs.push_back(Output::Throttle { peer: member });
         }
+        self.reporter.report_misbehavior(self.now, member, reason);
+    }
+
+    /// Files a statistical complaint.
+    pub(super) fn report_member(&mut self, member: ReplicaId, reason: Reason) {
+        tracing::debug!(%member, ?reason, "reported a member");
         self.reporter.report_misbehavior(self.now, member, reason);
     }
 
@@ -150,6 +187,12 @@ impl Replica {
         let mut lossy_count = 0;
         for member in self.get_other_members().iter() {
             let (vote_lag, counters) = (self.get_vote_lag(member), self.fetcher.get_counters(member));
+            let head_sequence = self.get_lane(LaneId::main_of(member)).get_head().sequence;
+            let is_excused =
+                !self.is_ready || self.own_lanes.is_space_low || !self.get_peer(member).is_responsive(now);
+            if self.complaints.supplies[member.to_index()].end_interval(head_sequence, is_excused) {
+                self.report_member(member, Reason::PartialAdverts);
+            }
             let peer = &mut self.peers[member.to_index()];
             if let Some(link) =
                 peer.link.as_mut().filter(|link| link.credit.get_missing_count() > link.missing_frame_count)
@@ -164,9 +207,9 @@ impl Replica {
                 (*excused_height, *stall_baseline) = (height, stall_excess);
             } else if stall_excess > *stall_baseline + MAX_STALL_EXCESS {
                 *stall_baseline = stall_excess;
-                self.reporter.report_misbehavior(self.now, member, Reason::Withholding);
+                self.report_member(member, Reason::Withholding);
             } else if vote_lag.min(height - *excused_height) > MAX_VOTE_LAG_BLOCKS {
-                self.reporter.report_misbehavior(self.now, member, Reason::MissingVotes);
+                self.report_member(member, Reason::MissingVotes);
             }
         }
         // Loss on that many links within one interval is likely to affect the others too.

@@ -193,6 +193,8 @@ impl Replica {
         {
             return Err(Reason::CreditOverrun);
         }
+        self.complaints.supplies[peer.to_index()].direct_count +=
+            u64::from(header.lane == LaneId::main_of(peer));
         let is_from_leader = is_backup && peer == self.get_leader();
         if is_from_leader {
             self.make_adverts_prompt();

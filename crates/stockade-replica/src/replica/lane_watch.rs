@@ -14,7 +14,7 @@ use stockade_consensus::{Lane, get_hard_backlog_limit, get_soft_backlog_limit, s
 use stockade_gossip::Advert;
 use stockade_types::{
     BULK_WINDOW_BYTES, BatchHeader, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet,
-    Reason, ReplicaId, Signature,
+    ReplicaId, Signature,
 };
 
 use super::Replica;
@@ -28,8 +28,11 @@ const CERTIFIED_PATH_BACKOFF: Backoff =
 /// How long a lane whose owner skipped this replica is also requested from relays.
 const RELAY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(5), factor: 6, maximum: Duration::from_secs(600) };
+/// Penalties start anew for a member that was not heard for this long.
+const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One relay may be hostile or be skipped itself.
 const RELAY_COUNT: usize = 2;
+const BULK_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
 /// Bulk lanes wait for capacity, so their omission counts only after this time.
 const BULK_OMISSION_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -234,6 +237,10 @@ impl Replica {
         (watch.late_lanes, watch.relayed_members) = Default::default();
         for owner in self.membership.members.iter() {
             let member = &mut watch.members[owner.to_index()];
+            // A member that was paused or cut off must be back to full service soon after it returns.
+            if owner != self.id && !self.peers[owner.to_index()].is_heard_within(now, ABSENCE_TIMEOUT) {
+                member.certified_path = Penalty::default();
+            }
             if report_counts[owner.to_index()] >= self.membership.thresholds.one_honest {
                 member.certified_path.impose(now, &CERTIFIED_PATH_BACKOFF);
             }
@@ -289,9 +296,6 @@ impl Replica {
             member.relays.iter().for_each(|relay| self.fetcher.record_stall(now, relay));
         }
         member.relay.impose(now, &RELAY_BACKOFF);
-        if member.relay.duration > RELAY_BACKOFF.initial && self.get_peer(owner).is_responsive(now) {
-            self.reporter.report_misbehavior(self.now, owner, Reason::PartialAdverts);
-        }
         let head = self.get_lane(lane).get_head();
         let holders = self.select_members(|peer| {
             peer.is_responsive(now) && peer.get_advertised_sequence(&head) >= head.sequence
@@ -381,7 +385,10 @@ impl Replica {
             select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
         let unanimous_sequence = matched.iter().copied().min().unwrap_or(0).min(quorum_sequence);
         let wait = if lane_id.is_bulk() {
-            2 * self.timing.round_trip + Duration::from_millis(100)
+            // A member that the owner skipped fetches the message in several round trips.
+            let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
+            (2 + (unordered_bytes / BULK_BYTES_PER_ROUND_TRIP) as u32) * self.timing.round_trip
+                + Duration::from_millis(100)
         } else {
             self.timing.round_trip / 2
         };

@@ -287,7 +287,7 @@ impl Replica {
                 && self.suspicion.is_accusing()
                 && self.get_peer(leader).is_responsive(self.now.instant)
             {
-                self.reporter.report_misbehavior(self.now, leader, Reason::SlowLeading);
+                self.report_member(leader, Reason::SlowLeading);
             }
         }
     }

@@ -31,6 +31,8 @@ enum Mode {
     Corrupt,
     /// Answers at once with the right batches and invalid signatures, which the digests do not cover.
     AlterSignatures,
+    /// Each response in turn is stalled, trickled or altered. No complaint is justified.
+    Mixed,
 }
 
 #[derive(Default, Deserialize)]
@@ -52,9 +54,16 @@ pub(super) struct Withholding {
 }
 
 impl Withholding {
+    fn get_mode(&self) -> Mode {
+        match self.mode {
+            Mode::Mixed => [Mode::Stall, Mode::Trickle, Mode::AlterSignatures][self.fetch_count as usize % 3],
+            mode => mode,
+        }
+    }
+
     fn get_delay(&self) -> Duration {
-        let default_ms = match self.mode {
-            Mode::Stall => 1_900,
+        let default_ms = match self.get_mode() {
+            Mode::Stall | Mode::Mixed => 1_900,
             Mode::Trickle => 30,
             Mode::Corrupt | Mode::AlterSignatures => 0,
         };
@@ -65,7 +74,7 @@ impl Withholding {
         let batches = borsh::from_slice::<Vec<Bytes>>(body).ok().filter(|batches| {
             batches.iter().all(|batch| stockade_types::Batch::decode_header(batch).is_ok())
         });
-        match (self.mode, batches) {
+        match (self.get_mode(), batches) {
             (Mode::Trickle, Some(batches)) => encode(&batches.into_iter().take(1).collect::<Vec<_>>()).into(),
             (Mode::AlterSignatures, Some(batches)) => {
                 encode(&batches.iter().map(|batch| alter_batch_signature(batch)).collect::<Vec<_>>()).into()
