@@ -43,3 +43,19 @@ starts its own session. Alternating runs with 28 replicas at 4,000 messages/s, a
 
 All four runs were marked invalid, as they should be. They also show a feedback loop in the group: once packets were
 late, the replicas sent more than twice as many.
+
+## A quiet machine is not enough
+
+With 40 replicas alone on 32 cores (137,000 packets/s, one 9 s run each), lateness was still above the limit. The replicas
+verify each quorum at the same moment and occupy every core.
+
+| Variant | Lateness p99 |
+|---|---|
+| 8 threads | 2.98 ms |
+| 14 threads | 2.42 ms |
+| 8 threads, replicas under `SCHED_BATCH` | 2.77 ms |
+| 8 or 10 threads on cores of their own | 2.53 ms, 2.02 ms |
+| 8 threads under `SCHED_FIFO` (chosen) | 0.88 ms |
+
+The emulator asks for real-time priority when it has more than two threads. Without the privilege it runs as before, and a
+run of 40 on 32 cores is then marked invalid by a small margin.

@@ -24,6 +24,10 @@ use std::{
 use anyhow::Context;
 use nix::sys::socket::{setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
+use thread_priority::{
+    RealtimeThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy, set_thread_priority_and_policy,
+    thread_native_id,
+};
 
 pub use link::{LinkRule, Network};
 pub use process::EmulatorProcess;
@@ -80,6 +84,12 @@ pub fn serve_standard_streams() -> anyhow::Result<()> {
     let mut lines = std::io::stdin().lock().lines();
     let config: EmulatorConfig =
         serde_json::from_str(&lines.next().context("standard input has no configuration line")??)?;
+    // The replicas vote in bursts that occupy every core, which delays threads of equal priority by milliseconds.
+    // Without the privilege the emulator still works, and its measured lateness decides whether a run is valid.
+    if config.thread_count > 2 {
+        let policy = ThreadSchedulePolicy::Realtime(RealtimeThreadSchedulePolicy::Fifo);
+        set_thread_priority_and_policy(thread_native_id(), ThreadPriority::Min, policy).ok();
+    }
     let endpoints = &config.endpoints;
     let shared = Arc::new(SharedState {
         sockets: endpoints
