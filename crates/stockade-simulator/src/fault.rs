@@ -36,6 +36,10 @@ pub enum Fault {
     },
     /// Reports the newest blocks of the host as damaged, so that it fetches replacements.
     ReportDamage(HostId),
+    SetDraining {
+        host: HostId,
+        is_draining: bool,
+    },
     SetSpaceLow {
         host: HostId,
         is_low: bool,
@@ -160,6 +164,7 @@ impl Simulation {
                 let blocks = disk.damaged_heights.iter().map(describe_damage).collect();
                 self.push_input(host, Input::Damage(blocks));
             }
+            Fault::SetDraining { host, is_draining } => self.push_input(host, Input::Drain(is_draining)),
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
             Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,
             Fault::Partition(side) => {
@@ -244,6 +249,7 @@ impl Simulation {
             }
             self.set_paused(host, false);
             self.push_input(host, Input::SpaceLow(false));
+            self.push_input(host, Input::Drain(false));
             self.restart_host(host)?;
         }
         Ok(())

@@ -302,6 +302,11 @@ impl Scenario {
                 let [fault, undo] = [true, false].map(|is_low| Fault::SetSpaceLow { host, is_low });
                 self.add_interval(time, duration, fault, undo);
                 self.add_interval(time, duration, Fault::ReportDamage(host), Fault::ReportDamage(host));
+                for host in side {
+                    let [fault, undo] =
+                        [true, false].map(|is_draining| Fault::SetDraining { host, is_draining });
+                    self.add_interval(time, duration, fault, undo);
+                }
             }
         }
     }

@@ -62,13 +62,14 @@ pub fn apply_assignments<T: Serialize + DeserializeOwned>(
     option: &str,
     assignments: &[String],
 ) -> anyhow::Result<T> {
-    assignments.iter().try_fold(value, |value, assignment| {
-        let mut table = toml::Table::try_from(value)?;
+    let mut table = toml::Table::try_from(value)?;
+    for assignment in assignments {
         let update =
             assignment.parse().with_context(|| format!("{option} {assignment} is not a TOML assignment"))?;
         merge_tables(&mut table, update);
-        table.try_into().with_context(|| format!("{option} {assignment}"))
-    })
+    }
+    // A table with several required keys is valid only after the last assignment.
+    table.try_into().with_context(|| format!("{option} {}", assignments.join(&format!(" {option} "))))
 }
 
 fn merge_tables(table: &mut toml::Table, update: toml::Table) {

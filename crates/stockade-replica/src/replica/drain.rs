@@ -3,8 +3,8 @@
 //! Invariant: a handover is an ordinary view change, and the old leader proposes until it takes place. Each replica
 //! chooses the successor by itself, and skips recently replaced leaders, so hostile members can neither
 //! name the next leader nor pass leadership among themselves.
-//! Rationale: the successor is the leader's *predecessor* in the leader order. A rolling restart in that order then
-//! causes at most two handovers instead of one per member; see `journal/drain.md`.
+//! Rationale: the search for a successor starts `f` entries *earlier* in the leader order, which is beyond any run of
+//! colluders. A rolling restart in that order then causes at most two handovers; see `journal/drain.md`.
 
 use stockade_types::ReplicaId;
 
@@ -27,6 +27,8 @@ impl Replica {
             return None;
         }
         let (view, order_length) = (self.voter.get_view(), self.membership.epoch.leader_order.len() as u64);
-        self.find_candidate_view((1..order_length).rev().map(|step| view + step))
+        let max_faulty = self.membership.thresholds.max_faulty as u64;
+        let steps = (0..order_length).map(|index| (2 * order_length - max_faulty - index) % order_length);
+        self.find_candidate_view(steps.map(|step| view + step))
     }
 }

@@ -4,6 +4,7 @@
 
 mod accountability;
 mod checkers;
+mod drain;
 mod epochs;
 mod hostile_leader;
 mod model;

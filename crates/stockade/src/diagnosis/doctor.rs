@@ -246,6 +246,14 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         });
     }
 
+    // Empty blocks continue while disks are full, so the height does not show this.
+    let low_on_space: Vec<_> =
+        after.iter().filter(|entry| entry.1.is_space_low).map(|entry| *entry.0).collect();
+    if low_on_space.len() >= witness_count {
+        blockers
+            .push(format!("members {} are low on disk space and refuse messages", format_ids(&low_on_space)));
+    }
+
     // Silence and missing votes are also what a crash or a slow machine causes.
     let misbehaving = (findings.iter())
         .filter(|finding| {

@@ -116,3 +116,13 @@ fn names_the_missing_votes_although_one_member_claims_progress() {
     assert_eq!(diagnosis.blockers, ["4 members vote, but a quorum is 5; votes are missing from 4, 5, 6"]);
     assert!(diagnosis.likely_attackers.is_empty());
 }
+
+#[test]
+fn full_disks_block_progress_once_more_than_f_members_report_them() {
+    for (full_count, expected_blocker_count) in [(2, 0), (3, 1)] {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            view["is_space_low"] = json!(observer < full_count)
+        });
+        assert_eq!(diagnose_views(&views).blockers.len(), expected_blocker_count);
+    }
+}

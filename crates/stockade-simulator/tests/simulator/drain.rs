@@ -1,0 +1,56 @@
+//! Handovers of a draining leader.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use stockade_simulator::{Fault, Simulation, Violation};
+
+use crate::script::*;
+
+const MEMBER_COUNT: usize = 7;
+
+fn set_draining(simulation: &mut Simulation, host: usize, is_draining: bool) -> Result<(), Violation> {
+    simulation.apply_fault(Fault::SetDraining { host, is_draining })
+}
+
+#[test]
+fn rolling_restart_in_leader_order_saves_admitted_messages_with_two_handovers() -> Result<(), Violation> {
+    let mut simulation = start_group(create_idle_config(MEMBER_COUNT))?;
+    simulation.run_for(Duration::from_secs(5))?;
+    for host in 0..MEMBER_COUNT {
+        let (message, message_count) = (simulation.create_message(16, LIFETIME), host as u64 + 1);
+        simulation.submit_message(host, message);
+        simulation
+            .run_until(TIMEOUT, |simulation| simulation.get_status(host).unwrap().unordered_bytes > 0)?;
+        set_draining(&mut simulation, host, true)?;
+        simulation.run_until(TIMEOUT, |simulation| {
+            let status = simulation.get_status(host).unwrap();
+            status.is_draining && status.leader != to_replica(host) && status.unordered_bytes == 0
+        })?;
+        assert_eq!(simulation.get_status(host).unwrap().message_count, message_count);
+        simulation.apply_fault(Fault::Crash(host))?;
+        simulation.run_for(Duration::from_secs(1))?;
+        simulation.apply_fault(Fault::Restart(host))?;
+        simulation.run_for(Duration::from_secs(3))?;
+    }
+    let views: BTreeSet<_> = simulation.get_blocks().iter().map(|block| block.header.view).collect();
+    assert_eq!(views.iter().map(|view| view % MEMBER_COUNT as u64).collect::<Vec<_>>(), [0, 5, 3]);
+    Ok(())
+}
+
+#[test]
+fn draining_leader_keeps_leading_until_a_member_can_take_over() -> Result<(), Violation> {
+    let mut simulation = start_group(create_idle_config(MEMBER_COUNT))?;
+    for host in 1..MEMBER_COUNT {
+        set_draining(&mut simulation, host, true)?;
+    }
+    simulation.run_for(Duration::from_secs(1))?;
+    set_draining(&mut simulation, 0, true)?;
+    let height = get_final_header(&simulation).height;
+    simulation.run_for(Duration::from_secs(10))?;
+    let header = get_final_header(&simulation);
+    assert!(header.view == 0 && header.height > height + 5, "{header:?}");
+
+    set_draining(&mut simulation, 2, false)?;
+    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 2)?;
+    save_message(&mut simulation, 2).map(drop)
+}
