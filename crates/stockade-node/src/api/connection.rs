@@ -45,6 +45,7 @@ const MAX_REFUSED_CONNECTIONS: usize = 64;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// Pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Activity {
@@ -95,11 +96,15 @@ impl Server {
         let refused_connections = Budget::new("refused_connections", MAX_REFUSED_CONNECTIONS, None);
         // Dropping the set closes every connection.
         let mut connections = tokio::task::JoinSet::new();
+        let mut next_warning_at = Instant::now();
         loop {
             let (socket, address) = match listener.accept().await {
                 Ok(accepted) => accepted,
                 Err(error) => {
-                    tracing::warn!(%error, "cannot accept an API connection");
+                    if Instant::now() >= next_warning_at {
+                        next_warning_at = Instant::now() + ACCEPT_WARNING_INTERVAL;
+                        tracing::warn!(%error, "cannot accept an API connection");
+                    }
                     sleep(ACCEPT_RETRY_DELAY).await;
                     continue;
                 }
