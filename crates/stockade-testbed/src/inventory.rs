@@ -1,8 +1,10 @@
 //! A host inventory, and the placement of a scenario's replicas that every host derives from it.
 //!
-//! Invariant: the members of a group are on distinct hosts, and the hosts' replica counts differ by at most one.
+//! Invariant: the members of a group are on distinct hosts, and in each region in proportion to its hosts. Within a
+//! region, each replica goes to the host with the least estimated CPU load, the largest groups first.
 
 use std::{
+    cmp::Reverse,
     collections::{BTreeMap, BTreeSet},
     path::Path,
 };
@@ -11,6 +13,9 @@ use anyhow::{Context, bail, ensure};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
 
 use crate::scenario::Scenario;
+
+/// A replica's CPU use is about proportional to this plus its group's member count.
+const FIXED_REPLICA_COST: usize = 14;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Host {
@@ -84,26 +89,50 @@ impl Inventory {
                 .extend(hosts.iter().enumerate().map(|(index, &host)| ((index << 20) / hosts.len(), host)));
         }
         ranked_hosts.sort_by_key(|&(rank, _)| rank);
-        let mut free_slots = (base_port..=u16::MAX).flat_map(|port| {
-            ranked_hosts.iter().map(move |&(_, host)| Assignment { host: host.clone(), port })
-        });
-        let assign_group = |group| {
-            let (member_count, host_count) = (scenario.get_member_count(group), self.hosts.len());
+        let hosts: Vec<_> = ranked_hosts.into_iter().map(|(_, host)| host).collect();
+        let mut next_regions = hosts.iter().map(|host| &host.region).cycle();
+        let (mut costs, mut ports) = (vec![0; hosts.len()], vec![base_port..=u16::MAX; hosts.len()]);
+        let mut groups = vec![Vec::<Assignment>::new(); scenario.groups];
+        let mut group_order: Vec<_> = (0..scenario.groups).collect();
+        group_order.sort_by_key(|&group| Reverse(scenario.get_member_count(group)));
+        for group in group_order {
+            let (member_count, host_count) = (scenario.get_member_count(group), hosts.len());
+            let mut is_used = vec![false; host_count];
+            for region in next_regions.by_ref().take(member_count) {
+                let index = (0..host_count)
+                    .filter(|&index| !is_used[index] && hosts[index].region == *region)
+                    .min_by_key(|&index| costs[index]);
+                let Some(index) = index else { break };
+                let port = ports[index]
+                    .next()
+                    .with_context(|| format!("base_port {base_port} leaves too few ports"))?;
+                groups[group].push(Assignment { host: hosts[index].clone(), port });
+                costs[index] += FIXED_REPLICA_COST + member_count;
+                is_used[index] = true;
+            }
             ensure!(
-                member_count <= host_count,
+                groups[group].len() == member_count,
                 "group {group} needs {member_count} distinct hosts, but the inventory has {host_count}"
             );
-            let members: Vec<_> = free_slots.by_ref().take(member_count).collect();
-            ensure!(members.len() == member_count, "base_port {base_port} leaves too few ports");
-            Ok(members)
-        };
-        (0..scenario.groups).map(assign_group).collect()
+        }
+        Ok(groups)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn shares_hosts_between_the_smaller_groups() {
+        let text: String = (0..53).map(|index| format!("h{index}\n")).collect();
+        let scenario = Scenario::from_toml("groups = 3\nreplicas = [13, 40, 13]", &[]).unwrap();
+        let groups = Inventory::from_text(&text).unwrap().assign_members(&scenario, 9000).unwrap();
+        let list_hosts =
+            |group: usize| groups[group].iter().map(|member| &member.host.name).collect::<BTreeSet<_>>();
+        assert_eq!(list_hosts(0), list_hosts(2));
+        assert!(list_hosts(0).is_disjoint(&list_hosts(1)));
+    }
 
     #[test]
     fn spreads_each_group_over_distinct_hosts_and_all_regions() {
@@ -114,7 +143,7 @@ mod tests {
         let addresses: BTreeSet<_> =
             groups.iter().flatten().map(|member| (&member.host.name, member.port)).collect();
         assert_eq!(addresses.len(), 5 * 13 + 4 * 40);
-        assert!(addresses.iter().all(|&(_, port)| port < 9005));
+        assert!(addresses.iter().all(|&(_, port)| port < 9007));
         for members in &groups {
             assert_eq!(
                 members.iter().map(|member| &member.host.name).collect::<BTreeSet<_>>().len(),

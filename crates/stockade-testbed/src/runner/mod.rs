@@ -39,9 +39,10 @@ pub(crate) use hostile::create_plan;
 pub(crate) use load::{compute_zipf_shares, create_schedule};
 use network::EmulatedNetwork;
 
-/// Equal time bins of a run on one machine, and on a fleet, whose measurements must stay small.
-const LOCAL_BIN_COUNT: u64 = 300;
-const FLEET_BIN_COUNT: u64 = 6;
+/// Equal time bins of a run: at most this many per host, and this many over all hosts, whose measurements must
+/// stay small enough to collect.
+const MAX_BIN_COUNT: u64 = 300;
+const FLEET_BIN_COUNT: u64 = 30_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
@@ -149,16 +150,13 @@ pub async fn execute_run(
     options: &RunOptions,
 ) -> anyhow::Result<HostMeasurements> {
     let fleet = options.fleet.as_ref();
+    let host_count = fleet.map_or(1, |fleet| fleet.inventory.hosts.len() as u64);
     let (placements, _ports) = placement::place_groups(scenario, options)?;
     let run = Arc::new(Run {
         scenario: scenario.clone(),
         kind,
         options: options.clone(),
-        bin_edges_s: scenario.get_bin_edges_s(if fleet.is_some() {
-            FLEET_BIN_COUNT
-        } else {
-            LOCAL_BIN_COUNT
-        }),
+        bin_edges_s: scenario.get_bin_edges_s((FLEET_BIN_COUNT / host_count).clamp(1, MAX_BIN_COUNT)),
         network: (fleet.is_none() && scenario.network.emulated)
             .then(|| EmulatedNetwork::start(scenario, options, &placements))
             .transpose()?,
