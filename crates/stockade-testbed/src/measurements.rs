@@ -9,7 +9,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{adversary::plan::AdversaryResult, histogram::DurationHistogram};
 
-pub const MEASUREMENTS_FORMAT_VERSION: u16 = 1;
+pub const MEASUREMENTS_FORMAT_VERSION: u16 = 2;
 /// Resolution of [`ReceiptTimes`].
 const SLOT_MS: u64 = 10;
 
@@ -78,6 +78,8 @@ pub struct MachineMeasurements {
     /// `None` if the kernel does not report pressure.
     pub cpu_pressure_percent: Option<f64>,
     pub steal_percent: f64,
+    /// Time in which the cores were not idle, for any process or the kernel.
+    pub cpu_busy_percent: f64,
     /// Time from when each message was scheduled until the generator submitted it.
     pub generator_lag: DurationHistogram,
     pub emulator: Option<EmulatorMeasurements>,
@@ -104,8 +106,8 @@ pub struct GroupMeasurements {
     pub faults: BTreeMap<usize, ExecutedFault>,
     /// The harshest state that an honest replica ever reported for each member.
     pub states: BTreeMap<ReplicaId, MemberState>,
-    /// The greatest view that an honest replica reported in each epoch.
-    pub views: BTreeMap<u64, u64>,
+    /// Each (epoch, view) that an honest replica reported. View changes skip numbers.
+    pub views: BTreeSet<(u64, u64)>,
     pub adversaries: Vec<AdversaryResult>,
     /// Violations that the host could establish by itself.
     pub violations: Vec<(Promise, String)>,
@@ -239,11 +241,6 @@ impl GroupMeasurements {
         *harshest_state = state.max(*harshest_state);
     }
 
-    pub fn record_view(&mut self, epoch: u64, view: u64) {
-        let greatest_view = self.views.entry(epoch).or_default();
-        *greatest_view = view.max(*greatest_view);
-    }
-
     /// Adds another host's part of the same group.
     pub fn add_host(&mut self, other: Self) {
         (self.member_count, self.hostile) = (other.member_count, other.hostile);
@@ -256,7 +253,7 @@ impl GroupMeasurements {
             fault.replicas.extend(other_fault.replicas);
         }
         other.states.into_iter().for_each(|(replica, state)| self.record_state(replica, state));
-        other.views.into_iter().for_each(|(epoch, view)| self.record_view(epoch, view));
+        self.views.extend(other.views);
         self.adversaries.extend(other.adversaries);
         self.violations.extend(other.violations);
         self.invalid_causes.extend(other.invalid_causes);

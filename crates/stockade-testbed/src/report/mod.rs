@@ -98,6 +98,7 @@ pub struct GroupReport {
     pub longest_receipt_gap_ms: u64,
     pub peak_disk_bytes: u64,
     pub peak_log_bytes: u64,
+    /// Views are sampled once a second, so shorter ones may be missing.
     pub view_change_count: u64,
     pub newest_epoch: u64,
     pub audited_replica_count: usize,
@@ -234,8 +235,8 @@ fn create_group_report(
         longest_receipt_gap_ms: run.get_longest_gap_ms(measured),
         peak_disk_bytes: replicas().map(|replica| replica.disk_bytes).max().unwrap_or(0),
         peak_log_bytes: replicas().map(|replica| replica.log_bytes).max().unwrap_or(0),
-        view_change_count: measurements.views.values().sum(),
-        newest_epoch: measurements.views.keys().copied().max().unwrap_or(0),
+        view_change_count: measurements.views.iter().filter(|&&(_, view)| view > 0).count() as u64,
+        newest_epoch: measurements.views.last().map_or(0, |&(epoch, _)| epoch),
         audited_replica_count: replicas().filter(|replica| !replica.history_digests.is_empty()).count(),
         windows: create_window_reports(scenario, std::slice::from_ref(run)),
         comparisons,

@@ -68,10 +68,13 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         }
         let machine = &run.machine;
         let mut detail = format!(
-            "generator lag p99 {:.1} ms, CPU pressure {:.0}%, steal {:.1}%",
+            "generator lag p99 {:.1} ms, CPU pressure {:.0}%, steal {:.1}% (worst host {:.1}%), CPU busy {:.0}% (worst host {:.0}%)",
             machine.generator_lag_p99_ms,
             machine.cpu_pressure_percent.unwrap_or(f64::NAN),
-            machine.steal_percent
+            machine.steal_percent,
+            machine.max_steal_percent,
+            machine.cpu_busy_percent,
+            machine.max_cpu_busy_percent
         );
         if let Some(emulator) = &machine.emulator {
             detail += &format!(

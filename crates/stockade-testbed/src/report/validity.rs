@@ -16,6 +16,10 @@ pub struct MachineReport {
     /// The mean over the hosts, like `steal_percent`.
     pub cpu_pressure_percent: Option<f64>,
     pub steal_percent: f64,
+    pub cpu_busy_percent: f64,
+    /// Of the worst host. A quorum that has no spare member waits for that host.
+    pub max_steal_percent: f64,
+    pub max_cpu_busy_percent: f64,
     pub generator_lag_p99_ms: f64,
     pub emulator: Option<EmulatorReport>,
 }
@@ -43,6 +47,9 @@ impl MachineReport {
                 .map(|machine| Some(machine.cpu_pressure_percent? / host_count))
                 .sum(),
             steal_percent: machines().map(|machine| machine.steal_percent / host_count).sum(),
+            cpu_busy_percent: machines().map(|machine| machine.cpu_busy_percent / host_count).sum(),
+            max_steal_percent: machines().map(|machine| machine.steal_percent).fold(0.0, f64::max),
+            max_cpu_busy_percent: machines().map(|machine| machine.cpu_busy_percent).fold(0.0, f64::max),
             generator_lag_p99_ms: generator_lag.get_quantile_ms(0.99),
             emulator: machines().find_map(|machine| machine.emulator.as_ref()).map(|emulator| {
                 EmulatorReport {

@@ -195,7 +195,7 @@ impl Group {
         status.members.retain(|member| member.state != MemberState::Active);
         let (mut measurements, mut leader) = (lock(&self.measurements), lock(&self.leader));
         status.members.iter().for_each(|member| measurements.record_state(member.replica, member.state));
-        measurements.record_view(status.epoch, status.view);
+        measurements.views.insert((status.epoch, status.view));
         if (status.epoch, status.view) >= leader.0 {
             *leader = ((status.epoch, status.view), status.leader);
         }

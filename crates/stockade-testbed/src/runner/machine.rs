@@ -11,6 +11,7 @@ pub(super) struct MachineCounters {
     /// `None` if the kernel does not report pressure.
     pressure_us: Option<u64>,
     steal_ms: u64,
+    idle_ms: u64,
     core_count: usize,
 }
 
@@ -21,6 +22,7 @@ impl MachineCounters {
             read_at: Instant::now(),
             pressure_us: CpuPressure::current().ok().map(|pressure| pressure.some.total),
             steal_ms: statistics.total.steal_ms().unwrap_or(0),
+            idle_ms: statistics.total.idle_ms() + statistics.total.iowait_ms().unwrap_or(0),
             core_count: statistics.cpu_time.len(),
         })
     }
@@ -32,7 +34,10 @@ impl MachineCounters {
             .pressure_us
             .zip(earlier.pressure_us)
             .map(|(now_us, before_us)| now_us.saturating_sub(before_us) as f64 / 1e4 / elapsed_s);
-        machine.steal_percent =
-            self.steal_ms.saturating_sub(earlier.steal_ms) as f64 / 10.0 / elapsed_s / self.core_count as f64;
+        let to_percent = |now_ms: u64, before_ms: u64| {
+            now_ms.saturating_sub(before_ms) as f64 / 10.0 / elapsed_s / self.core_count as f64
+        };
+        machine.steal_percent = to_percent(self.steal_ms, earlier.steal_ms);
+        machine.cpu_busy_percent = 100.0 - to_percent(self.idle_ms, earlier.idle_ms);
     }
 }
