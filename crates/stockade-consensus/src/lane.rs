@@ -2,7 +2,8 @@
 //!
 //! Invariant: a stored batch is kept until a final block passes its sequence, so an advert or a vote that relied
 //! on it stays true even if the owner forks the lane.
-//! Memory: the caller admits one window of batches, and a second window for forks that proposals name.
+//! Memory: the caller admits one window of batches, a second window for forks that proposals name, and a third after
+//! it has suspended a fork.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -24,6 +25,8 @@ pub enum RangeError {
 pub struct Lane {
     final_tip: LaneTip,
     batches: BTreeMap<(u64, Digest), Arc<Batch>>,
+    /// Batches that only blocks can still use. They count toward `stored_bytes`.
+    suspended: BTreeMap<(u64, Digest), Arc<Batch>>,
     stored_bytes: u64,
     /// The gap-free chain above `final_tip` that this replica advertises, relays and proposes.
     chain: VecDeque<Arc<Batch>>,
@@ -31,7 +34,13 @@ pub struct Lane {
 
 impl Lane {
     pub fn new(final_tip: LaneTip) -> Self {
-        Self { final_tip, batches: BTreeMap::new(), stored_bytes: 0, chain: VecDeque::new() }
+        Self {
+            final_tip,
+            batches: BTreeMap::new(),
+            suspended: BTreeMap::new(),
+            stored_bytes: 0,
+            chain: VecDeque::new(),
+        }
     }
 
     pub fn get_final_tip(&self) -> LaneTip {
@@ -48,7 +57,7 @@ impl Lane {
     }
 
     pub fn get_batch(&self, sequence: u64, digest: Digest) -> Option<&Arc<Batch>> {
-        self.batches.get(&(sequence, digest))
+        self.batches.get(&(sequence, digest)).or_else(|| self.suspended.get(&(sequence, digest)))
     }
 
     /// Returns the stored batches with `sequence`; more than one only if the lane is forked.
@@ -74,10 +83,20 @@ impl Lane {
         if key.0 <= self.final_tip.sequence || self.batches.contains_key(&key) {
             return false;
         }
-        self.stored_bytes += batch.charge_bytes;
+        if self.suspended.remove(&key).is_none() {
+            self.stored_bytes += batch.charge_bytes;
+        }
         self.batches.insert(key, batch);
         self.extend_chain();
         true
+    }
+
+    /// Empties the chain, so that another fork can replace it, unless the lane holds more than `limit_bytes`.
+    pub fn suspend_batches(&mut self, limit_bytes: u64) {
+        if self.stored_bytes <= limit_bytes {
+            self.suspended.append(&mut self.batches);
+            self.chain.clear();
+        }
     }
 
     fn extend_chain(&mut self) {
@@ -119,8 +138,10 @@ impl Lane {
             self.chain.clear();
         }
         self.final_tip = tip;
-        while let Some(entry) = self.batches.first_entry().filter(|entry| entry.key().0 <= tip.sequence) {
-            self.stored_bytes -= entry.remove().charge_bytes;
+        for batches in [&mut self.batches, &mut self.suspended] {
+            while let Some(entry) = batches.first_entry().filter(|entry| entry.key().0 <= tip.sequence) {
+                self.stored_bytes -= entry.remove().charge_bytes;
+            }
         }
         self.extend_chain();
     }

@@ -7,7 +7,7 @@
 use std::{collections::VecDeque, sync::Arc};
 
 use stockade_consensus::{BlockId, ChainEnd, Ledger, RangeError};
-use stockade_types::{Batch, Instant, LaneTip, Membership, Proposal};
+use stockade_types::{Batch, Digest, Instant, LaneTip, Membership, Proposal};
 
 /// One tip of a block's cut.
 #[derive(Debug)]
@@ -17,6 +17,26 @@ pub(crate) struct Entry {
     pub batches: Result<Vec<Arc<Batch>>, RangeError>,
     /// Since when a vote has been waiting for this entry.
     pub blocking_since: Option<Instant>,
+}
+
+impl Entry {
+    pub fn get_missing_digest(&self) -> Option<Digest> {
+        match self.batches {
+            Err(RangeError::Missing { digest, .. }) => Some(digest),
+            _ => None,
+        }
+    }
+
+    /// Returns whether the held batches show that no correct leader proposed this tip.
+    pub fn is_misstated(&self) -> bool {
+        match &self.batches {
+            Ok(batches) => {
+                batches.iter().map(|batch| batch.charge_bytes).sum::<u64>()
+                    > self.tip.offset - self.previous.offset
+            }
+            Err(error) => *error == RangeError::Invalid,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -44,7 +44,7 @@ impl Replica {
         credits
     }
 
-    fn get_window_end(&self, lane: LaneId) -> u64 {
+    pub(super) fn get_window_end(&self, lane: LaneId) -> u64 {
         self.get_lane(lane).get_final_tip().offset + self.membership.epoch.parameters.get_window_bytes(lane)
     }
 
@@ -216,7 +216,11 @@ impl Replica {
             if !batch.verify_signature(&self.membership) {
                 return Err(Reason::InvalidSignature);
             }
-        } else if peer != owner || is_conflicting || self.get_peer(peer).is_hostile {
+        } else if peer != owner
+            || is_conflicting
+            || self.get_peer(peer).is_hostile
+            || self.lane_watch.forgers.contains(owner)
+        {
             return Ok(());
         }
         let window_bytes = self.membership.epoch.parameters.get_window_bytes(header.lane);
@@ -237,7 +241,7 @@ impl Replica {
         has_room && batch.header.offset <= self.get_window_end(batch.header.lane) && self.store_batch(batch)
     }
 
-    /// Files a proof if `batch` conflicts with a stored batch and the owner signed both.
+    /// Files a proof if the authentic `batch` conflicts with a stored batch and the owner signed both.
     pub(super) fn check_equivocation(&mut self, batch: &Batch) {
         let owner = batch.header.lane.get_owner();
         let conflicting = self
@@ -245,7 +249,12 @@ impl Replica {
             .get_batches_at(batch.header.sequence)
             .find(|stored| stored.digest != batch.digest);
         let Some(stored) = conflicting.filter(|_| !self.complaints.convicted.contains(owner)) else { return };
-        if stored.verify_signature(&self.membership) && batch.verify_signature(&self.membership) {
+        if !stored.verify_signature(&self.membership) {
+            // There is no proof, so the other members still expect the lane to be ordered, on their fork.
+            let limit_bytes = 2 * self.membership.epoch.parameters.get_window_bytes(batch.header.lane);
+            self.lanes[batch.header.lane.to_index()].suspend_batches(limit_bytes);
+            self.lane_watch.forgers.insert(owner);
+        } else if batch.verify_signature(&self.membership) {
             let proof = Proof::Batch {
                 first: (stored.to_statement(), stored.signature),
                 second: (batch.to_statement(), batch.signature),

@@ -58,8 +58,11 @@ impl Replica {
             return;
         }
         for lane in std::mem::take(&mut self.durability.unsynced_lanes) {
-            let boundaries =
-                self.get_lane(lane).get_chain_after(0).rev().filter(|batch| batch.is_message_boundary());
+            // Members vote on adverts, so a block that names an advertised tip must be executable on top of any fork.
+            // That holds within one window; batches that were fetched for a block can extend the chain further.
+            let window_end = self.get_window_end(lane);
+            let boundaries = (self.get_lane(lane).get_chain_after(0).rev())
+                .filter(|batch| batch.is_message_boundary() && batch.header.offset <= window_end);
             let newest_tips: Vec<_> = boundaries.take(2).map(|batch| batch.to_tip()).collect();
             newest_tips.into_iter().rev().for_each(|tip| self.run_after_sync(Effect::Advert(tip)));
         }

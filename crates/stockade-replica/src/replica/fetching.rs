@@ -252,8 +252,9 @@ impl Replica {
         let (stored, holders) = (self.get_lane(lane), self.get_lane_holders(lane, target));
         // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
         let lowest = (stored.get_head().sequence + 1).min(target);
+        // Likewise, a stored batch that directly follows the chain without extending it is on a fork.
         let is_absent =
-            |sequence: &u64| lowest == target || stored.get_batches_at(*sequence).next().is_none();
+            |sequence: &u64| *sequence == lowest || stored.get_batches_at(*sequence).next().is_none();
         for range_index in (lowest / range_length..=target / range_length).take(10) {
             let range =
                 (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);
@@ -342,10 +343,16 @@ impl Replica {
     fn accept_batches(&mut self, peer: ReplicaId, batches: Vec<Arc<Batch>>, is_named: bool) -> Outcome {
         let Some(newest) = batches.first().cloned() else { return Outcome::Missing };
         let lane = newest.header.lane;
-        if self.get_lane(lane).get_batch(newest.header.sequence, newest.digest).is_none()
-            && !is_named
-            && !(self.charge_signature_checks(peer, 1) && newest.verify_signature(&self.membership))
-        {
+        let is_authentic = if lane.get_owner() == self.id {
+            // The replica pushes these again, and their receivers blame it for an altered signature.
+            batches.iter().all(|batch| batch.verify_signature(&self.membership))
+        } else {
+            // The rate of the replica's own requests bounds the checks of named batches.
+            self.is_batch_authenticated(peer, &newest)
+                || ((is_named || self.charge_signature_checks(peer, 1))
+                    && newest.verify_signature(&self.membership))
+        };
+        if !is_authentic {
             // An honest holder may have stored the batch without checking its signature.
             return Outcome::Missing;
         }

@@ -88,7 +88,13 @@ impl Replica {
             head.height
         );
 
-        block.header.cut.iter().for_each(|&tip| self.lanes[tip.lane.to_index()].finalize_tip(tip));
+        for &tip in &block.header.cut {
+            if self.get_lane(tip.lane).get_head().offset > self.get_window_end(tip.lane) {
+                // The window moves over tips that could not be advertised so far.
+                self.durability.unsynced_lanes.insert(tip.lane);
+            }
+            self.lanes[tip.lane.to_index()].finalize_tip(tip);
+        }
         batches.into_iter().for_each(|batch| self.recent_batches.insert_batch(batch));
         self.blocks.prune_below(head.height);
         self.votes.prune_below(VoteTable::get_lowest_height(head.height));

@@ -310,6 +310,9 @@ impl Replica {
         let now = self.now.instant;
         let Some(first_tip) = self.get_unproposed_tips(lane_id).next() else {
             self.lane_watch.unproposed.remove(&lane_id);
+            if let Some(sequence) = self.find_contradicted_tip(lane_id) {
+                self.lane_watch.fetch_targets.entry(lane_id).or_insert((sequence, now));
+            }
             return;
         };
         let proposed_sequence = self.pipeline.end.lane_tips[lane_id.to_index()].sequence;

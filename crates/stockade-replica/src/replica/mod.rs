@@ -4,6 +4,7 @@
 //! lost, repeated or reordered frame needs no special handling.
 
 mod admission;
+mod authenticity;
 mod backup_push;
 mod complaints;
 mod dissemination;

@@ -101,8 +101,9 @@ impl Replica {
         let parameters = &self.membership.epoch.parameters;
         let timestamp_ms = self.now.unix_ms.max(self.pipeline.end.get_earliest_timestamp(parameters));
         let backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
-        let (cut, backlog_bytes) =
+        let (mut cut, backlog_bytes) =
             self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);
+        let backlog_bytes = backlog_bytes - self.remove_unsigned_tips(&mut cut);
         // Tips that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
         if candidates.is_empty()
             && next_epoch.is_none()

@@ -160,6 +160,8 @@ impl Replica {
             std::iter::successors(own_batches.get(&tip.digest), |child| own_batches.get(&child.header.parent))
         });
         for batch in signed_batches.cloned().chain(other_batches) {
+            // The log does not say who sent a batch, so an invalid signature cannot count against its owner.
+            self.lane_watch.record_fetched_batch(batch.header);
             self.restore_batch(batch);
         }
     }

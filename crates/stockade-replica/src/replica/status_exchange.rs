@@ -107,7 +107,9 @@ impl Replica {
         let [last_version, second_version, third_version] = link.sent_versions;
         let (vote_version, advert_version) =
             if is_lossy { (third_version, second_version) } else { (last_version, last_version) };
-        let votes = self.outbox.get_votes_after(vote_version, peer.position.height);
+        let mut votes = self.outbox.get_votes_after(vote_version, peer.position.height);
+        // The receiver verifies the votes for the position's view, which is 0 while a newer epoch is known.
+        votes.retain(|_| position.view == self.voter.get_view());
 
         let mut due_adverts: Vec<_> = self.outbox.get_adverts_after(advert_version).collect();
         let capacity =

@@ -153,7 +153,9 @@ impl Replica {
 
     pub(super) fn handle_new_view(&mut self, peer: ReplicaId, new_view: &NewView) -> Verdict {
         let position = self.get_position();
-        if self.is_current_member(peer, new_view.epoch)
+        // Another member could attach a higher certificate to the same reports, and so split the voters.
+        if peer == self.membership.get_leader(new_view.view)
+            && self.is_current_member(peer, new_view.epoch)
             && (position.view, position.has_anchor) < (new_view.view, true)
             && self.charge_signature_checks(peer, self.membership.thresholds.member_count)
         {

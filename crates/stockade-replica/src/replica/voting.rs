@@ -6,10 +6,14 @@
 use std::sync::Arc;
 
 use stockade_consensus::{BlockId, MAX_CLOCK_SKEW_MS, PathError, Phase, Vote, VoteTable};
-use stockade_types::{LaneId, LogRecord, PrepareStatement, Proposal, Reason, ReplicaId};
+use stockade_types::{LaneId, LogRecord, PrepareStatement, Proof, Proposal, Reason, ReplicaId};
 
 use super::{Replica, durability::Effect, ingress::Verdict};
-use crate::{Output, Role, outbox::VOTES_PER_PHASE, pipeline::CommitVote};
+use crate::{
+    Output, Role,
+    outbox::VOTES_PER_PHASE,
+    pipeline::{CommitVote, Entry},
+};
 
 /// Proposals and votes are accepted up to this many blocks above the final block or the start of the view.
 const MAX_HEIGHT_AHEAD: u64 = 96;
@@ -41,7 +45,10 @@ impl Replica {
             && (peer == self.get_leader() || self.is_proposal_relay(peer))
             && self.is_height_in_window(height)
             && !self.get_peer(peer).is_hostile;
-        if !is_expected {
+        // After one proof, a further proposal for a known height is stored only if votes cause a request for it.
+        let is_surplus = self.complaints.convicted.contains(self.get_leader())
+            && self.blocks.get_proposals_at(view, height).next().is_some();
+        if !is_expected || is_surplus {
             return Ok(());
         }
         if peer == self.get_leader() && height > self.pipeline.end.height {
@@ -73,6 +80,13 @@ impl Replica {
         }
         if !self.membership.verify_statement(leader, &PrepareStatement { block }, &proposal.signature) {
             return Err(Reason::InvalidSignature);
+        }
+        // The vote table cannot be relied on for this proof, because it may hold an invalid vote of the leader.
+        let conflicting = self.blocks.get_proposals_at(block.view, block.height).next().cloned();
+        if let Some(stored) = conflicting.filter(|_| leader != self.id) {
+            let [first, second] = [&stored, &proposal]
+                .map(|signed| (PrepareStatement { block: signed.to_block_ref() }, signed.signature));
+            self.file_proof(leader, Proof::Prepare { signer: leader, first, second });
         }
         if block.view == self.voter.get_view() && leader != self.id {
             let vote = Vote {
@@ -232,7 +246,10 @@ impl Replica {
             .iter()
             .rposition(|block| is_endorsed(block.get_id()))
             .map_or(0, |index| index + 1);
-        let available_count = self.find_available_end(endorsed_count..self.pipeline.blocks.len(), one_honest);
+        let unendorsed = self.pipeline.blocks.iter().skip(endorsed_count);
+        let valid_count = endorsed_count
+            + unendorsed.take_while(|block| !block.entries.iter().any(Entry::is_misstated)).count();
+        let available_count = self.find_available_end(endorsed_count..valid_count, one_honest);
         // Certificates need a quorum on one height, so every recent height gets a vote, not only the highest.
         for index in available_count.saturating_sub(VOTES_PER_PHASE)..available_count {
             let proposal = self.pipeline.blocks[index].proposal.clone();

@@ -1,11 +1,12 @@
 //! Proposals with unavailable data, forked lanes and invalid times. Host 0 leads, under the control of the script.
 
-use std::time::Duration;
+use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use stockade_replica::wire::Frame;
+use stockade_consensus::{Phase, Vote};
+use stockade_replica::wire::{Artifact, Control, Frame, Status};
 use stockade_simulator::{Config, Simulation, Violation, adversaries::sign_proposal};
-use stockade_types::{Batch, BatchContent, BlockHeader, LaneId, LaneTip, Message};
+use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, Message, Signature, encode};
 
 use crate::script::*;
 
@@ -43,10 +44,7 @@ impl Leader {
 
     /// Returns whether an honest member prepares any block of `chain`.
     fn propose_chain(&mut self, chain: &[BlockHeader]) -> Result<bool, Violation> {
-        for header in chain {
-            let proposal = sign_proposal(self.simulation.get_key(0), 0, header.clone());
-            broadcast_frame(&mut self.simulation, 0, &Frame::Proposal(proposal));
-        }
+        chain.iter().for_each(|header| self.send_proposal(header));
         self.simulation.run_for(Duration::from_millis(300))?;
         Ok(chain.iter().any(|header| self.frames.is_prepared(0, header)))
     }
@@ -131,4 +129,127 @@ fn bounds_deduplication_state_under_messages_with_the_maximum_expiry() -> TestRe
     leader
         .simulation
         .run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
+}
+
+impl Leader {
+    /// Answers the honest members' requests for `batches`, one batch per response, for one second.
+    fn serve_batches(&mut self, batches: &[&Batch]) -> TestResult {
+        let requests = Rc::<RefCell<Vec<_>>>::default();
+        let observed = requests.clone();
+        self.frames = FrameLog::install(&mut self.simulation, move |sender, receiver, frame| {
+            if let (0, Frame::Control { body: Control::Request { request_id, artifact }, .. }) =
+                (receiver, frame)
+            {
+                observed.borrow_mut().push((sender, *request_id, *artifact));
+                return false;
+            }
+            sender != 0 || is_passive_frame(frame)
+        });
+        for _ in 0..100 {
+            self.simulation.run_for(Duration::from_millis(10))?;
+            for (requester, request_id, artifact) in requests.take() {
+                let Artifact::Batches { digest, .. } = artifact else { continue };
+                let batch = batches.iter().find(|batch| Some(batch.digest) == digest);
+                let body = batch.map(|batch| encode(&vec![&batch.encoding]).into());
+                self.simulation.inject_frame(0, requester, Frame::Response { request_id, body }.encode());
+            }
+        }
+        Ok(())
+    }
+
+    fn send_proposal(&mut self, header: &BlockHeader) {
+        let proposal = sign_proposal(self.simulation.get_key(0), 0, header.clone());
+        broadcast_frame(&mut self.simulation, 0, &Frame::Proposal(proposal));
+    }
+
+    /// Returns a chain of batches with one message of each size.
+    fn seal_chain(&mut self, payload_sizes: impl IntoIterator<Item = usize>) -> Vec<Batch> {
+        let mut chain: Vec<Batch> = Vec::new();
+        for payload_bytes in payload_sizes {
+            let message = self.simulation.create_message(payload_bytes, LIFETIME);
+            let parent = chain.last().map_or(LaneTip::empty(LaneId(0)), Batch::to_tip);
+            chain.push(self.seal_batch(parent, BatchContent::Messages(vec![message])));
+        }
+        chain
+    }
+}
+
+/// An owner that finds an unknown final batch in its lane concludes that its disk is stale, and stops voting.
+#[test]
+fn rejects_batches_that_the_leader_invents_in_honest_lanes() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let batches = [1, 2, 3].map(|owner| {
+        leader.seal_batch(
+            LaneTip::empty(LaneId::main_of(to_replica(owner))),
+            BatchContent::Messages(Vec::new()),
+        )
+    });
+    let header =
+        create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
+    leader.send_proposal(&header);
+    leader.serve_batches(&batches.each_ref())?;
+    leader.simulation.verify_recovery()?;
+    assert!(!leader.frames.is_prepared(0, &header));
+    assert_eq!(get_epoch_number(&leader.simulation), 0);
+    Ok(())
+}
+
+/// The second block's offset is within one window of the first block's, but its batches exceed the window, so it
+/// can never be executed. With a prepare certificate it would be the anchor of every later view.
+#[test]
+fn rejects_a_fork_whose_range_exceeds_the_window() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.lane_window_bytes = 512 << 10;
+    let mut leader = Leader::take_over(config)?;
+    let fork = leader.seal_chain([30_000]).remove(0);
+    let chain = leader.seal_chain([16].into_iter().chain([30_000; 18]));
+    let (tip, pushed) = chain.split_last().unwrap();
+    pushed.iter().for_each(|batch| leader.send_batch(batch));
+    let first = leader.create_block(&leader.head, &fork);
+    let second = create_child(&first, 0, &[(tip.to_tip(), tip.header.offset - fork.header.offset)]);
+    leader.send_proposal(&first);
+    leader.send_proposal(&second);
+    leader.serve_batches(&[&fork, tip])?;
+    leader.simulation.verify_recovery()?;
+    assert!(!leader.frames.is_prepared(0, &second));
+    Ok(())
+}
+
+/// The group's capacity is charged by offset, so a batch that understates its offset would be ordered for free.
+#[test]
+fn rejects_a_batch_that_understates_its_offset() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let first = leader.seal_chain([30_000]).remove(0);
+    let message = leader.simulation.create_message(31_000, LIFETIME);
+    let second =
+        leader.seal_batch(LaneTip { offset: 0, ..first.to_tip() }, BatchContent::Messages(vec![message]));
+    leader.send_batch(&first);
+    leader.send_batch(&second);
+    let parent = leader.create_block(&leader.head, &first);
+
+    let added_bytes = second.header.offset - first.header.offset;
+    let child = create_child(&parent, 0, &[(second.to_tip(), added_bytes)]);
+    assert!(leader.propose_chain(&[parent, child.clone()])?);
+    assert!(!leader.frames.is_prepared(0, &child));
+    leader.simulation.verify_recovery().map(drop)
+}
+
+/// Without a proof, the leader could make the voters verify and store any number of proposals.
+#[test]
+fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let first = create_child(&leader.head, 0, &[]);
+    let vote = Vote {
+        phase: Phase::Prepare,
+        height: first.height,
+        digest: Digest::ZERO,
+        summary: None,
+        signature: Signature([0; 64]),
+    };
+    let status = Status { votes: vec![vote], ..Status::default() };
+    broadcast_frame(&mut leader.simulation, 0, &create_control_frame(Control::Status(status)));
+    leader.propose_chain(&[first.clone(), BlockHeader { timestamp_ms: first.timestamp_ms + 1, ..first }])?;
+    leader.simulation.run_until(TIMEOUT, |simulation| {
+        simulation.get_protocol(1).unwrap().get_governance().get_disconnected().contains(to_replica(0))
+    })
 }

@@ -6,6 +6,7 @@ mod accountability;
 mod checkers;
 mod drain;
 mod epochs;
+mod hostile_lane;
 mod hostile_leader;
 mod model;
 mod power_loss;
