@@ -1,6 +1,6 @@
 //! The measurements from which the replica derives its timeouts.
 //!
-//! Invariant: `f` members cannot raise a round-trip estimate above the largest value of an honest member.
+//! Invariant: `f` members cannot raise an estimate above the largest value of an honest member.
 
 use std::time::Duration;
 
@@ -19,18 +19,22 @@ pub(crate) struct Timing {
     /// The larger of `own_round_trip` and the same value of the worst-placed third of the group.
     pub round_trip: Duration,
     /// The recent peak of this machine's own delays: syncs, and wake-ups after their deadline.
+    pub own_noise: Duration,
+    /// The larger of `own_noise` and the same value of the slowest third of the group.
     pub noise: Duration,
+    group_noise: Duration,
     noise_set_at: Instant,
 }
 
 impl Timing {
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
         if now - self.noise_set_at >= NOISE_HALF_LIFE {
-            (self.noise, self.noise_set_at) = (self.noise / 2, now);
+            (self.own_noise, self.noise_set_at) = (self.own_noise / 2, now);
         }
-        if delay > self.noise {
-            (self.noise, self.noise_set_at) = (delay.min(MAX_NOISE), now);
+        if delay > self.own_noise {
+            (self.own_noise, self.noise_set_at) = (delay.min(MAX_NOISE), now);
         }
+        self.noise = self.own_noise.max(self.group_noise);
     }
 
     pub fn update_round_trips(
@@ -50,6 +54,9 @@ impl Timing {
             responsive().map(|peer| peer.position.quorum_round_trip_ms),
             membership.thresholds.one_honest,
         );
+        let noise_ms =
+            select_largest(responsive().map(|peer| peer.position.noise_ms), membership.thresholds.one_honest);
+        self.group_noise = Duration::from_millis(noise_ms.unwrap_or(0).into());
         self.round_trip = self.own_round_trip.max(Duration::from_millis(reported_ms.unwrap_or(0).into()));
     }
 }

@@ -39,6 +39,8 @@ pub struct Position {
     /// The round trip within which the sender reaches a quorum.
     pub quorum_round_trip_ms: u16,
     pub leader_round_trip_ms: u16,
+    /// The recent peak of the sender's own delays in syncs and wake-ups.
+    pub noise_ms: u8,
     /// Whether the sender gets so few votes that one lost vote delays its certificates.
     pub lacks_spare_votes: bool,
     /// The members whose lanes recently delayed the sender's votes.

@@ -114,7 +114,7 @@ impl Replica {
     /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
     fn choose_seal_time(&self) -> Instant {
         let (now, leader, sealed_at) = (self.now.instant, self.get_leader(), self.own_lanes.sealed_at);
-        let interval = self.get_block_interval();
+        let interval = self.get_paced_interval();
         if leader == self.id {
             return self.proposer.interval_start + interval;
         }

@@ -57,6 +57,10 @@ const MIN_TICK_INTERVAL: Duration = Duration::from_millis(8);
 /// They run at least this often, even without input.
 const MAX_TICK_INTERVAL: Duration = Duration::from_millis(33);
 
+/// Time beyond the network delay and two block intervals in which a block normally becomes final.
+const NORMAL_PROCESSING_TIME: Duration = Duration::from_millis(50);
+const MAX_INTERVAL_STRETCH: f64 = 5.0;
+
 /// One member of a group, as a deterministic state machine. See [`Protocol`] for the order of calls.
 pub struct Replica {
     config: ReplicaConfig,
@@ -133,6 +137,17 @@ impl Replica {
         } else {
             self.get_peer(self.get_leader()).round_trip
         }
+    }
+
+    /// Returns the block interval, stretched while blocks take longer to become final than the network explains.
+    ///
+    /// Most of a replica's work is per block, so a group that is short of CPU recovers by making fewer, larger blocks.
+    fn get_paced_interval(&self) -> Duration {
+        let interval = self.get_block_interval();
+        let normal_age = self.timing.round_trip * 3 / 2 + 2 * interval + NORMAL_PROCESSING_TIME;
+        let age =
+            self.pipeline.blocks.front().map_or(Duration::ZERO, |block| self.now.instant - block.added_at);
+        interval.mul_f64(age.div_duration_f64(normal_age).powi(2).clamp(1.0, MAX_INTERVAL_STRETCH))
     }
 
     fn get_block_interval(&self) -> Duration {

@@ -90,7 +90,7 @@ impl Replica {
             return;
         }
         let (now, interval_start) = (self.now.instant, self.proposer.interval_start);
-        let interval = self.get_block_interval();
+        let interval = self.get_paced_interval();
         if !is_first_in_view
             && (self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH || !self.is_due(interval_start + interval))
         {

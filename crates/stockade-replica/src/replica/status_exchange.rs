@@ -45,6 +45,7 @@ impl Replica {
             is_accusing: self.suspicion.is_accusing(),
             quorum_round_trip_ms: self.timing.own_round_trip.as_millis() as u16,
             leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
+            noise_ms: self.timing.own_noise.as_millis().min(u8::MAX.into()) as u8,
             lacks_spare_votes: self.spare_votes.is_lacking(self.now.instant),
             late_lanes: self.lane_watch.late_lanes,
         }
@@ -62,7 +63,11 @@ impl Replica {
 
     /// Returns how long an advert may wait for a vote's sync or datagram. Under load those come twice per block.
     pub(super) fn get_advert_delay(&self) -> Duration {
-        if self.are_adverts_prompt() { PROMPT_ADVERT_DELAY } else { self.get_block_interval() }
+        if self.are_adverts_prompt() {
+            PROMPT_ADVERT_DELAY.max(self.timing.own_noise / 2)
+        } else {
+            self.get_paced_interval()
+        }
     }
 
     pub(super) fn send_statuses(&mut self) {

@@ -251,9 +251,12 @@ impl Replica {
             true => self.timing.round_trip.saturating_sub(leader_round_trip) / 2,
             false => Duration::ZERO,
         };
+        // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
+        let stretch = (self.get_paced_interval() - interval) * 3;
         let turnaround = leader_round_trip
             + nearby_delay
             + interval
+            + stretch
             + TURNAROUND_SLACK * slack_factor
             + 2 * self.timing.noise;
         let latency =
