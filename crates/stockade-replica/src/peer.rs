@@ -12,6 +12,9 @@ use crate::wire::{NewestStatements, Position, get_advert_identity};
 /// Signature checks that a member can cause outside the quorums that the replica needs anyway.
 const SIGNATURE_CHECKS_PER_S: u64 = 100;
 const SIGNATURE_CHECK_BURST: u64 = 400;
+/// Charged bytes of pushed batches that are decoded and then not stored.
+const DISCARDED_BYTES_PER_S: u64 = 1_000_000;
+const DISCARDED_BURST_BYTES: u64 = 4_000_000;
 /// Bytes of responses with unordered or recent batches.
 const REPAIR_BYTES_PER_S: u64 = 1_000_000;
 const REPAIR_BURST_BYTES: u64 = 4_000_000;
@@ -87,6 +90,10 @@ pub(crate) struct Peer {
     pub is_hostile: bool,
     pub statements: NewestStatements,
     pub signature_budget: TokenBucket,
+    /// For reports, view starts, closing certificates and answers. It is separate because hostile lanes can spend
+    /// `signature_budget` of an honest member that relays them.
+    pub consensus_budget: TokenBucket,
+    pub discard_budget: TokenBucket,
     pub repair_budget: TokenBucket,
     pub relay_budget: TokenBucket,
     pub rejected_frame_count: u64,
@@ -103,6 +110,8 @@ impl Default for Peer {
             is_hostile: false,
             statements: NewestStatements::default(),
             signature_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
+            consensus_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
+            discard_budget: TokenBucket::new(DISCARDED_BYTES_PER_S, DISCARDED_BURST_BYTES),
             repair_budget: TokenBucket::new(REPAIR_BYTES_PER_S, REPAIR_BURST_BYTES),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_S, RELAY_BYTES_PER_S),
             rejected_frame_count: 0,

@@ -11,6 +11,7 @@ mod disk;
 mod driver;
 mod event;
 mod fault;
+pub mod fuzzing;
 mod latency;
 mod links;
 pub mod model;

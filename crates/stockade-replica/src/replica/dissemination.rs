@@ -206,8 +206,24 @@ impl Replica {
         {
             return Ok(());
         }
+        // Credit is an offset, so it does not limit how often a batch that is not stored can be sent again.
+        if self.peers[peer.to_index()].discard_budget.get_available(self.now.instant) == 0 {
+            return Ok(());
+        }
         let batch = Batch::decode(self.membership.group_id, encoding).map_err(|_| Reason::MalformedFrame)?;
-        let is_conflicting = lane.get_batches_at(header.sequence).next().is_some();
+        let charge_bytes = batch.charge_bytes;
+        let result = self.accept_pushed_batch(peer, batch);
+        if result != Ok(true) {
+            self.peers[peer.to_index()].discard_budget.consume_with_debt(self.now.instant, charge_bytes);
+        }
+        self.handle_fetched_lane(header.lane, result? && is_from_leader);
+        Ok(())
+    }
+
+    /// Returns whether the batch was stored.
+    fn accept_pushed_batch(&mut self, peer: ReplicaId, batch: Batch) -> Result<bool, Reason> {
+        let (header, owner) = (batch.header, batch.header.lane.get_owner());
+        let is_conflicting = self.get_lane(header.lane).get_batches_at(header.sequence).next().is_some();
         // The link authenticates the owner's batches. A sample is verified so that they remain usable as proofs.
         let is_sampled = self.lane_watch.forgers.contains(owner)
             || (batch.digest.0[0] ^ self.config.seed[31]).is_multiple_of(32);
@@ -221,12 +237,10 @@ impl Replica {
             || self.get_peer(peer).is_hostile
             || self.lane_watch.forgers.contains(owner)
         {
-            return Ok(());
+            return Ok(false);
         }
         let window_bytes = self.membership.epoch.parameters.get_window_bytes(header.lane);
-        let is_new = self.accept_batch(Arc::new(batch), window_bytes / 2);
-        self.handle_fetched_lane(header.lane, is_new && is_from_leader);
-        Ok(())
+        Ok(self.accept_batch(Arc::new(batch), window_bytes / 2))
     }
 
     /// Stores an authentic batch that no block names, and returns whether it did. A batch that does not extend the

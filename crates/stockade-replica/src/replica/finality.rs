@@ -139,7 +139,7 @@ impl Replica {
             return Ok(());
         }
         if block.height > self.get_certified_height()
-            && self.charge_signature_checks(peer, self.membership.thresholds.member_count)
+            && self.charge_consensus_checks(peer, self.membership.thresholds.member_count)
         {
             certificate.verify(&self.membership).map_err(|_| Reason::InvalidSignature)?;
             self.enter_view(block.view);

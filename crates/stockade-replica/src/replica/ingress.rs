@@ -92,6 +92,12 @@ impl Replica {
         !peer.is_hostile && peer.signature_budget.try_consume(self.now.instant, count as u64)
     }
 
+    /// Likewise for the frames without which a view, an epoch or a restart cannot complete.
+    pub(super) fn charge_consensus_checks(&mut self, peer: ReplicaId, count: usize) -> bool {
+        let peer = &mut self.peers[peer.to_index()];
+        !peer.is_hostile && peer.consensus_budget.try_consume(self.now.instant, count as u64)
+    }
+
     /// Returns whether `peer` takes part in `epoch` as this replica sees it.
     pub(super) fn is_current_member(&self, peer: ReplicaId, epoch: u64) -> bool {
         epoch == self.membership.epoch.number

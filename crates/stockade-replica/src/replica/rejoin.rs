@@ -112,7 +112,7 @@ impl Replica {
     ) {
         if self.role != Role::Recovering
             || nonce != self.rejoin.nonce
-            || !self.charge_signature_checks(peer, 4)
+            || !self.charge_consensus_checks(peer, 4)
         {
             return;
         }

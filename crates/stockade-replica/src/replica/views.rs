@@ -133,7 +133,7 @@ impl Replica {
         if self.is_current_member(peer, report.epoch)
             && report.view >= self.voter.get_view()
             && signature_count <= self.membership.thresholds.member_count
-            && self.charge_signature_checks(peer, 1 + signature_count / 2)
+            && self.charge_consensus_checks(peer, 1 + signature_count / 2)
         {
             self.views.collector.insert_report(peer, report);
         }
@@ -157,7 +157,7 @@ impl Replica {
         if peer == self.membership.get_leader(new_view.view)
             && self.is_current_member(peer, new_view.epoch)
             && (position.view, position.has_anchor) < (new_view.view, true)
-            && self.charge_signature_checks(peer, self.membership.thresholds.member_count)
+            && self.charge_consensus_checks(peer, self.membership.thresholds.member_count)
         {
             new_view.verify(&self.membership).map_err(|_| Reason::InvalidSignature)?;
             self.enter_view(new_view.view);

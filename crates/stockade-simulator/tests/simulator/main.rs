@@ -4,11 +4,14 @@
 
 mod accountability;
 mod checkers;
+mod degraded_group;
 mod drain;
 mod epochs;
+mod fuzzing;
 mod hostile_lane;
 mod hostile_leader;
 mod model;
 mod power_loss;
+mod resource_use;
 mod script;
 mod view_change;

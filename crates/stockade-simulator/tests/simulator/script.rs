@@ -121,6 +121,10 @@ impl FrameLog {
         self.0.borrow().iter().find_map(|(sender, frame)| select(*sender, frame))
     }
 
+    pub fn list_frames(&self) -> Vec<Frame> {
+        self.0.borrow().iter().map(|(_, frame)| frame.clone()).collect()
+    }
+
     pub fn has_frame(&self, is_match: impl Fn(HostId, &Frame) -> bool) -> bool {
         self.0.borrow().iter().any(|(sender, frame)| is_match(*sender, frame))
     }

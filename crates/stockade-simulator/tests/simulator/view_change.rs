@@ -239,3 +239,21 @@ fn fetches_the_prepared_chain_into_a_full_block_store() {
     }
     assert_eq!(blocks.resolve_path(genesis, prepared_id).unwrap().len(), 2);
 }
+
+/// A member that passes on the leader's reports with a certificate of its own choice would split the voters.
+#[test]
+fn ignores_a_view_start_from_a_member_that_does_not_lead_the_view() -> TestResult {
+    for (sender, expected_view) in [(3, 0), (1, 1)] {
+        let mut simulation = start_group(create_idle_config(4))?;
+        let (group_id, statement) =
+            (simulation.get_epochs().get_group_id(), ReportStatement { epoch: 0, view: 1, prepared: None });
+        let reports = [0, 1, 3].map(|host| {
+            (to_replica(host), None, simulation.get_key(host).sign_statement(group_id, &statement))
+        });
+        let new_view = NewView { view: 1, epoch: 0, reports: reports.into(), prepared: None };
+        simulation.inject_frame(sender, 2, create_control_frame(Control::NewView(new_view.into())).encode());
+        simulation.run_for(Duration::from_millis(10))?;
+        assert_eq!(simulation.get_status(2).unwrap().view, expected_view);
+    }
+    Ok(())
+}

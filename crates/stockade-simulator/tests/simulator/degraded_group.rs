@@ -1,0 +1,94 @@
+//! Overload, slow parts and repetition, which must cost time but no message and no member.
+
+use std::time::Duration;
+
+use stockade_replica::wire::Frame;
+use stockade_simulator::{Config, Fault, FrameKind, adversaries::find_strategy, measure_latency};
+use stockade_types::{Batch, BatchContent, LaneId, LaneTip, MemberSet};
+
+use crate::script::*;
+
+#[test]
+fn blames_nobody_under_long_delays_and_repeated_reconnects() -> TestResult {
+    let mut simulation = start_group(Config::new(4, 0))?;
+    simulation.apply_fault(Fault::Degrade { loss_probability: 0.1, jitter: Duration::from_millis(2_500) })?;
+    for step in 0..24 {
+        simulation.apply_fault(Fault::ResetLink { host: step % 4, peer: (step + 1 + step / 4 % 3) % 4 })?;
+        simulation.run_for(Duration::from_millis(700))?;
+    }
+    simulation.verify_recovery()?;
+    assert_eq!(simulation.get_throttled(), MemberSet::EMPTY);
+    Ok(())
+}
+
+#[test]
+fn catches_up_among_members_that_fork_their_lane_or_misstate_their_height() -> TestResult {
+    let mut config = Config::new(7, 0);
+    config.adversaries.insert(5, find_strategy("fork-lane").unwrap());
+    config.adversaries.insert(6, find_strategy("misstate-position").unwrap());
+    let mut simulation = start_group(config)?;
+    simulation.apply_fault(Fault::Crash(1))?;
+    simulation.run_for(Duration::from_secs(5))?;
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn fills_its_window_while_nothing_commits_and_then_saves_every_message() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.lane_window_bytes = 512 << 10;
+    let mut simulation = start_group(config)?;
+    simulation.apply_fault(Fault::DropFrames { kind: FrameKind::Commit, receivers: vec![0, 1, 2, 3] })?;
+    for _ in 0..50 {
+        let message = simulation.create_message(20_000, LIFETIME);
+        simulation.submit_message(1, message);
+    }
+    simulation.run_for(Duration::from_secs(2))?;
+    let unordered_bytes = simulation.get_status(1).unwrap().unordered_bytes;
+    assert!((256 << 10..512 << 10).contains(&unordered_bytes), "unordered_bytes is {unordered_bytes}");
+    assert_eq!(simulation.get_completion_count(), 0);
+    simulation.verify_recovery()?;
+    assert!(simulation.get_completion_count() >= 50);
+    Ok(())
+}
+
+#[test]
+fn gives_one_index_to_a_message_that_every_member_receives() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    let message = simulation.create_message(16, LIFETIME);
+    for request_index in [0, 1, 2, 3].map(|entry| simulation.submit_message(entry, message.clone())) {
+        assert_eq!(wait_for_index(&mut simulation, request_index)?, 0);
+    }
+    assert_eq!(save_message(&mut simulation, 0)?, 1);
+    Ok(())
+}
+
+#[test]
+fn delivers_no_message_twice_when_a_lane_repeats_more_ids_than_the_table_holds() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.max_live_messages = 1_000;
+    let mut simulation = start_group(config)?;
+    let messages: Vec<_> = (0..1_200).map(|_| simulation.create_message(0, LIFETIME)).collect();
+    let (group_id, mut tip) =
+        (simulation.get_epochs().get_group_id(), LaneTip::empty(LaneId::main_of(to_replica(3))));
+    for _ in 0..3 {
+        let batch =
+            Batch::seal(group_id, simulation.get_key(3), 0, tip, BatchContent::Messages(messages.clone()));
+        tip = batch.to_tip();
+        broadcast_frame(&mut simulation, 3, &Frame::Batch(batch.encoding));
+    }
+    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).cut.contains(&tip))?;
+    // One member can fill half of the table.
+    assert_eq!(save_message(&mut simulation, 1)?, 500);
+    Ok(())
+}
+
+/// Every block then waits for the slowest honest disk in each round. The times are simulated.
+#[test]
+fn keeps_the_leader_when_disks_stall_and_f_members_are_silent() -> TestResult {
+    let mut config = Config::new(7, 0);
+    (config.disk.stall_probability, config.disk.stall) = (0.01, Duration::from_millis(50));
+    config.load.messages_per_s = 50.0;
+    let report = measure_latency(config, &[5, 6], Duration::from_secs(3), Duration::from_secs(10))?;
+    assert_eq!((report.view, report.incomplete_count), (0, 0));
+    Ok(())
+}
