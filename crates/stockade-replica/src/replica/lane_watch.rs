@@ -392,6 +392,8 @@ impl Replica {
             let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
             (2 + (unordered_bytes / BULK_BYTES_PER_ROUND_TRIP) as u32) * self.timing.round_trip
                 + Duration::from_millis(100)
+        } else if self.lane_watch.is_certified_lane(now, lane_id) {
+            2 * self.timing.round_trip
         } else {
             self.timing.round_trip / 2
         };

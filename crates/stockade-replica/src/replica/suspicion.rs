@@ -34,10 +34,14 @@ const JOIN_DELAY: Duration = Duration::from_secs(2);
 const DISPUTE_BACKOFF: Duration = Duration::from_secs(60);
 /// The interval between handovers for disputes by fewer than `f + 1` members, over the whole group.
 const DISPUTE_INTERVAL_MS: u64 = 90_000;
-/// A leader that fails this soon after its predecessor is taken for its colluder.
+/// A leader that fails this soon after its predecessor fails for the same reason: collusion, or a slow group.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
 /// A leader that was replaced is skipped as a candidate for this long.
 const AVOID_DURATION: Duration = Duration::from_secs(300);
+const EXTRA_SLACK: Duration = Duration::from_millis(40);
+const MAX_FAILED_LEADERS: u32 = 5;
+/// A slow leader is reported only if its successor has led well for this long.
+const SUCCESSOR_TRIAL: Duration = Duration::from_secs(3);
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -132,9 +136,12 @@ pub(super) struct SuspicionState {
     /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
     failed_view_count: u32,
     failed_view_decay_at: Instant,
-    /// Leaders that were replaced as slow, oldest first, with the time; at most one per member.
-    slow_leaders: VecDeque<(ReplicaId, Instant)>,
-    /// Leaders that were replaced for any cause, likewise.
+    /// Leaders that failed in short succession, and when that number next falls.
+    failed_leader_count: u32,
+    failed_leader_decay_at: Instant,
+    /// The previous leader, if it was slow, and when it is reported provided that its successor is not.
+    slow_leader: Option<(ReplicaId, Instant)>,
+    /// Leaders that were replaced, oldest first, with the time; at most one per member.
     replaced_leaders: VecDeque<(ReplicaId, Instant)>,
     turnaround: ExcessMeter,
     latency: ExcessMeter,
@@ -158,7 +165,9 @@ impl Default for SuspicionState {
             closing_since: None,
             failed_view_count: 0,
             failed_view_decay_at: Instant::default(),
-            slow_leaders: VecDeque::new(),
+            failed_leader_count: 0,
+            failed_leader_decay_at: Instant::default(),
+            slow_leader: None,
             replaced_leaders: VecDeque::new(),
             turnaround: ExcessMeter::default(),
             latency: ExcessMeter::default(),
@@ -173,6 +182,13 @@ impl Default for SuspicionState {
 impl SuspicionState {
     pub fn is_accusing(&self) -> bool {
         self.cause.is_some_and(|cause| !matches!(cause, Cause::SlowCommits | Cause::Joined))
+    }
+
+    /// A second failed leader suggests that the group is slow, not its leader, so each one quadruples this slack.
+    pub fn get_extra_slack(&self) -> Duration {
+        self.failed_leader_count
+            .checked_sub(2)
+            .map_or(Duration::ZERO, |level| EXTRA_SLACK * (1 << (2 * level)))
     }
 
     pub fn start_view(&mut self, now: Instant) {
@@ -236,9 +252,7 @@ impl Replica {
         {
             return None;
         }
-        // Any `f + 1` leaders include an honest one, so if that many seemed slow, the slack is too small.
-        let slack_factor =
-            1 << (2 * self.suspicion.slow_leaders.len() / (2 * self.membership.thresholds.one_honest)).min(4);
+        let extra_slack = self.suspicion.get_extra_slack();
         let leader_round_trip = if self.get_leader() == self.id {
             self.timing.round_trip
         } else {
@@ -257,10 +271,11 @@ impl Replica {
             + nearby_delay
             + interval
             + stretch
-            + TURNAROUND_SLACK * slack_factor
+            + TURNAROUND_SLACK
+            + extra_slack
             + 2 * self.timing.noise;
         let latency =
-            2 * self.timing.round_trip + interval + LATENCY_SLACK * slack_factor + 4 * self.timing.noise;
+            2 * self.timing.round_trip + interval + LATENCY_SLACK + 2 * extra_slack + 4 * self.timing.noise;
         Some((turnaround, latency))
     }
 
@@ -280,25 +295,40 @@ impl Replica {
         self.suspicion.failed_view_count += 1;
         self.suspicion.replaced_leaders.retain(|entry| entry.0 != leader);
         self.suspicion.replaced_leaders.push_back((leader, self.now.instant));
-        if matches!(
-            self.suspicion.cause,
-            Some(Cause::SlowTurnaround | Cause::SlowCommits | Cause::OmittedLane)
-        ) {
-            self.suspicion.slow_leaders.retain(|entry| entry.0 != leader);
-            self.suspicion.slow_leaders.push_back((leader, self.now.instant));
-            if leader != self.id
-                && self.suspicion.is_accusing()
-                && self.get_peer(leader).is_responsive(self.now.instant)
-            {
-                self.report_member(leader, Reason::SlowLeading);
-            }
+        let (now, peer) = (self.now.instant, self.get_peer(leader));
+        let is_slow = leader != self.id
+            && peer.is_responsive(now)
+            && matches!(self.suspicion.cause, Some(Cause::SlowTurnaround | Cause::OmittedLane));
+        let has_failed = (leader == self.id || peer.link.is_some())
+            && !self.is_member_draining(leader)
+            && !self.is_unfit_to_lead(leader);
+        let state = &mut self.suspicion;
+        state.slow_leader = is_slow.then_some((leader, now + SUCCESSOR_TRIAL));
+        if has_failed {
+            state.failed_leader_count = (state.failed_leader_count + 1).min(MAX_FAILED_LEADERS);
+            state.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+        }
+    }
+
+    fn review_replaced_leaders(&mut self) {
+        let (now, state) = (self.now.instant, &mut self.suspicion);
+        state.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
+        if now >= state.failed_leader_decay_at {
+            state.failed_leader_count = state.failed_leader_count.saturating_sub(1);
+            state.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+        }
+        if let Some((leader, _)) = state.slow_leader.take_if(|(_, due_at)| now >= *due_at)
+            && state.get_extra_slack().is_zero()
+            && state.turnaround.accumulated < TURNAROUND_LIMIT.total / 4
+            && state.cause.is_none()
+        {
+            self.report_member(leader, Reason::SlowLeading);
         }
     }
 
     pub(super) fn watch_leader(&mut self) {
         let now = self.now.instant;
-        self.suspicion.slow_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
-        self.suspicion.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
+        self.review_replaced_leaders();
         let responsive_count = self.select_members(|peer| peer.is_responsive(now)).len() + 1;
         let can_judge = self.role == Role::Voter
             && now >= self.suspicion.grace_until
@@ -328,7 +358,7 @@ impl Replica {
         let views_per_doubling = (self.membership.thresholds.one_honest as u32 / 2).max(2);
         let scaled = (timeout + 2 * self.timing.noise)
             * (1 << (self.suspicion.failed_view_count / views_per_doubling).min(6));
-        scaled.min(MAX_TIMEOUT).max(timeout)
+        (scaled + self.suspicion.get_extra_slack()).min(MAX_TIMEOUT).max(timeout)
     }
 
     fn is_unfit_to_lead(&self, member: ReplicaId) -> bool {

@@ -1,2 +1,3 @@
+mod adversaries;
 mod emulator;
 mod scenarios;

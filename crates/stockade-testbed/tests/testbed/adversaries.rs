@@ -1,0 +1,111 @@
+//! Attacks in the simulator, whose checkers also assert that no honest member is blamed. Latencies are simulated
+//! time, so they do not depend on the machine.
+
+use stockade_testbed::{
+    measurements::{MemberState, RunKind},
+    scenario::Scenario,
+    simulation::{Outcome, simulate_run},
+};
+
+/// The p99 of the all-honest group below is 260 ms.
+const MAX_P99_MS: f64 = 312.0;
+
+fn create_scenario(settings: &str, strategies: &str) -> anyhow::Result<Scenario> {
+    let base = "replicas = 7\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nwarmup_s = 0";
+    Scenario::from_toml(&format!("{base}\n{settings}\nhostile.strategies = [{strategies}]"), &[])
+}
+
+fn simulate_attack(settings: &str, strategies: &str) -> Outcome {
+    let outcome = simulate_run(&create_scenario(settings, strategies).unwrap(), RunKind::Attack).unwrap();
+    assert_eq!((&outcome.missing_strategies[..], outcome.saved_share), (&[][..], 1.0), "{strategies}");
+    outcome
+}
+
+fn count_expelled(outcome: &Outcome) -> usize {
+    outcome.hostile_states.range(MemberState::Disconnected..).map(|(_, count)| count).sum()
+}
+
+fn count_slow_seconds(outcome: &Outcome) -> usize {
+    outcome.seconds.iter().filter(|second| second.p99_ms > MAX_P99_MS).count()
+}
+
+#[test]
+fn reports_a_strategy_that_no_member_carried_out() {
+    let scenario =
+        create_scenario("duration_s = 2", "{ name = 'filler', start_s = 1.9 }, { name = 'slow_leader' }");
+    assert_eq!(simulate_run(&scenario.unwrap(), RunKind::Attack).unwrap().missing_strategies, [1]);
+}
+
+#[test]
+fn names_an_unknown_strategy_or_parameter() {
+    for (strategy, expected) in [
+        ("{ name = 'advert_flod' }", "expected silent, advert_flood"),
+        ("{ name = 'filler', parameters = { bytes = 1 } }", "unknown field `bytes`"),
+        ("{ name = 'filler', parameters = { turn_s = 0 } }", "turn_s 0 is not positive"),
+    ] {
+        let error = format!("{:#}", create_scenario("", strategy).unwrap_err());
+        assert!(error.contains(expected), "{error}");
+    }
+}
+
+#[test]
+fn expels_flooders_and_equivocators() {
+    for strategy in [
+        "{ name = 'advert_flood', parameters = { adverts_per_s = 20000 } }",
+        "{ name = 'delivery_flood', parameters = { deliveries_per_s = 100 } }",
+        "{ name = 'invalid_signatures' }",
+        "{ name = 'equivocation', targets = 'honest:f', parameters = { kind = 'votes' } }",
+    ] {
+        assert_eq!(count_expelled(&simulate_attack("duration_s = 4", strategy)), 2, "{strategy}");
+    }
+}
+
+#[test]
+fn expels_nobody_for_false_complaints_or_for_floods_within_quota() {
+    let outcome = simulate_attack(
+        "duration_s = 4",
+        "{ name = 'complaint_abuse', targets = 'busiest' }, { name = 'request_flood', parameters = { kind = 'batches' } }, \
+         { name = 'advert_flood', parameters = { within_quota = true } }",
+    );
+    assert_eq!((count_expelled(&outcome), count_slow_seconds(&outcome)), (0, 0));
+}
+
+#[test]
+fn replaces_colluding_leaders_in_one_view_change() {
+    for strategy in [
+        "name = 'slow_leader', parameters = { mode = 'silent' }",
+        "name = 'slow_leader', parameters = { delay_ms = 600 }",
+        "name = 'slow_leader', targets = 'busiest:f', parameters = { mode = 'censor' }",
+        "name = 'equivocation', targets = 'honest:f', parameters = { kind = 'proposals' }",
+    ] {
+        let outcome = simulate_attack(
+            "duration_s = 4\nhostile.leads = true",
+            &format!("{{ start_s = 1.2, {strategy} }}"),
+        );
+        let slowest_ms = outcome.seconds.iter().map(|second| second.p99_ms).fold(0.0, f64::max);
+        assert!(
+            slowest_ms < 1_000.0 && count_slow_seconds(&outcome) <= 2,
+            "{strategy}: {:?}",
+            outcome.seconds
+        );
+    }
+}
+
+#[test]
+fn relays_proposals_to_members_that_the_leader_skips() {
+    let outcome = simulate_attack(
+        "duration_s = 6\nhostile.leads = true",
+        "{ name = 'slow_leader', votes = false, targets = 'honest:1', parameters = { delay_ms = 300, rotate_s = 1 } }",
+    );
+    assert!(outcome.p50_ms < MAX_P99_MS, "{outcome:?}");
+}
+
+#[test]
+fn leader_supplies_the_batches_of_lanes_that_skip_all_voters() {
+    let outcome = simulate_attack(
+        "duration_s = 4",
+        "{ name = 'partial_adverts', votes = false, parameters = { turn_s = 2 } }",
+    );
+    // The first offence turns the leader's pushes on.
+    assert!(outcome.seconds[2..].iter().all(|second| second.p99_ms < 340.0), "{:?}", outcome.seconds);
+}
