@@ -257,6 +257,18 @@ impl NodeConfig {
     }
 }
 
+/// Copies `overrides` into `base`, descending into the tables that both have.
+pub fn merge_tables(base: &mut toml::Table, overrides: &toml::Table) {
+    for (key, value) in overrides {
+        match (base.get_mut(key), value) {
+            (Some(toml::Value::Table(nested_base)), toml::Value::Table(nested)) => {
+                merge_tables(nested_base, nested)
+            }
+            _ => drop(base.insert(key.clone(), value.clone())),
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::{Serialize, de::DeserializeOwned};
-use stockade_node::NodeConfig;
+use stockade_node::{NodeConfig, merge_tables};
 use stockade_types::{EpochChain, GroupFile, MAX_MEMBERS, MIN_MEMBERS, Parameters, ReplicaId};
 
 #[derive(clap::Args)]
@@ -56,7 +56,8 @@ impl ConfigSettings {
     }
 }
 
-/// Applies each assignment, a line of TOML, to the serialized form of `value`.
+/// Applies each `KEY=VALUE` to the serialized form of `value`. A `VALUE` that is not TOML is a string. The result is
+/// validated once, because some keys are valid only together.
 pub fn apply_assignments<T: Serialize + DeserializeOwned>(
     value: T,
     option: &str,
@@ -64,21 +65,12 @@ pub fn apply_assignments<T: Serialize + DeserializeOwned>(
 ) -> anyhow::Result<T> {
     let mut table = toml::Table::try_from(value)?;
     for assignment in assignments {
-        let update =
-            assignment.parse().with_context(|| format!("{option} {assignment} is not a TOML assignment"))?;
-        merge_tables(&mut table, update);
+        let describe_error = || format!("{option} {assignment} does not have the form KEY=VALUE");
+        let (key, text) = assignment.split_once('=').with_context(describe_error)?;
+        let value: toml::Value = text.trim().parse().unwrap_or_else(|_| text.trim().into());
+        merge_tables(&mut table, &format!("{key} = {value}").parse().with_context(describe_error)?);
     }
-    // A table with several required keys is valid only after the last assignment.
     table.try_into().with_context(|| format!("{option} {}", assignments.join(&format!(" {option} "))))
-}
-
-fn merge_tables(table: &mut toml::Table, update: toml::Table) {
-    for (key, value) in update {
-        match (table.get_mut(&key), value) {
-            (Some(toml::Value::Table(inner)), toml::Value::Table(update)) => merge_tables(inner, update),
-            (_, value) => drop(table.insert(key, value)),
-        }
-    }
 }
 
 pub fn parse_replica_id(text: &str) -> anyhow::Result<ReplicaId> {

@@ -1,11 +1,11 @@
 import base64
 import json
-import subprocess
 import threading
 import time
 from itertools import islice
 
 import pytest
+import trustme
 
 from stockade_client import (
     BatchError,
@@ -140,20 +140,16 @@ def test_follows_new_epoch(create_group):
         assert client.refresh_epochs() == 1
 
 
-def create_certificate(directory, name, *options):
-    command = ["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes"]
-    command += ["-subj", f"/CN={name}", "-keyout", f"{name}.key", "-out", f"{name}.pem", *options]
-    subprocess.run(command, cwd=directory, check=True, capture_output=True)
-
-
 def test_connects_with_mutual_tls(create_group, tmp_path):
-    create_certificate(tmp_path, "authority")
+    authority = trustme.CA()
+    authority.cert_pem.write_to_path(tmp_path / "authority.pem")
     for name in ("server", "client"):
-        extensions = ["-addext", "basicConstraints=CA:FALSE", "-addext", f"subjectAltName=DNS:{name}.test"]
-        create_certificate(tmp_path, name, "-CA", "authority.pem", "-CAkey", "authority.key", *extensions)
+        certificate = authority.issue_cert(f"{name}.test")
+        certificate.cert_chain_pems[0].write_to_path(tmp_path / f"{name}.pem")
+        certificate.private_key_pem.write_to_path(tmp_path / f"{name}.key")
+        (tmp_path / f"{name}.key").chmod(0o600)
     files = {"certificate_file": "server.pem", "key_file": "server.key", "client_ca_file": "authority.pem"}
-    table = ", ".join(f'{key} = "{tmp_path / name}"' for key, name in files.items())
-    group = create_group("--set", f"api.tls = {{ {table} }}")
+    group = create_group(*(f"--set=api.tls.{key}={tmp_path / name}" for key, name in files.items()))
     group.start_replicas()
     trust = {"ca_file": tmp_path / "authority.pem", "server_name": "server.test"}
     identity = {"certificate_file": tmp_path / "client.pem", "key_file": tmp_path / "client.key"}

@@ -21,7 +21,7 @@ use super::{
 use crate::{
     emulator::MAX_UDP_PAYLOAD_BYTES,
     measurements::{GroupMeasurements, MemberState, Promise, ReplicaMeasurements, ResourceBin, RunKind},
-    scenario::{Scenario, merge_tables},
+    scenario::Scenario,
 };
 
 pub(super) struct Group {
@@ -94,7 +94,7 @@ fn apply_config_overrides(scenario: &Scenario, mut config: NodeConfig) -> anyhow
     config.transport.max_udp_payload_bytes =
         scenario.network.emulated.then_some(MAX_UDP_PAYLOAD_BYTES as u16);
     let mut table = toml::Table::try_from(config)?;
-    merge_tables(&mut table, &scenario.config);
+    stockade_node::merge_tables(&mut table, &scenario.config);
     NodeConfig::from_toml(&table.to_string()).context("the scenario's [config] table")
 }
 

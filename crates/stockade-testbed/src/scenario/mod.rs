@@ -18,7 +18,6 @@ use stockade_types::{Digest, MAX_MEMBERS, MIN_MEMBERS, Parameters};
 pub use expectations::{Expectations, Validity};
 pub use fault::{Direction, Disk, Fault, FaultKind};
 pub use load::{Load, LoadPhase};
-pub use overrides::merge_tables;
 pub use selector::{GroupLayout, OneOrMany, Selection};
 pub use timeline::Interval;
 

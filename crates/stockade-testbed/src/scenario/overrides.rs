@@ -1,4 +1,4 @@
-//! Changes to TOML documents: `--set KEY=VALUE`, and a scenario's `[config]` table.
+//! Applies `--set KEY=VALUE` to a scenario.
 
 use anyhow::Context;
 use toml::{Table, Value};
@@ -21,14 +21,4 @@ pub(super) fn assign_value<'a>(document: &'a mut Value, assignment: &str) -> any
     }
     *node = text.trim().parse().unwrap_or_else(|_| text.trim().into());
     Ok(document)
-}
-
-/// Copies `overrides` into `base`, descending into the tables that both have.
-pub fn merge_tables(base: &mut Table, overrides: &Table) {
-    for (key, value) in overrides {
-        match (base.get_mut(key), value) {
-            (Some(Value::Table(nested_base)), Value::Table(nested)) => merge_tables(nested_base, nested),
-            _ => drop(base.insert(key.clone(), value.clone())),
-        }
-    }
 }
