@@ -71,7 +71,7 @@ groups:
         for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "Member {{ $labels.peer }} of group {{ $labels.group }} stalls requests."
+          summary: "Requests to member {{ $labels.peer }} of group {{ $labels.group }} stall. Run `stockade doctor`."
       - alert: StockadePeerNotVoting
         expr: >-
           count by (group, peer) (stockade_peer_voting == 0)

@@ -61,7 +61,7 @@ impl Symptom {
             Self::NotVoting => "is connected but does not vote",
             Self::ProtocolViolation => "violated the protocol",
             Self::Flooding => "exceeds its quota or sends frames that are rejected",
-            Self::Withholding => "stalls requests for data that it advertised",
+            Self::Withholding => "stalls requests",
         }
     }
 
@@ -254,10 +254,10 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
             .push(format!("members {} are low on disk space and refuse messages", format_ids(&low_on_space)));
     }
 
-    // Silence and missing votes are also what a crash or a slow machine causes.
+    // A crash or a slow machine also causes the other symptoms, and an honest relay of a withheld lane stalls too.
     let misbehaving = (findings.iter())
         .filter(|finding| {
-            finding.is_confirmed && !matches!(finding.symptom, Symptom::Silent | Symptom::NotVoting)
+            finding.is_confirmed && matches!(finding.symptom, Symptom::ProtocolViolation | Symptom::Flooding)
         })
         .map(|finding| finding.replica);
     let sanctioned = sanctions
