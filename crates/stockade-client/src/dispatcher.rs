@@ -18,6 +18,7 @@ use crate::{
     link::{Attempt, LinkEvent, LinkHandle, start_link},
     pending::{HedgeBudget, Pending, PendingTable},
     submission::Submission,
+    window::CongestionWindow,
 };
 
 const TIMER_TICK_MS: u64 = 8;
@@ -46,9 +47,10 @@ pub(crate) struct Dispatcher {
     timers: BTreeMap<u64, Vec<u64>>,
     started_at: Instant,
     now: Instant,
-    /// Indexed by replica id, like `unsent`.
+    /// Indexed by replica id, like `unsent` and `windows`.
     links: Vec<Option<LinkHandle>>,
     unsent: Vec<Vec<Attempt>>,
+    windows: Vec<CongestionWindow>,
     events: mpsc::UnboundedSender<LinkEvent>,
     /// The newest failure of each replica.
     failures: BTreeMap<ReplicaId, Failure>,
@@ -101,6 +103,7 @@ impl Dispatcher {
             now,
             links: vec![None; MAX_MEMBERS],
             unsent: std::iter::repeat_with(Vec::new).take(MAX_MEMBERS).collect(),
+            windows: vec![CongestionWindow::default(); MAX_MEMBERS],
             events,
             failures: BTreeMap::new(),
             has_reached_group: false,
@@ -138,6 +141,7 @@ impl Dispatcher {
     fn update_candidates(&mut self) {
         let is_backlogged = |member: &ReplicaId| {
             self.links[member.to_index()].as_ref().is_some_and(LinkHandle::is_backlogged)
+                || self.windows[member.to_index()].is_full(self.now)
         };
         let backlogged = self.membership.members.iter().filter(is_backlogged).collect();
         self.candidates = self.selector.get_candidates(self.now, backlogged);
@@ -199,6 +203,11 @@ impl Dispatcher {
             message: message.clone(),
             is_first,
         });
+        let window = &mut self.windows[replica.to_index()];
+        window.record_attempt();
+        if window.is_full(self.now) {
+            self.update_candidates();
+        }
         pending.outstanding.insert(replica);
         pending.first_entry.get_or_insert(replica);
         pending.last_attempt = Some((replica, self.now));
@@ -287,6 +296,8 @@ impl Dispatcher {
         match event {
             LinkEvent::Opened => self.has_reached_group = true,
             LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
+                self.windows[replica.to_index()].release_attempts(messages.len());
+                self.windows[replica.to_index()].record_receipts(messages.len());
                 if let Some(latency) = latency {
                     self.selector.record_latency(self.now, replica, latency);
                 }
@@ -331,6 +342,11 @@ impl Dispatcher {
     }
 
     fn handle_refusals(&mut self, tags: &[u64], code: ErrorCode, failure: Failure) {
+        let window = &mut self.windows[failure.replica.to_index()];
+        window.release_attempts(tags.len());
+        if code == ErrorCode::Busy {
+            window.record_busy(self.now);
+        }
         self.update_candidates();
         self.failures.insert(failure.replica, failure.clone());
         for &tag in tags {

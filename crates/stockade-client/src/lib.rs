@@ -27,6 +27,7 @@ pub mod proto;
 mod reads;
 mod submission;
 mod subscription;
+mod window;
 
 pub use client::{Client, ClientConfig};
 pub use error::ClientError;

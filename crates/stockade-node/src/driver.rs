@@ -1,6 +1,6 @@
 //! The event loop: one thread that connects a [`Protocol`] to the transport, storage and the API.
 //!
-//! Invariant: the loop never waits for a disk or a client. When storage or the API falls behind, it refuses
+//! Invariant: the loop never waits for a disk or a client. When storage is full, or it or the API falls behind, it refuses
 //! submissions and takes no other input, which peers cannot distinguish from a paused process.
 //! Memory: the bounds of the storage and API queues, plus the output of one iteration.
 
@@ -26,6 +26,7 @@ const SNAPSHOT_INTERVAL: Duration = Duration::from_millis(200);
 /// A drain waits for snapshots.
 const DRAINING_SNAPSHOT_INTERVAL: Duration = Duration::from_millis(30);
 const BACK_PRESSURE_POLL_INTERVAL: Duration = Duration::from_millis(1);
+const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A peer is read at the base quota for this long after its last offence.
 const THROTTLE_DURATION: Duration = Duration::from_secs(600);
@@ -93,6 +94,7 @@ pub(crate) struct DriverState {
     peers: Vec<Member>,
     throttle_expiries: BTreeMap<ReplicaId, Instant>,
     is_space_low: bool,
+    is_space_exhausted: bool,
     snapshot_deadline: Instant,
     status_log: StatusLog,
 }
@@ -125,7 +127,10 @@ impl<P: Protocol> Driver<P> {
                     Notification::Stop(result) => return result,
                 }
             }
-            if self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full() {
+            if self.state.is_space_exhausted
+                || self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES
+                || self.api.is_event_queue_full()
+            {
                 self.wait_for_queues(now);
                 continue;
             }
@@ -153,8 +158,14 @@ impl<P: Protocol> Driver<P> {
         if !self.api.is_event_queue_full() {
             self.handle_submissions(now, false);
         }
-        self.state.status_log.log_back_pressure(now, self.writer.get_queued_bytes());
         self.transport.flush(time::Instant::now());
+        if now.instant >= self.state.snapshot_deadline {
+            self.publish_snapshot(now);
+        }
+        if self.state.is_space_exhausted {
+            return std::thread::sleep(FULL_DISK_POLL_INTERVAL);
+        }
+        self.state.status_log.log_back_pressure(now, self.writer.get_queued_bytes());
         std::thread::sleep(BACK_PRESSURE_POLL_INTERVAL);
     }
 
@@ -164,6 +175,14 @@ impl<P: Protocol> Driver<P> {
             StorageEvent::SpaceLow(is_space_low) => {
                 self.state.is_space_low = is_space_low;
                 self.protocol.handle_input(now, Input::SpaceLow(is_space_low));
+            }
+            StorageEvent::SpaceExhausted(is_exhausted) => {
+                self.state.is_space_exhausted = is_exhausted;
+                if is_exhausted {
+                    tracing::error!(
+                        "the disk is full or max_disk_bytes is reached; paused until space is available"
+                    );
+                }
             }
             StorageEvent::Failed(error) => return Err(NodeError::StorageFailed(error)),
         }
@@ -267,7 +286,7 @@ impl<P: Protocol> Driver<P> {
 
     fn publish_snapshot(&mut self, now: Now) {
         let get_link = |peer: &Member| Some((peer.replica, self.transport.get_peer_stats(peer.replica)?));
-        let snapshot = NodeSnapshot {
+        let mut snapshot = NodeSnapshot {
             status: self.protocol.get_status(now),
             epochs: self.epochs.clone(),
             governance: self.protocol.get_governance().clone(),
@@ -276,6 +295,7 @@ impl<P: Protocol> Driver<P> {
             peer_bytes_per_s: self.api.get_snapshot().peer_bytes_per_s,
             service: self.service.refresh_status(now, &mut self.protocol),
         };
+        snapshot.status.is_ready &= !self.state.is_space_exhausted;
         self.state.status_log.log_changes(now, &snapshot);
         let interval =
             if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };

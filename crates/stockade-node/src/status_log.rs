@@ -13,7 +13,7 @@ use crate::NodeSnapshot;
 const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
 /// For conditions that persist or can alternate: catch-up, links, suspicion and back pressure.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
-/// A smaller distance from the certified height is normal pipelining.
+/// A smaller distance from the group's height is normal pipelining.
 const CATCH_UP_LAG_BLOCKS: u64 = 100;
 
 #[derive(Default)]
@@ -54,16 +54,16 @@ impl StatusLog {
     }
 
     fn log_progress(&mut self, now: Now, status: &ReplicaStatus) {
-        let &ReplicaStatus { height, certified_height, .. } = status;
+        let &ReplicaStatus { height, group_height, message_count, .. } = status;
         let (previous_instant, previous_height) = *self.progress.get_or_insert((now.instant, height));
         let elapsed = now.instant - previous_instant;
         if elapsed < PROGRESS_INTERVAL {
             return;
         }
         self.progress = Some((now.instant, height));
-        if certified_height.saturating_sub(height) > CATCH_UP_LAG_BLOCKS {
+        if group_height.saturating_sub(height) > CATCH_UP_LAG_BLOCKS {
             let blocks_per_s = (height.saturating_sub(previous_height) as f64 / elapsed.as_secs_f64()) as u64;
-            tracing::info!(height, certified_height, blocks_per_s, "catching up");
+            tracing::info!(height, group_height, message_count, blocks_per_s, "catching up");
         }
         if let Some(reason) = &status.suspicion {
             tracing::warn!(leader = %status.leader, reason, "suspecting the leader");

@@ -50,6 +50,7 @@ mod outbox;
 mod peer;
 mod pipeline;
 mod protocol;
+mod queue_delay;
 mod recent_batches;
 mod replica;
 mod service;

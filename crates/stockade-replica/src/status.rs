@@ -27,6 +27,8 @@ pub struct ReplicaStatus {
     pub height: u64,
     /// Height of the newest verified certificate. It exceeds `height` while the replica catches up.
     pub certified_height: u64,
+    /// A height that `f + 1` members report or that a certificate proves: the target of a catch-up.
+    pub group_height: u64,
     pub block_timestamp_ms: u64,
     pub message_count: u64,
     /// Delivered messages that have not expired.

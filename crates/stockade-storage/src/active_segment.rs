@@ -65,9 +65,11 @@ impl ActiveSegment {
         content[..COMMIT_AREA_BYTES].copy_from_slice(&commit::encode_commit_area(&disk, base, &commit)?);
         let record_bytes = segment_bytes.max((RECORD_HEADER_BYTES + next_body_bytes) as u64);
         let capacity_bytes = length + record_bytes + TRAILER_BYTES as u64;
-        let file = disk::create_durably(&path, |file| {
-            file.set_len(capacity_bytes)?;
-            file.write_all_at(&content, 0)
+        let file = disk.retry_while_full(|| {
+            disk::create_durably(&path, |file| {
+                file.set_len(capacity_bytes)?;
+                file.write_all_at(&content, 0)
+            })
         })?;
         Ok(Self {
             disk,
@@ -109,7 +111,7 @@ impl ActiveSegment {
 
     pub fn write_buffer(&mut self) -> Result<(), StorageError> {
         self.buffer.resize(self.buffer.len().next_multiple_of(SECTOR_BYTES), 0xFF);
-        disk::write_file(&self.file, &self.path, &self.buffer, self.written_length)?;
+        self.disk.write_file(&self.file, &self.path, &self.buffer, self.written_length)?;
         self.blank_sector_count += commit::count_blank_sectors(&self.buffer);
         self.written_length += self.buffer.len() as u64;
         self.buffer.clear();
@@ -130,10 +132,10 @@ impl ActiveSegment {
             signing_state: signing_state.or(self.commit.signing_state.take()),
         };
         let slot = commit::encode_slot(&self.disk, self.base, self.next_sequence, &self.commit, 1)?;
-        disk::write_file(&self.file, &self.path, &slot, commit::get_slot_offset(self.next_sequence))?;
+        self.disk.write_file(&self.file, &self.path, &slot, commit::get_slot_offset(self.next_sequence))?;
         self.next_sequence += 1;
         disk::sync_file(&self.file, &self.path)?;
-        disk::write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
+        self.disk.write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
     }
 
     /// Writes zeros beyond the completion marker if few are left. Called between syncs.
@@ -149,6 +151,6 @@ impl ActiveSegment {
         let offset = self.zero_filled_length.max(marker_end.next_multiple_of(disk::PAGE_BYTES as u64));
         let length = self.capacity_bytes.saturating_sub(offset).min(ZEROS.len() as u64);
         self.zero_filled_length = offset + length;
-        disk::write_file(&self.file, &self.path, &ZEROS[..length as usize], offset)
+        self.disk.write_file(&self.file, &self.path, &ZEROS[..length as usize], offset)
     }
 }

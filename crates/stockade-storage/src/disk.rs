@@ -9,6 +9,8 @@ use std::{
     io,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
 };
 
 use borsh::BorshDeserialize;
@@ -21,12 +23,16 @@ use crate::{STORAGE_FORMAT_VERSION, StorageConfig, StorageError, error::IoContex
 pub const SECTOR_BYTES: usize = 512;
 pub const PAGE_BYTES: usize = 4096;
 pub const LOG_DIRECTORY: &str = "log";
+pub const BALLAST_FILE: &str = "ballast";
+const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAGIC: [u8; 8] = *b"STOCKADE";
 const TEMPORARY_EXTENSION: &str = "tmp";
 
 pub struct Disk {
     pub directory: PathBuf,
     salt: u64,
+    /// Set while the writer's thread runs. A start or a stop fails instead, so that neither hangs.
+    pub waits_for_space: AtomicBool,
 }
 
 /// Creates and locks `directory`. The lock lasts until the returned file is closed.
@@ -48,6 +54,7 @@ impl Disk {
         let path = directory.join("identity");
         let content = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Vec::new(),
             result => result.add_context("read", &path)?,
         };
         let salt = match content.chunks_exact(PAGE_BYTES).find_map(|page| verify_identity(page, config)) {
@@ -59,7 +66,58 @@ impl Disk {
         if content != expected_content {
             create_durably(&path, |file| file.write_all_at(&expected_content, 0))?;
         }
-        Ok(Self { directory, salt })
+        Ok(Self { directory, salt, waits_for_space: AtomicBool::new(false) })
+    }
+
+    /// Like [`Self::open`], but a log without an identity is renamed, so that the replica rejoins with an empty one.
+    pub fn open_or_replace(config: &StorageConfig) -> Result<Self, StorageError> {
+        match Self::open(config) {
+            Err(StorageError::IdentityDamaged { path }) => {
+                let log = config.directory.join(LOG_DIRECTORY);
+                let mut names = (1..).map(|number| config.directory.join(format!("unreadable-log-{number}")));
+                let target = names.find(|target| !target.exists()).expect("the range is unbounded");
+                fs::rename(&log, &target).add_context("rename", &log)?;
+                tracing::error!(
+                    path = %path.display(),
+                    moved_to = %target.display(),
+                    "the identity file is lost, so the log cannot be verified; the replica fetches the history \
+                     from its peers, and moved_to can be deleted after that"
+                );
+                Self::open(config)
+            }
+            result => result,
+        }
+    }
+
+    /// Repeats an idempotent `operation` while the file system is full, after releasing the ballast.
+    pub fn retry_while_full<T>(
+        &self,
+        operation: impl Fn() -> Result<T, StorageError>,
+    ) -> Result<T, StorageError> {
+        loop {
+            let result = operation();
+            if !result.as_ref().is_err_and(StorageError::is_disk_full) {
+                return result;
+            }
+            if fs::remove_file(self.directory.join(BALLAST_FILE)).is_err() {
+                if !self.waits_for_space.load(Ordering::Relaxed) {
+                    return result;
+                }
+                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+            }
+        }
+    }
+
+    pub fn write_file(
+        &self,
+        file: &File,
+        path: &Path,
+        bytes: &[u8],
+        offset: u64,
+    ) -> Result<(), StorageError> {
+        #[cfg(test)]
+        crate::tests::run_fault_hook(crate::tests::Operation::Write, path).add_context("write", path)?;
+        self.retry_while_full(|| file.write_all_at(bytes, offset).add_context("write", path))
     }
 
     /// Returns the checksum of `bytes` at `address`, which identifies where they belong.
@@ -115,12 +173,6 @@ pub fn sync_file(file: &File, path: &Path) -> Result<(), StorageError> {
     #[cfg(test)]
     crate::tests::run_fault_hook(crate::tests::Operation::Sync, path).add_context("sync", path)?;
     file.sync_data().add_context("sync", path)
-}
-
-pub fn write_file(file: &File, path: &Path, bytes: &[u8], offset: u64) -> Result<(), StorageError> {
-    #[cfg(test)]
-    crate::tests::run_fault_hook(crate::tests::Operation::Write, path).add_context("write", path)?;
-    file.write_all_at(bytes, offset).add_context("write", path)
 }
 
 fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {

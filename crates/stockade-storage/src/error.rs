@@ -24,10 +24,7 @@ pub enum StorageError {
          {STORAGE_FORMAT_VERSION}"
     )]
     UnsupportedVersion { directory: PathBuf, version: u16 },
-    #[error(
-        "{path} is missing or both of its copies are damaged; restore that file, or move the data directory \
-         away so that the replica rejoins and fetches the history from its peers"
-    )]
+    #[error("{path} is missing or both of its copies are damaged, but the directory has a log")]
     IdentityDamaged { path: PathBuf },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]
     HeightGap { height: u64, stored_height: u64 },
@@ -35,6 +32,12 @@ pub enum StorageError {
     TooLarge { kind: &'static str, size_bytes: usize, limit_bytes: usize },
     #[error("cannot {operation} {path}: {source}")]
     Io { operation: &'static str, path: PathBuf, source: io::Error },
+}
+
+impl StorageError {
+    pub(crate) fn is_disk_full(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::StorageFull)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

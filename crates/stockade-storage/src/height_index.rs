@@ -76,7 +76,7 @@ impl HeightIndex {
         }
         let mut unit = encode(&(0u64, entry));
         self.disk.seal_unit(height, &mut unit);
-        disk::write_file(&self.file, &self.path, &unit, height * ENTRY_BYTES)
+        self.disk.write_file(&self.file, &self.path, &unit, height * ENTRY_BYTES)
     }
 
     pub fn sync_entries(&self) -> Result<(), StorageError> {

@@ -69,6 +69,8 @@ pub enum StorageEvent {
     Synced { token: u64 },
     /// Reported on each change; the initial value is `false`.
     SpaceLow(bool),
+    /// Reported on each change. While `true`, the reserve is nearly used and the caller must not append.
+    SpaceExhausted(bool),
     /// A write or a sync failed. Nothing is written or reported as synced afterwards, so the process must stop.
     Failed(StorageError),
 }
@@ -93,7 +95,7 @@ struct Shared {
 impl Shared {
     fn update_space(&self) {
         let used_bytes = self.blocks.get_used_bytes() + self.ids.get_used_bytes();
-        self.space.update_usage(used_bytes, |is_low| (self.on_event)(StorageEvent::SpaceLow(is_low)));
+        self.space.update_usage(used_bytes, &self.on_event);
     }
 }
 
@@ -114,8 +116,8 @@ pub fn open(
     on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
 ) -> Result<Storage, StorageError> {
     let lock = disk::lock_directory(&config.directory)?;
-    let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
     let space = SpaceMonitor::new(config);
+    let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, appender) = recovery::recover_log(&blocks, config)?;
     let ids = IdIndex::open(blocks.clone())?;
     let shared =

@@ -10,7 +10,7 @@ use std::{fs, path::PathBuf};
 use parking_lot::Mutex;
 use rustix::fs::{FallocateFlags, fallocate, statvfs};
 
-use crate::{StorageConfig, disk, error::IoContext};
+use crate::{StorageConfig, StorageEvent, disk, error::IoContext};
 
 const MAX_BALLAST_BYTES: u64 = 16 << 20;
 
@@ -23,6 +23,8 @@ pub struct DiskUsage {
     /// What can still be written before space is low.
     pub headroom_bytes: u64,
     pub is_space_low: bool,
+    /// Less than an eighth of the reserve is left.
+    pub is_space_exhausted: bool,
 }
 
 pub struct SpaceMonitor {
@@ -34,7 +36,7 @@ pub struct SpaceMonitor {
 impl SpaceMonitor {
     /// Deletes or creates the ballast file, according to the free space.
     pub fn new(config: &StorageConfig) -> Self {
-        let ballast_path = config.directory.join("ballast");
+        let ballast_path = config.directory.join(disk::BALLAST_FILE);
         let monitor = Self { config: config.clone(), ballast_path, usage: Mutex::default() };
         monitor.adjust_ballast(monitor.read_free_bytes());
         monitor
@@ -66,26 +68,35 @@ impl SpaceMonitor {
         }
     }
 
-    /// Measures the free space, and calls `on_change` if the low-space signal changes.
-    pub fn update_usage(&self, used_bytes: u64, on_change: impl FnOnce(bool)) {
+    /// Measures the free space, and calls `on_change` for each signal that changes.
+    pub fn update_usage(&self, used_bytes: u64, on_change: impl Fn(StorageEvent)) {
         let StorageConfig { max_disk_bytes, reserve_bytes, .. } = self.config;
         let free_bytes = self.read_free_bytes();
         self.adjust_ballast(free_bytes);
         let mut usage = self.usage.lock();
-        let was_low = usage.is_space_low;
-        let is_below = |available_bytes: u64, reserve_bytes: u64| {
-            available_bytes < reserve_bytes.saturating_add(if was_low { reserve_bytes / 4 } else { 0 }).max(1)
+        let DiskUsage { is_space_low: was_low, is_space_exhausted: was_exhausted, .. } = *usage;
+        let limits = [
+            (free_bytes, reserve_bytes),
+            (max_disk_bytes.saturating_sub(used_bytes), reserve_bytes.min(max_disk_bytes / 4)),
+        ];
+        let is_below = |reserve_divisor: u64, was_below: bool| {
+            limits.into_iter().any(|(available_bytes, reserve_bytes)| {
+                let threshold = reserve_bytes / reserve_divisor;
+                available_bytes < threshold.saturating_add(if was_below { threshold / 4 } else { 0 }).max(1)
+            })
         };
-        let (unused_bytes, limit_reserve_bytes) =
-            (max_disk_bytes.saturating_sub(used_bytes), reserve_bytes.min(max_disk_bytes / 4));
-        let is_space_low = is_below(free_bytes, reserve_bytes) || is_below(unused_bytes, limit_reserve_bytes);
-        let headroom_bytes =
-            free_bytes.saturating_sub(reserve_bytes).min(unused_bytes.saturating_sub(limit_reserve_bytes));
-        *usage = DiskUsage { used_bytes, free_bytes, headroom_bytes, is_space_low };
+        let headroom_bytes = limits.into_iter().fold(u64::MAX, |lowest, (available_bytes, reserve_bytes)| {
+            lowest.min(available_bytes.saturating_sub(reserve_bytes))
+        });
+        let (is_space_low, is_space_exhausted) = (is_below(1, was_low), is_below(8, was_exhausted));
+        *usage = DiskUsage { used_bytes, free_bytes, headroom_bytes, is_space_low, is_space_exhausted };
         if is_space_low != was_low {
             tracing::warn!(is_space_low, used_bytes, max_disk_bytes, free_bytes, "low-space signal changed");
             // Called under the lock, so that changes are reported in order.
-            on_change(is_space_low);
+            on_change(StorageEvent::SpaceLow(is_space_low));
+        }
+        if is_space_exhausted != was_exhausted {
+            on_change(StorageEvent::SpaceExhausted(is_space_exhausted));
         }
     }
 }

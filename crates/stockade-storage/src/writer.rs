@@ -5,7 +5,11 @@
 //! writes about once per sync.
 //! Memory: [`MAX_QUEUED_BYTES`].
 
-use std::{fs::File, sync::Arc, thread::JoinHandle};
+use std::{
+    fs::File,
+    sync::{Arc, atomic::Ordering},
+    thread::JoinHandle,
+};
 
 use parking_lot::{Condvar, Mutex};
 use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, LogRecord, SigningState};
@@ -79,6 +83,7 @@ struct Queue {
 pub struct Writer {
     queue: Arc<Queue>,
     thread: Option<JoinHandle<()>>,
+    disk: Arc<crate::disk::Disk>,
     _maintenance: Maintenance,
     _lock: File,
 }
@@ -87,7 +92,8 @@ impl Writer {
     pub(crate) fn start(shared: Arc<Shared>, appender: Appender, lock: File) -> Result<Self, StorageError> {
         let queue = Arc::new(Queue::default());
         let maintenance = Maintenance::start(&shared)?;
-        let thread_queue = queue.clone();
+        let (thread_queue, disk) = (queue.clone(), shared.blocks.disk.clone());
+        disk.waits_for_space.store(true, Ordering::Relaxed);
         let thread = spawn_thread("storage-writer", &shared, move |shared| {
             if let Err(error) = drain_queue(&thread_queue, shared, appender) {
                 *thread_queue.state.lock() = QueueState { is_closed: true, ..QueueState::default() };
@@ -95,7 +101,7 @@ impl Writer {
                 (shared.on_event)(StorageEvent::Failed(error));
             }
         })?;
-        Ok(Self { queue, thread: Some(thread), _maintenance: maintenance, _lock: lock })
+        Ok(Self { queue, thread: Some(thread), disk, _maintenance: maintenance, _lock: lock })
     }
 
     fn push_command(&self, command: Command) {
@@ -158,6 +164,7 @@ impl Writer {
 
 impl Drop for Writer {
     fn drop(&mut self) {
+        self.disk.waits_for_space.store(false, Ordering::Relaxed);
         self.queue.state.lock().is_closed = true;
         self.queue.commands_due.notify_one();
         self.thread.take().map(JoinHandle::join);

@@ -19,6 +19,8 @@ use crate::{
 
 /// Keeps the connections of a large fleet within the default limit of 1,024 file descriptors.
 const MAX_CONCURRENT_GROUPS: usize = 12;
+/// A smaller distance from the group's height is normal.
+const CATCH_UP_LAG_BLOCKS: u64 = 100;
 
 /// Show each member of a group, or one line for each of several groups
 ///
@@ -169,9 +171,19 @@ impl GroupStatus {
         };
         let header =
             ["REPLICA", "API", "STATE", "ROLE", "READY", "EPOCH", "VIEW", "LEADER", "HEIGHT", "MESSAGES"];
-        let errors = self.replicas.iter().filter_map(|member| member.error.as_deref());
-        errors
-            .fold(format_table(&header, self.replicas.iter().map(to_row)), |text, error| text + "\n" + error)
+        let describe_catch_up = |member: &MemberStatus| {
+            let (height, group_height) = (member.status["height"].as_u64()?, self.height?);
+            (height.saturating_add(CATCH_UP_LAG_BLOCKS) < group_height).then(|| {
+                let percent = 100.0 * height as f64 / group_height as f64;
+                format!(
+                    "replica {} is catching up: height {height} of {group_height} ({percent:.0}%)",
+                    member.replica
+                )
+            })
+        };
+        let notes =
+            self.replicas.iter().filter_map(|member| member.error.clone().or(describe_catch_up(member)));
+        notes.fold(format_table(&header, self.replicas.iter().map(to_row)), |text, note| text + "\n" + &note)
     }
 }
 

@@ -53,8 +53,8 @@ impl Default for ApiConfig {
         Self {
             max_connections: 768,
             client_max_connections: 512,
-            max_in_flight_bytes: 64 << 20,
-            client_max_in_flight_bytes: 32 << 20,
+            max_in_flight_bytes: 32 << 20,
+            client_max_in_flight_bytes: 16 << 20,
             max_unsent_bytes: 48 << 20,
             client_max_unsent_bytes: 24 << 20,
             client_max_reads: 2,
@@ -105,8 +105,7 @@ impl ApiConfig {
     /// Returns the memory that clients can make the API hold under a valid configuration.
     pub fn get_memory_bound_bytes(&self) -> u64 {
         let connection_bytes = self.max_connections * super::connection::CONNECTION_BYTES;
-        // The gRPC encoder of a subscription keeps the buffer of its largest page.
-        let subscription_bytes = self.max_subscriptions * stockade_client::proto::MAX_RESPONSE_BYTES;
-        (self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + subscription_bytes) as u64
+        let window_bytes = super::connection::LARGE_WINDOW_POOL_BYTES;
+        (self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + window_bytes) as u64
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a connection counts against its address from the moment it is accepted, and every state in which
 //! it waits for the client has a timeout.
-//! Memory: [`CONNECTION_BYTES`] per connection, besides what is charged to the client.
+//! Memory: [`CONNECTION_BYTES`] per connection and [`LARGE_WINDOW_POOL_BYTES`], besides what is charged to the client.
 
 use std::{
     convert::Infallible,
@@ -34,9 +34,14 @@ use super::{
 };
 
 /// The HTTP/2 receive window of a connection, which only a client that stops reading results can fill.
-const RECEIVE_WINDOW_BYTES: u32 = 1 << 20;
+const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
+/// The window of up to [`MAX_LARGE_WINDOWS`] HTTP/2 connections. A connection uploads one window per round trip.
+const LARGE_WINDOW_BYTES: u32 = 1 << 20;
+pub(super) const MAX_LARGE_WINDOWS: usize = 16;
+pub(super) const CLIENT_MAX_LARGE_WINDOWS: usize = 8;
+pub(super) const LARGE_WINDOW_POOL_BYTES: usize = MAX_LARGE_WINDOWS * LARGE_WINDOW_BYTES as usize;
 /// Bounds HTTP/1 headers and the read buffer, and each HTTP/2 frame.
-const BUFFER_BYTES: u32 = 64 << 10;
+const BUFFER_BYTES: u32 = 16 << 10;
 pub(super) const CONNECTION_BYTES: usize = (RECEIVE_WINDOW_BYTES + 2 * BUFFER_BYTES) as usize;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
@@ -159,16 +164,25 @@ impl Server {
         let config = &self.api.config;
         let [request_timeout, idle_timeout] =
             [config.request_timeout_ms, config.idle_timeout_ms].map(Duration::from_millis);
+        let large_window = Mutex::new(client.large_windows.try_charge(1).ok());
+        let window_bytes =
+            if lock(&large_window).is_some() { LARGE_WINDOW_BYTES } else { RECEIVE_WINDOW_BYTES };
         let mut builder = auto::Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(BUFFER_BYTES as usize).keep_alive(refusal.is_none()).writev(true);
         (builder.http2().timer(TokioTimer::new()))
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .initial_connection_window_size(RECEIVE_WINDOW_BYTES)
-            .initial_stream_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(window_bytes)
+            .initial_stream_window_size(window_bytes)
             .max_frame_size(BUFFER_BYTES)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
         let connection = Arc::new(Connection { client, refusal, activity: Mutex::default() });
-        let service = service_fn(|request| self.clone().handle_request(connection.clone(), request));
+        let service = service_fn(|request: Request<Incoming>| {
+            // The first request reveals the protocol, and HTTP/1 has no window.
+            if request.version() != hyper::Version::HTTP_2 {
+                lock(&large_window).take();
+            }
+            self.clone().handle_request(connection.clone(), request)
+        });
         tokio::select! {
             result = builder.serve_connection(TokioIo::new(stream), service) => if let Err(error) = result {
                 tracing::debug!(%error, "API connection failed");

@@ -9,6 +9,8 @@ use std::{
 };
 
 use futures_util::{StreamExt, stream};
+use hyper::body::Frame;
+use prost::Message as _;
 use stockade_client::proto::{
     self, ErrorCode, MessageState,
     stockade_server::{SERVICE_NAME, Stockade, StockadeServer},
@@ -41,6 +43,10 @@ const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
 
 /// The body of a submission stream, which bypasses the gRPC library as a request extension.
 type StreamInput = Arc<Mutex<MessageReader>>;
+/// The pages of a subscription, which bypass the gRPC library as a response extension, because its encoder would
+/// keep the buffer of the largest page for the life of the stream.
+type StreamOutput = Arc<Mutex<PageStream>>;
+type PageStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
 type BoxedService =
     BoxCloneSyncService<hyper::Request<Body>, hyper::Response<Body>, std::convert::Infallible>;
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -114,7 +120,11 @@ impl GrpcRouter {
             Body::new(body)
         };
         let request = hyper::Request::from_parts(head, body);
-        let Ok(response) = service.clone().oneshot(request).await;
+        let Ok(mut response) = service.clone().oneshot(request).await;
+        let output = response.extensions_mut().remove::<StreamOutput>().and_then(Arc::into_inner);
+        if let Some(pages) = output.and_then(|output| output.into_inner().ok()) {
+            *response.body_mut() = Body::new(http_body_util::StreamBody::new(pages.map(encode_page)));
+        }
         // Failures of the gRPC library itself lack an error code.
         let is_library_failure =
             *name == SERVICE_NAME && !response.headers().contains_key(proto::ERROR_CODE_HEADER);
@@ -126,6 +136,24 @@ impl GrpcRouter {
                 Status::from(ApiError::from_decoder_status(&status)).into_http()
             }
             _ => response,
+        }
+    }
+}
+
+/// Returns a length-prefixed gRPC message, or the trailers that end the stream.
+fn encode_page(page: Result<proto::Page, Status>) -> Result<Frame<bytes::Bytes>, Status> {
+    match page {
+        Ok(page) => {
+            let length = page.encoded_len();
+            let mut message = Vec::with_capacity(5 + length);
+            message.push(0);
+            message.extend((length as u32).to_be_bytes());
+            page.encode(&mut message).expect("a Vec grows as needed");
+            Ok(Frame::data(message.into()))
+        }
+        Err(status) => {
+            let mut trailers = hyper::HeaderMap::new();
+            status.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
         }
     }
 }
@@ -149,7 +177,7 @@ struct GrpcService(Arc<Api>);
 #[tonic::async_trait]
 impl Stockade for GrpcService {
     type SubmitStreamStream = ResultStream;
-    type SubscribeStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
+    type SubscribeStream = PageStream;
 
     async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
         let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
@@ -198,7 +226,9 @@ impl Stockade for GrpcService {
                 Ok(Some((page, (api, client, request, charge))))
             },
         );
-        Ok(Response::new(pages.boxed()))
+        let mut response = Response::new(stream::empty().boxed());
+        response.extensions_mut().insert(StreamOutput::new(Mutex::new(pages.boxed())));
+        Ok(response)
     }
 
     async fn read_ids(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::IdPage> {

@@ -16,7 +16,13 @@ use std::{
 use stockade_types::Digest;
 use tokio::sync::Semaphore;
 
-use super::{ApiConfig, error::ApiError, lock, monitoring::RefusalCounts};
+use super::{
+    ApiConfig,
+    connection::{CLIENT_MAX_LARGE_WINDOWS, MAX_LARGE_WINDOWS},
+    error::ApiError,
+    lock,
+    monitoring::RefusalCounts,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ClientKey {
@@ -108,6 +114,7 @@ pub(super) struct ClientQuota {
     pub lane_bytes: Arc<Budget>,
     pub unsent_bytes: Arc<Budget>,
     pub subscriptions: Arc<Budget>,
+    pub large_windows: Arc<Budget>,
     pub reads: Arc<Semaphore>,
     /// Shared by all clients.
     pub refusals: Arc<RefusalCounts>,
@@ -121,6 +128,7 @@ pub(super) struct Quotas {
     unsent_bytes: Arc<Budget>,
     subscriptions: Arc<Budget>,
     pub refusals: Arc<RefusalCounts>,
+    large_windows: Arc<Budget>,
     clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
 }
 
@@ -134,6 +142,7 @@ impl Quotas {
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
             refusals: Arc::default(),
+            large_windows: Budget::new("large_windows", MAX_LARGE_WINDOWS, None),
             clients: Mutex::default(),
         }
     }
@@ -149,6 +158,11 @@ impl Quotas {
         let config = &self.config;
         let client = Arc::new(ClientQuota {
             key,
+            large_windows: Budget::new(
+                "client_large_windows",
+                CLIENT_MAX_LARGE_WINDOWS,
+                Some(&self.large_windows),
+            ),
             connections: Budget::new("client_max_connections", config.client_max_connections, None),
             in_flight_bytes: Budget::new(
                 "client_max_in_flight_bytes",

@@ -1,6 +1,6 @@
 //! Admits client messages and governance records, and seals them into the replica's own lanes.
 //!
-//! Invariant: a message beyond the lane's window, its rate or its share of the deduplication table is refused at
+//! Invariant: a message beyond the lane's window, its queueing delay, its rate or its share of the deduplication table is refused at
 //! once, so nothing queues without bound.
 
 use std::{sync::Arc, time::Duration};
@@ -13,7 +13,7 @@ use stockade_types::{
 };
 
 use super::{Replica, durability::Effect};
-use crate::{Admission, RecordRejection, ReplicaConfig, cadence::Cadence};
+use crate::{Admission, RecordRejection, ReplicaConfig, cadence::Cadence, queue_delay::QueueDelay};
 
 /// While the group carries messages, an idle lane seals an empty batch this often, to measure the leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,6 +31,7 @@ pub(super) struct OwnLanes {
     /// When a final block last delivered a message.
     pub delivered_at: Option<Instant>,
     rate: TokenBucket,
+    queue_delay: QueueDelay,
     sealed_at: Instant,
     /// When the pending messages are sealed, unless they fill a batch earlier.
     seal_due_at: Instant,
@@ -54,6 +55,7 @@ impl OwnLanes {
             is_space_low: false,
             delivered_at: None,
             rate: create_rate_limit(config, membership),
+            queue_delay: QueueDelay::default(),
             sealed_at: Instant::default(),
             seal_due_at: Instant::default(),
             cadence: Cadence::default(),
@@ -71,6 +73,12 @@ impl Replica {
             .writer
             .as_ref()
             .map_or(0, |writer| writer.get_unordered_bytes(self.get_lane(lane).get_final_tip()))
+    }
+
+    pub(super) fn measure_queue_delay(&mut self) {
+        let (lane, interval) = (LaneId::main_of(self.id), self.get_block_interval());
+        let state = (self.get_lane(lane).get_final_tip().offset, self.get_unordered_bytes(lane));
+        self.own_lanes.queue_delay.record_block(self.now.instant, state, self.timing.round_trip, interval);
     }
 
     pub(super) fn admit_message(&mut self, message: Message) -> Admission {
@@ -91,9 +99,11 @@ impl Replica {
         };
         let lane = LaneId::both_of(self.id)[usize::from(is_large_message(&message))];
         let final_tip = self.lanes[lane.to_index()].get_final_tip();
-        let unordered_count = writer.get_unordered_bytes(final_tip) / MIN_MESSAGE_CHARGE_BYTES;
+        let unordered_bytes = writer.get_unordered_bytes(final_tip);
+        let unordered_count = unordered_bytes / MIN_MESSAGE_CHARGE_BYTES;
         if self.own_lanes.is_space_low
             || !writer.has_room_for_message(&message, final_tip, parameters)
+            || !(lane.is_bulk() || self.own_lanes.queue_delay.try_admit(self.now.instant, unordered_bytes))
             || !self.ledger.has_room_for(self.id, unordered_count + 1, parameters)
             || !self.own_lanes.rate.try_consume(self.now.instant, get_message_charge(&message))
         {

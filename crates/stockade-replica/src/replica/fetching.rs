@@ -38,6 +38,7 @@ pub(super) struct FetchState {
     highest_claim: u64,
     honest_claim: u64,
     pub history_until: Instant,
+    has_history_buffers: bool,
     /// The final height, and since when a peer has claimed a higher one.
     behind_since: Option<(u64, Instant)>,
     /// The highest proposal that the pipeline lacks.
@@ -129,9 +130,13 @@ impl Replica {
         if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
             state.history_until = now + HISTORY_LINGER;
         }
+        if now >= state.history_until && std::mem::take(&mut state.has_history_buffers) {
+            state.history = HistorySync::default();
+        }
         if now >= state.history_until || self.service.sync.is_downloading(now) {
             return Vec::new();
         }
+        state.has_history_buffers = true;
         let linked = self.peer_set.iter().filter(|&peer| self.get_peer(peer).link.is_some());
         let claims: Vec<_> = linked.map(|peer| (peer, self.get_peer(peer).position.height)).collect();
         let needs = self.fetching.history.get_needs(get_history_position!(self), &claims);

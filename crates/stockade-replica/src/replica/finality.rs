@@ -100,6 +100,7 @@ impl Replica {
         self.votes.prune_below(VoteTable::get_lowest_height(head.height));
         self.publish_dissenting_votes(&block);
         self.measure_commit_latency();
+        self.measure_queue_delay();
         if !block.messages.is_empty() {
             self.own_lanes.delivered_at = Some(self.now.instant);
         }

@@ -333,6 +333,7 @@ impl Protocol for Replica {
             leader: self.get_leader(),
             height: head.height,
             certified_height: self.get_certified_height(),
+            group_height: self.get_group_height().max(self.get_certified_height()),
             block_timestamp_ms: head.timestamp_ms,
             message_count: head.message_count,
             live_message_count: self.ledger.get_live_message_count(),

@@ -89,6 +89,16 @@ impl Replica {
         }
     }
 
+    /// The stored prepare certificate has the only votes above the final height that survive a restart.
+    pub(super) fn record_prepared_statements(&mut self) {
+        let Some(certificate) = self.voter.get_state().prepared.clone() else { return };
+        let BlockRef { epoch, view, height, digest } = certificate.block;
+        for &(signer, signature) in &certificate.signatures {
+            let vote = Vote { phase: Phase::Prepare, height, digest, summary: None, signature };
+            self.record_vote_statement(signer, epoch, view, vote);
+        }
+    }
+
     pub(super) fn record_batch_statement(&mut self, batch: &Batch) {
         let lane = batch.header.lane;
         let slot =

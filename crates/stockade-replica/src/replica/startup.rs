@@ -15,6 +15,8 @@ use crate::{Output, ReplicaConfig, Role, peer::Peer, pipeline::Pipeline};
 
 /// Version of the encoding of [`Checkpoint::state`].
 const CHECKPOINT_VERSION: u16 = 1;
+/// Each certificate has only a quorum's signatures, so it takes several to expose any member's stale backup.
+const RESTORED_CERTIFICATE_COUNT: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -60,7 +62,7 @@ impl Replica {
             epochs.append_proof(proof.clone())?;
         }
         let mut governance = Arc::new(governance);
-        let mut newest_certificate = None;
+        let mut newest_certificates = std::collections::VecDeque::new();
         for block in replay {
             let (height, previous) = (block.header.height, ledger.get_head());
             if height > previous.height {
@@ -73,7 +75,10 @@ impl Replica {
                 Governance::apply_block(&mut governance, &epochs, &block.header, &block.records);
             }
             ledger.replay_block(&block);
-            newest_certificate = block.certificate.clone().or(newest_certificate);
+            newest_certificates.extend(block.certificate.clone());
+            if newest_certificates.len() > RESTORED_CERTIFICATE_COUNT {
+                newest_certificates.pop_front();
+            }
         }
         for proof in epochs.get_proofs() {
             config.epochs.append_proof(proof.clone())?;
@@ -141,9 +146,8 @@ impl Replica {
         replica.reset_view_state();
         replica.update_peer_set();
         replica.fetcher.set_demoted(replica.governance.get_demoted());
-        if let Some(certificate) = newest_certificate {
-            replica.record_certificate_statements(&certificate);
-        }
+        newest_certificates.iter().for_each(|certificate| replica.record_certificate_statements(certificate));
+        replica.record_prepared_statements();
         replica.restore_batches(recovered.batches);
         replica.restore_proposals(recovered.proposals);
         Ok(replica)

@@ -47,7 +47,10 @@ fn refuses_a_locked_foreign_or_newer_directory() {
     fs::write(&identity_path, encode_identity(2, &config, 0)).unwrap();
     assert!(get_open_error(&config).contains("has format version 2"));
     fs::remove_file(&identity_path).unwrap();
-    assert!(get_open_error(&config).contains("identity is missing"));
+    assert!(initialize(&config).unwrap_err().to_string().contains("identity is missing"));
+    assert_eq!(Fixture::open(&config).unwrap().recovered.signing_state, None);
+    fs::remove_dir_all(directory.path().join("log")).unwrap();
+    fs::rename(directory.path().join("unreadable-log-1"), directory.path().join("log")).unwrap();
     fs::write(&identity_path, identity).unwrap();
     Fixture::open(&config).unwrap().check_all_reads(&history);
 }

@@ -11,6 +11,7 @@ use crate::{IdLookup, ReadError, StorageConfig, StorageEvent};
 fn wait_for_space_signal(fixture: &Fixture) -> bool {
     match fixture.events.recv_timeout(TIMEOUT).unwrap() {
         StorageEvent::SpaceLow(is_low) => is_low,
+        StorageEvent::SpaceExhausted(_) => wait_for_space_signal(fixture),
         event => panic!("unexpected event {event:?}"),
     }
 }
@@ -35,6 +36,7 @@ fn starts_and_syncs_with_less_free_space_than_the_reserve() {
     let config = StorageConfig { reserve_bytes: u64::MAX, ..create_config(directory.path(), &history) };
     let fixture = Fixture::open(&config).unwrap();
     assert!(wait_for_space_signal(&fixture));
+    assert!(matches!(fixture.events.recv_timeout(TIMEOUT), Ok(StorageEvent::SpaceExhausted(true))));
     fixture.sync_state(Some(create_state(2))).unwrap();
 }
 

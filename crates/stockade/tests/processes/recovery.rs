@@ -4,11 +4,15 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::PathBuf,
+    process::{Command, Stdio},
 };
 
+use nix::sys::signal::Signal;
 use stockade_types::Digest;
 
-use crate::harness::{Group, REPLICA_COUNT, create_request, wait_until};
+use crate::harness::{Group, REPLICA_COUNT, create_command, create_request, wait_until};
+
+const MAX_DISK_BYTES: u64 = 512 << 20;
 
 fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
     let directory = group.get_path().join(format!("replica-{replica}/data/log"));
@@ -60,4 +64,107 @@ fn damage_in_adjacent_blocks_of_every_replica_is_repaired_while_the_group_votes(
     });
     group.save_message(1, &create_request(b"after the repair"));
     assert_eq!(group.get(0, "/v1/status").1["epoch"], 0);
+}
+
+#[test]
+fn failed_sync_stops_the_replica_with_an_error_and_a_restart_recovers() {
+    let mut group = Group::initialize("");
+    let (source, library) = (include_str!("failing_sync.c"), group.get_path().join("failing_sync.so"));
+    fs::write(library.with_extension("c"), source).unwrap();
+    let mut compiler = Command::new("cc");
+    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
+    assert!(compiler.status().unwrap().success());
+    (0..3).for_each(|replica| group.start_replica(replica));
+    let mut command =
+        create_command(group.get_path(), "run --stop-on-stdin-close --config replica-3/config.toml");
+    let mut child =
+        command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let _stdin = child.stdin.take();
+    group.wait_until_ready();
+    group.save_message(3, &create_request(b"first"));
+
+    fs::write(group.get_path().join("fail-sync"), "").unwrap();
+    wait_until("the replica stops", || child.try_wait().unwrap().is_some());
+    let output = child.wait_with_output().unwrap();
+    let log = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        output.status.code() == Some(1) && log.contains("cannot sync") && log.contains(".segment"),
+        "{log}"
+    );
+    group.save_message(0, &create_request(b"second"));
+    group.start_replica(3);
+    group.wait_until_ready();
+    group.read_common_log(2);
+}
+
+#[test]
+fn replica_rejoins_after_every_file_is_overwritten() {
+    let mut group = Group::start("");
+    group.save_message(3, &create_request(b"first"));
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    let directory = group.get_path().join("replica-3/data");
+    let entries = fs::read_dir(&directory).unwrap().map(|entry| entry.unwrap().path());
+    for path in entries.filter(|path| path.is_file()).chain(list_segments(&group, 3)) {
+        fs::write(path, [0xA5; 10_000]).unwrap();
+    }
+    group.start_replica(3);
+    group.wait_until_ready();
+    group.save_message(3, &create_request(b"second"));
+    group.read_common_log(2);
+    assert!(directory.join("unreadable-log-1").is_dir());
+}
+
+#[test]
+fn stale_backup_is_exposed_although_the_whole_group_restarts() {
+    let mut group = Group::start("");
+    group.save_message(3, &create_request(b"first"));
+    group.stop_replica(3, Signal::SIGKILL);
+    let [data, backup] = ["replica-3/data", "backup"].map(|name| group.get_path().join(name));
+    assert!(Command::new("cp").arg("-a").args([&data, &backup]).status().unwrap().success());
+    group.start_replica(3);
+    group.wait_until_ready();
+    // Every quorum now includes replica 3, which signs only votes.
+    group.stop_replica(2, Signal::SIGKILL);
+    group.save_message(0, &create_request(b"second"));
+    for replica in [0, 1, 3] {
+        group.stop_replica(replica, Signal::SIGKILL);
+    }
+    fs::remove_dir_all(&data).unwrap();
+    fs::rename(&backup, &data).unwrap();
+    group.start_all();
+    let status = group.get(3, "/v1/status").1;
+    assert_eq!(status["epoch"], 1, "{status}");
+    group.save_message(3, &create_request(b"third"));
+    group.read_common_log(3);
+}
+
+#[test]
+#[ignore = "writes 2 GiB"]
+fn replica_at_max_disk_bytes_replies_busy_and_stops_writing() {
+    let mut group = Group::initialize("");
+    let config_path = group.get_path().join("replica-3/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    let other_lines: Vec<_> = config.lines().filter(|line| !line.starts_with("max_disk_bytes")).collect();
+    fs::write(&config_path, format!("max_disk_bytes = {MAX_DISK_BYTES}\n{}", other_lines.join("\n")))
+        .unwrap();
+    group.start_all();
+    let mut message_count = 0;
+    wait_until("the replica pauses", || {
+        group.save_message(0, &create_request(&vec![7; 1 << 20]));
+        message_count += 1;
+        group.get(3, "/readyz").0 != 200
+    });
+    assert_eq!(group.post_message(3, &create_request(b"refused")).0, 429);
+    let paused_status = group.get(3, "/v1/status").1;
+    group.save_message(0, &create_request(b"last"));
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    group.start_replica(3);
+    wait_until("the replica replies busy", || group.post_message(3, &create_request(b"refused")).0 == 429);
+    assert_eq!(group.get(3, "/v1/status").1["message_count"], paused_status["message_count"]);
+
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    fs::write(&config_path, config).unwrap();
+    group.start_replica(3);
+    group.wait_until_ready();
+    assert_eq!(group.save_message(3, &create_request(b"admitted"))["index"], message_count + 1);
 }

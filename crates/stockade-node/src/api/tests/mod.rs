@@ -56,6 +56,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         leader: REPLICA,
         height: 0,
         certified_height: 0,
+        group_height: 0,
         block_timestamp_ms: 0,
         message_count: 0,
         live_message_count: 0,

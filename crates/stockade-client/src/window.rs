@@ -1,0 +1,70 @@
+//! The congestion window of one entry replica.
+//!
+//! Invariant: the window exists only for [`WINDOW_LIFETIME`] after a busy reply, so it never delays a burst that
+//! the replica would admit. It is then as large as what the replica holds, and grows slowly with each receipt.
+//! Rationale: a replica pays for reading and hashing a message even if it refuses it.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+const WINDOW_LIFETIME: Duration = Duration::from_secs(3);
+const MIN_WINDOW_MESSAGES: f64 = 32.0;
+/// The window grows by this share in each commit latency.
+const GROWTH_PER_RECEIPT: f64 = 0.125;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct CongestionWindow {
+    outstanding_count: usize,
+    /// The size in messages, and when it expires.
+    limit: Option<(f64, Instant)>,
+}
+
+impl CongestionWindow {
+    pub fn is_full(&self, now: Instant) -> bool {
+        self.limit.is_some_and(|(size, expiry)| now < expiry && self.outstanding_count as f64 >= size)
+    }
+
+    pub fn record_attempt(&mut self) {
+        self.outstanding_count += 1;
+    }
+
+    /// Records attempts that ended in any way.
+    pub fn release_attempts(&mut self, count: usize) {
+        self.outstanding_count = self.outstanding_count.saturating_sub(count);
+    }
+
+    pub fn record_receipts(&mut self, count: usize) {
+        if let Some((size, _)) = &mut self.limit {
+            *size += count as f64 * GROWTH_PER_RECEIPT;
+        }
+    }
+
+    /// The refused attempts must have been released.
+    pub fn record_busy(&mut self, now: Instant) {
+        let size = (self.outstanding_count as f64).max(MIN_WINDOW_MESSAGES);
+        self.limit = Some((size, now + WINDOW_LIFETIME));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn fill_window(window: &mut CongestionWindow, now: Instant) -> usize {
+        (0..1000).take_while(|_| (!window.is_full(now)).then(|| window.record_attempt()).is_some()).count()
+    }
+
+    #[test]
+    fn busy_reply_limits_attempts_to_the_receipts_until_the_window_expires() {
+        let (mut window, now) = (CongestionWindow::default(), Instant::now());
+        assert_eq!(fill_window(&mut window, now), 1000);
+        window.release_attempts(600);
+        window.record_busy(now);
+        assert_eq!(fill_window(&mut window, now), 0);
+        window.release_attempts(80);
+        window.record_receipts(80);
+        assert_eq!(fill_window(&mut window, now), 90);
+        assert_eq!(fill_window(&mut window, now + WINDOW_LIFETIME), 1000);
+    }
+}
