@@ -152,7 +152,9 @@ impl Api {
     fn choose_expiry_ms(&self) -> u64 {
         let max_lifetime_ms = self.node.get_snapshot().epochs.get_newest().epoch.parameters.max_lifetime_ms;
         let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        unix_ms + DEFAULT_LIFETIME_MS.min(max_lifetime_ms / 2)
+        // A clock that is behind the block time would choose an expiry that has already passed.
+        unix_ms.max(self.node.get_snapshot().status.block_timestamp_ms)
+            + DEFAULT_LIFETIME_MS.min(max_lifetime_ms / 2)
     }
 
     fn create_timeout_error(&self) -> ApiError {

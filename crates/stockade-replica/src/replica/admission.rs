@@ -91,7 +91,7 @@ impl Replica {
         }
         // The margin covers the difference between this replica's clock and the leader's.
         let max_ahead_ms = parameters.max_lifetime_ms - parameters.max_lifetime_ms / 6;
-        if message.get_expiry_ms() > self.now.unix_ms.saturating_add(max_ahead_ms) {
+        if message.get_expiry_ms() > self.now.unix_ms.max(head.timestamp_ms).saturating_add(max_ahead_ms) {
             return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
         }
         let Some(writer) = self.own_lanes.writer.as_mut().filter(|_| self.is_ready) else {

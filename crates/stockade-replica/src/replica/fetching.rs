@@ -20,6 +20,9 @@ use crate::{
 
 /// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
 const MAX_LIVE_LAG_BLOCKS: u64 = 16;
+/// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
+/// load they cannot close a larger one.
+const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
 /// History requests continue for this long after the last sign of lag.
 const HISTORY_LINGER: Duration = Duration::from_millis(300);
 /// Only this many incomplete blocks have their batches requested at once.
@@ -127,7 +130,9 @@ impl Replica {
             .or(Some((height, now)))
             .filter(|_| is_behind);
         let timeout = 2 * self.timing.round_trip + self.timing.noise + Duration::from_millis(100);
-        if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
+        let is_unfinished =
+            now < state.history_until && state.honest_claim > height + MAX_CAUGHT_UP_LAG_BLOCKS;
+        if is_lagging || is_unfinished || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
             state.history_until = now + HISTORY_LINGER;
         }
         if now >= state.history_until && std::mem::take(&mut state.has_history_buffers) {
