@@ -21,7 +21,7 @@ use crate::{
 /// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
 const MAX_LIVE_LAG_BLOCKS: u64 = 16;
 /// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
-/// load they cannot close a larger one.
+/// load they cannot close a larger one, and their refusals lower the rank of the holders of history.
 const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
 /// History requests continue for this long after the last sign of lag.
 const HISTORY_LINGER: Duration = Duration::from_millis(300);
@@ -42,6 +42,7 @@ pub(super) struct FetchState {
     honest_claim: u64,
     pub history_until: Instant,
     has_history_buffers: bool,
+    is_catching_up: bool,
     /// The final height, and since when a peer has claimed a higher one.
     behind_since: Option<(u64, Instant)>,
     /// The highest proposal that the pipeline lacks.
@@ -97,7 +98,9 @@ impl Replica {
     }
 
     pub(super) fn request_artifacts(&mut self) {
-        let is_lagging = self.is_lagging();
+        let is_behind = self.get_group_height() > self.ledger.get_head().height + MAX_CAUGHT_UP_LAG_BLOCKS;
+        let is_lagging = self.is_lagging() || (self.fetching.is_catching_up && is_behind);
+        self.fetching.is_catching_up = is_lagging;
         let mut needs = self.collect_history_needs(is_lagging);
         if !is_lagging {
             needs.extend(self.collect_proposal_need());
@@ -130,9 +133,7 @@ impl Replica {
             .or(Some((height, now)))
             .filter(|_| is_behind);
         let timeout = 2 * self.timing.round_trip + self.timing.noise + Duration::from_millis(100);
-        let is_unfinished =
-            now < state.history_until && state.honest_claim > height + MAX_CAUGHT_UP_LAG_BLOCKS;
-        if is_lagging || is_unfinished || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
+        if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
             state.history_until = now + HISTORY_LINGER;
         }
         if now >= state.history_until && std::mem::take(&mut state.has_history_buffers) {

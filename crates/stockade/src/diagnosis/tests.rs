@@ -28,7 +28,7 @@ fn create_views(
     let views = observers.map(|observer| {
         let mut view = json!({
             "replica": observer, "role": "voter", "is_ready": true, "is_draining": false, "epoch": 0, "view": 0,
-            "leader": 0, "height": height, "certified_height": height, "block_timestamp_ms": 0, "message_count": 0,
+            "leader": 0, "height": height, "certified_height": height, "group_height": height, "block_timestamp_ms": 0, "message_count": 0,
             "live_message_count": 0, "unordered_bytes": 0, "suspicion": null, "links": [], "complaints": [],
             "sanctions": [], "is_space_low": false, "damaged_block_count": 0,
             "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),
