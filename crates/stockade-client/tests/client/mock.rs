@@ -53,6 +53,8 @@ pub struct Log {
     blocks: Vec<Block>,
     pub behaviors: [Behavior; 4],
     pub submission_counts: [usize; 4],
+    /// The time that a replica takes to answer a batch of submissions.
+    pub commit_latency: Duration,
 }
 
 impl Log {
@@ -225,7 +227,15 @@ impl Stockade for MockReplica {
         request: Request<Streaming<proto::SubmissionBatch>>,
     ) -> Reply<Self::SubmitStreamStream> {
         let replica = self.clone();
-        Ok(Response::new(Box::pin(request.into_inner().map(move |batch| {
+        let log = self.log.clone();
+        let batches = request.into_inner().then(move |batch| {
+            let commit_latency = log.lock().unwrap().commit_latency;
+            async move {
+                tokio::time::sleep(commit_latency).await;
+                batch
+            }
+        });
+        Ok(Response::new(Box::pin(batches.map(move |batch| {
             let (mut results, mut log) = (proto::ResultBatch::default(), replica.log.lock().unwrap());
             batch?
                 .submissions
@@ -329,8 +339,13 @@ impl MockGroup {
     pub fn start(behaviors: &[Behavior]) -> Self {
         let behaviors =
             std::array::from_fn(|index| behaviors.get(index).copied().unwrap_or(Behavior::Honest));
-        let log =
-            Log { signers: TestGroup::new(4), blocks: Vec::new(), behaviors, submission_counts: [0; 4] };
+        let log = Log {
+            signers: TestGroup::new(4),
+            blocks: Vec::new(),
+            behaviors,
+            submission_counts: [0; 4],
+            commit_latency: Duration::ZERO,
+        };
         let log = Arc::new(Mutex::new(log));
         let start_replica = |index| {
             let incoming =

@@ -86,6 +86,8 @@ async fn waiting_client_is_saved_once_the_overload_ends() {
 #[tokio::test]
 async fn replica_that_serves_and_then_stalls_is_hedged_and_avoided() {
     let group = MockGroup::start(&[]);
+    // Without it, connection setup and scheduling delays are the typical latency, and every hedge is unusually fast.
+    group.lock_log().commit_latency = Duration::from_millis(200);
     let client = group.create_client(ClientConfig::default());
     assert_eq!(submit_to_first_replica(&client).await.first_entry, Some(FIRST_REPLICA));
     group.lock_log().behaviors[0] = Behavior::Stall;
@@ -98,7 +100,8 @@ async fn replica_that_serves_and_then_stalls_is_hedged_and_avoided() {
             break;
         }
         stalled_count += 1;
-        assert!(outcome.attempt_count > 1 && stalled_count < 20);
+        assert!(outcome.attempt_count > 1, "a stalled message was saved without a hedge");
+        assert!(stalled_count < 20, "the stalling replica is still chosen first");
     }
     assert!(stalled_count > 0);
 }
