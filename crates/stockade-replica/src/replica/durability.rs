@@ -91,7 +91,8 @@ impl Replica {
                 Effect::Leave(next_view) if is_same_epoch => self.publish_leave(next_view),
                 Effect::OwnBatch(tip) => self.publish_own_batch(tip),
                 Effect::Advert(tip)
-                    if self.get_lane(tip.lane).get_batch(tip.sequence, tip.digest).is_some() =>
+                    if self.get_lane(tip.lane).get_batch(tip.sequence, tip.digest).is_some()
+                        && tip.offset <= self.get_window_end(tip.lane) =>
                 {
                     self.outbox.push_advert(tip);
                 }

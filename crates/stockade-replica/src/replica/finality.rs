@@ -172,6 +172,9 @@ impl Replica {
                 self.forget_member(replica);
             }
         }
+        if self.membership.epoch.parameters.lane_window_bytes < previous.epoch.parameters.lane_window_bytes {
+            self.reset_adverts();
+        }
         self.voter.enter_epoch(self.membership.epoch.number);
         (self.blocks, self.votes) = (BlockStore::default(), VoteTable::default());
         self.pipeline = Pipeline::new(&self.ledger);
@@ -182,6 +185,18 @@ impl Replica {
         self.update_peer_set();
         self.rejoin.enter_epoch();
         self.update_role();
+    }
+
+    /// An advert promises that its tip is within one window, which no longer holds once the window is smaller.
+    fn reset_adverts(&mut self) {
+        self.outbox.retain_adverts(|_| false);
+        for lane in self.membership.members.iter().flat_map(LaneId::both_of) {
+            self.durability.unsynced_lanes.insert(lane);
+            self.peers
+                .iter_mut()
+                .filter_map(|peer| peer.link.as_mut())
+                .for_each(|link| link.adverts.clear_slot(lane.0));
+        }
     }
 
     /// Drops what belongs to a member's previous incarnation: its lanes end at the closing block's cut.

@@ -162,7 +162,10 @@ impl Replica {
         let peer = &mut self.peers[peer_id.to_index()];
         let Some(link) = &mut peer.link else { return };
         peer.heard_at = Some(self.now.instant);
-        for advert in adverts {
+        let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
+        let has_larger_window = (self.epochs.get_membership(position.epoch))
+            .is_some_and(|membership| membership.epoch.parameters.lane_window_bytes > window_bytes);
+        for advert in adverts.into_iter().filter(|_| !has_larger_window) {
             let lane = LaneId(advert.slot);
             // An advert from before the owner's incarnation names a batch that its holder has since dropped.
             if self.lane_watch.incarnations[lane.get_owner().to_index()]
