@@ -254,9 +254,10 @@ impl<K: Ord + Clone> Fetcher<K> {
         ranking.into_iter().take(count).map(|(.., peer)| peer).collect()
     }
 
-    /// Records that `peer` did not serve a standing request.
+    /// Records that `peer` did not serve a standing request. That lowers its rank but is not counted as a stalled
+    /// request, because a relay cannot send what the lane's owner withheld from it.
     pub fn record_stall(&mut self, now: Instant, peer: ReplicaId) {
-        self.holders[peer.to_index()].record_stall(now);
+        self.holders[peer.to_index()].record_failure(now);
     }
 
     /// Returns when [`Self::poll_request`] is next due if nothing else happens.

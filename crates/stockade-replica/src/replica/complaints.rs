@@ -36,7 +36,7 @@ pub(super) struct LaneSupply {
 }
 
 impl LaneSupply {
-    /// Ends a watch interval, and returns whether the owner persistently skips this replica.
+    /// Ends a watch interval, and returns whether the owner skipped this replica in it.
     fn end_interval(&mut self, head_sequence: u64, is_excused: bool) -> bool {
         let added_count = head_sequence.saturating_sub(self.head_sequence);
         let is_skipped =
@@ -46,7 +46,7 @@ impl LaneSupply {
             false => self.skip_score.saturating_sub(1),
         };
         *self = Self { direct_count: 0, head_sequence, skip_score };
-        is_skipped && skip_score >= SKIP_SCORE.1
+        is_skipped
     }
 }
 
@@ -191,7 +191,10 @@ impl Replica {
             let is_excused =
                 !self.is_ready || self.own_lanes.is_space_low || !self.get_peer(member).is_responsive(now);
             if self.complaints.supplies[member.to_index()].end_interval(head_sequence, is_excused) {
-                self.report_member(member, Reason::PartialAdverts);
+                self.lane_watch.record_skipped_lane(now, member);
+                if self.complaints.supplies[member.to_index()].skip_score >= SKIP_SCORE.1 {
+                    self.report_member(member, Reason::PartialAdverts);
+                }
             }
             let peer = &mut self.peers[member.to_index()];
             if let Some(link) =

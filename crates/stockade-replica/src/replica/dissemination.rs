@@ -216,7 +216,12 @@ impl Replica {
         if result != Ok(true) {
             self.peers[peer.to_index()].discard_budget.consume_with_debt(self.now.instant, charge_bytes);
         }
-        self.handle_fetched_lane(header.lane, result? && is_from_leader);
+        let is_new = result?;
+        if is_from_leader {
+            self.handle_fetched_lane(header.lane, is_new);
+        } else if is_new && peer != owner {
+            self.check_relay_delay(header.lane);
+        }
         Ok(())
     }
 

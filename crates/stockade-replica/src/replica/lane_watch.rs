@@ -32,6 +32,8 @@ const RELAY_BACKOFF: Backoff =
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 /// One relay may be hostile or be skipped itself.
 const RELAY_COUNT: usize = 2;
+/// More lanes would exceed the signature checks that one member may cause.
+const MAX_LANES_PER_RELAY: usize = 3;
 const BULK_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
 /// Bulk lanes wait for capacity, so their omission counts only after this time.
 const BULK_OMISSION_TIMEOUT: Duration = Duration::from_secs(10);
@@ -149,6 +151,11 @@ impl LaneWatch {
         if !header.lane.is_bulk() {
             member.fetched_sequence = member.fetched_sequence.max(header.sequence);
         }
+    }
+
+    /// The owner has skipped this replica for a whole watch interval.
+    pub fn record_skipped_lane(&mut self, now: Instant, owner: ReplicaId) {
+        self.members[owner.to_index()].late_until = now + LATE_REPORT_DURATION;
     }
 
     pub fn note_advert(&mut self, lane: &Lane, advert: Advert) {
@@ -278,32 +285,61 @@ impl Replica {
         }
     }
 
-    /// Called after a response with batches of `lane`. If one was new, the owner's standing request has failed.
+    /// Called after a response with batches of `lane`. If one was new, the standing requests have failed.
     pub(super) fn handle_fetched_lane(&mut self, lane: LaneId, is_any_new: bool) {
+        if is_any_new {
+            self.replace_relays(lane, true);
+        }
+    }
+
+    /// Called after a relay delivered a new batch. A relay that is itself skipped delivers after the proposal.
+    pub(super) fn check_relay_delay(&mut self, lane: LaneId) {
+        let allowed = self.timing.round_trip / 4 + 2 * self.timing.noise;
+        let mut overdue =
+            self.pipeline.blocks.iter().take_while(|block| self.now.instant - block.added_at > allowed);
+        if overdue
+            .any(|block| block.entries.iter().any(|entry| entry.tip.lane == lane && entry.batches.is_err()))
+        {
+            self.replace_relays(lane, false);
+        }
+    }
+
+    fn replace_relays(&mut self, lane: LaneId, have_stalled: bool) {
         let (now, owner) = (self.now.instant, lane.get_owner());
         let has_just_caught_up = now < self.fetching.history_until + Duration::from_secs(1);
-        if !is_any_new || lane.is_bulk() || owner == self.id || has_just_caught_up {
-            return;
-        }
         let mut member = self.lane_watch.members[owner.to_index()];
         let is_relayed = now < member.relay.until;
-        if is_relayed
-            && now - member.relays_chosen_at < 4 * self.timing.round_trip + Duration::from_millis(200)
-        {
+        let is_settled =
+            now - member.relays_chosen_at >= 4 * self.timing.round_trip + Duration::from_millis(200);
+        if lane.is_bulk() || owner == self.id || has_just_caught_up || (is_relayed && !is_settled) {
             return;
         }
-        if is_relayed {
+        if is_relayed && have_stalled {
             member.relays.iter().for_each(|relay| self.fetcher.record_stall(now, relay));
         }
         member.relay.impose(now, &RELAY_BACKOFF);
+        self.lane_watch.members[owner.to_index()].relays = MemberSet::EMPTY;
+        // The members that the owner serves itself are the ones that advertise its newest batches.
         let head = self.get_lane(lane).get_head();
-        let holders = self.select_members(|peer| {
-            peer.is_responsive(now) && peer.get_advertised_sequence(&head) >= head.sequence
+        let get_sequence = |peer: ReplicaId| self.get_peer(peer).get_advertised_sequence(&head);
+        let responsive = self.select_members(|peer| peer.is_responsive(now)).without(owner);
+        let rank = self.membership.thresholds.one_honest / 2 + 1;
+        let newest_sequence =
+            select_largest(responsive.iter().map(get_sequence), rank).unwrap_or(0).max(head.sequence);
+        let [early, others] = [newest_sequence, head.sequence].map(|sequence| {
+            let holders =
+                responsive.without(self.get_leader()).iter().filter(|&peer| get_sequence(peer) >= sequence);
+            holders
+                .filter(|&peer| self.lane_watch.get_relayed_lanes(peer).count() < MAX_LANES_PER_RELAY)
+                .collect::<MemberSet>()
         });
-        member.relays =
-            self.fetcher.choose_holders(now, holders.without(owner).without(self.get_leader()), RELAY_COUNT);
+        // Early adverts may be lies, so one relay is the best-ranked of all holders.
+        let first =
+            self.fetcher.choose_holders(now, early, RELAY_COUNT - usize::from(have_stalled && is_relayed));
+        member.relays = first | self.fetcher.choose_holders(now, others - first, RELAY_COUNT - first.len());
         member.relays_chosen_at = now;
         self.lane_watch.members[owner.to_index()] = member;
+        self.lane_watch.relayed_members.insert(owner);
     }
 
     fn watch_unproposed_tips(&mut self, lane_id: LaneId) {
@@ -335,7 +371,10 @@ impl Replica {
             self.update_certified_sequence(lane_id, &mut state);
         }
         // A leader that the owner skipped needs one round trip for a fetch, and another if the holders stall.
-        state.may_wait |= is_certified_lane || self.is_ordering_congested();
+        // A lane that skips this replica may skip the leader too.
+        state.may_wait |= is_certified_lane
+            || self.lane_watch.relayed_members.contains(owner)
+            || self.is_ordering_congested();
         let may_wait = state.may_wait;
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT

@@ -32,8 +32,10 @@ const LATENCY_LIMIT: ExcessLimit =
 const JOIN_DELAY: Duration = Duration::from_secs(2);
 /// The first interval between two handovers that one member's dispute causes; it doubles with each use.
 const DISPUTE_BACKOFF: Duration = Duration::from_secs(60);
-/// The interval between handovers for disputes by fewer than `f + 1` members, over the whole group.
-const DISPUTE_INTERVAL_MS: u64 = 90_000;
+/// The interval between handovers for disputes by fewer than `f + 1` members, over the whole group: if
+/// this replica sees that the accuser's lane is overdue, and if it has only the accuser's word.
+const CORROBORATED_DISPUTE_INTERVAL_MS: u64 = 90_000;
+const DISPUTE_INTERVAL_MS: u64 = 300_000;
 /// A leader that fails this soon after its predecessor fails for the same reason: collusion, or a slow group.
 const REPEATED_FAILURE_INTERVAL: Duration = Duration::from_secs(30);
 /// A leader that was replaced is skipped as a candidate for this long.
@@ -430,13 +432,15 @@ impl Replica {
         }
         let has_budget =
             persistent.iter().any(|member| now >= state.accusers[member.to_index()].next_dispute_at);
+        let is_overdue = !(persistent & self.lane_watch.overdue_lanes).is_empty();
+        let cost_ms = if is_overdue { CORROBORATED_DISPUTE_INTERVAL_MS } else { DISPUTE_INTERVAL_MS };
         let is_honored = has_budget
             && (persistent.len() >= self.membership.thresholds.one_honest
-                || state.dispute_budget.try_consume(now, DISPUTE_INTERVAL_MS));
+                || state.dispute_budget.try_consume(now, cost_ms));
         if is_honored {
             state.joined_until = now + JOIN_DELAY;
-            state.is_join_corroborated = persistent.len() >= self.membership.thresholds.one_honest
-                || !(persistent & self.lane_watch.overdue_lanes).is_empty();
+            state.is_join_corroborated =
+                persistent.len() >= self.membership.thresholds.one_honest || is_overdue;
             for member in
                 persistent.iter().filter(|_| persistent.len() < self.membership.thresholds.one_honest)
             {
