@@ -153,9 +153,13 @@ impl LaneWatch {
         }
     }
 
-    /// The owner has skipped this replica for a whole watch interval.
+    /// The owner has skipped this replica for a whole watch interval, so any relays are still needed.
     pub fn record_skipped_lane(&mut self, now: Instant, owner: ReplicaId) {
-        self.members[owner.to_index()].late_until = now + LATE_REPORT_DURATION;
+        let member = &mut self.members[owner.to_index()];
+        member.late_until = now + LATE_REPORT_DURATION;
+        if now < member.relay.until {
+            member.relay.until = member.relay.until.max(now + RELAY_BACKOFF.initial);
+        }
     }
 
     pub fn note_advert(&mut self, lane: &Lane, advert: Advert) {
