@@ -58,10 +58,14 @@ impl Replica {
         }
         let mut removed_bytes = 0;
         for batch in batches.iter().filter(|batch| !batch.verify_signature(&self.membership)) {
-            let lane = batch.header.lane;
-            cut.retain(|tip| tip.lane != lane);
-            removed_bytes += batch.header.offset - self.pipeline.end.lane_tips[lane.to_index()].offset;
             self.lane_watch.record_forged_batch(batch.header);
+            // A holder may have altered the signature of an honest batch, which a quorum then soon holds.
+            let (lane, holders) =
+                (batch.header.lane, self.select_members(|peer| peer.has_advertised(&batch.to_tip())));
+            if holders.len() + 1 < self.membership.thresholds.quorum {
+                cut.retain(|tip| tip.lane != lane);
+                removed_bytes += batch.header.offset - self.pipeline.end.lane_tips[lane.to_index()].offset;
+            }
         }
         removed_bytes
     }

@@ -5,7 +5,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use stockade_replica::wire::{Control, Frame};
 use stockade_simulator::{Simulation, Violation};
-use stockade_types::{Batch, BatchContent, Change, ChangeProposal, LaneId, LaneTip, Parameters, Record};
+use stockade_types::{
+    BATCH_PREFIX_BYTES, Batch, BatchContent, Change, ChangeProposal, LaneId, LaneTip, Parameters, Record,
+};
 
 use crate::script::*;
 
@@ -121,5 +123,28 @@ fn withdraws_adverts_beyond_a_window_that_operators_have_reduced() -> TestResult
         })
     };
     assert_eq!((is_advertised(17), is_advertised(20)), (true, false));
+    Ok(())
+}
+
+/// A digest does not cover the signature, so a holder can alter the signature of an honest member's batch.
+#[test]
+fn keeps_a_leader_that_fetched_a_batch_with_an_altered_signature() -> TestResult {
+    let mut config = create_idle_config(4);
+    let alter_signature = create_editor(|_, _, mut frame| {
+        if let Frame::Response { body: Some(body), .. } = &mut frame {
+            // The lengths of the sequence and of its first batch precede that batch.
+            let mut bytes = body.to_vec();
+            bytes[8 + BATCH_PREFIX_BYTES - 64] ^= 1;
+            *body = bytes.into();
+        }
+        vec![frame]
+    });
+    config.adversaries.insert(3, alter_signature);
+    let mut simulation = start_group(config)?;
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        receiver != 0 || sender == 3 || !matches!(frame, Frame::Batch(_) | Frame::Response { .. })
+    });
+    save_message(&mut simulation, 1)?;
+    assert_eq!(get_final_header(&simulation).view, 0);
     Ok(())
 }

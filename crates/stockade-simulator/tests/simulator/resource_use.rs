@@ -1,6 +1,9 @@
 //! Work that a member can cause without violating the protocol, and the quotas that limit it.
 
-use std::time::Duration;
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
 
 use stockade_replica::{
     Inventory, ServiceFrame, SnapshotId, SnapshotOffer,
@@ -66,5 +69,24 @@ fn blames_a_member_with_invalid_votes_and_certifies_blocks_without_it() -> TestR
     save_message(&mut simulation, 2)?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_throttled().contains(to_replica(1)))?;
     assert_eq!(get_final_header(&simulation).view, 0);
+    Ok(())
+}
+
+#[test]
+fn logs_one_line_per_offender_under_a_flood_of_malformed_frames() -> TestResult {
+    static LINE_COUNT: AtomicUsize = AtomicUsize::new(0);
+    let mut simulation = start_group(create_idle_config(4))?;
+    let create_writer = || {
+        LINE_COUNT.fetch_add(1, Relaxed);
+        std::io::sink()
+    };
+    let _guard =
+        tracing::subscriber::set_default(tracing_subscriber::fmt().with_writer(create_writer).finish());
+    for _ in 0..20 {
+        (0..=u8::MAX).for_each(|tag| simulation.inject_frame(3, 1, vec![tag; 2].into()));
+        simulation.run_for(Duration::from_millis(100))?;
+    }
+    assert_eq!(simulation.get_status(1).unwrap().peers[2].rejected_frame_count, 20 * 256);
+    assert_eq!(LINE_COUNT.load(Relaxed), 1);
     Ok(())
 }
