@@ -3,10 +3,7 @@
 use std::{
     net::{SocketAddr, TcpListener, UdpSocket},
     path::PathBuf,
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering},
-    },
+    sync::Arc,
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -33,16 +30,17 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
     }
 }
 
-/// Returns an address below the ephemeral range whose TCP and UDP ports are free.
-fn find_address() -> SocketAddr {
-    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
-    loop {
-        let offset = (std::process::id() * 61 + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % 1000;
-        let address = SocketAddr::from(([127, 0, 0, 1], 18_000 + offset as u16));
-        if TcpListener::bind(address).is_ok() && UdpSocket::bind(address).is_ok() {
-            return address;
-        }
-    }
+/// Returns an address below the ephemeral range whose TCP and UDP ports are free. A listener on the next port
+/// reserves it against concurrent tests until this process ends.
+fn reserve_address() -> SocketAddr {
+    let reserve_port = |port: u16| {
+        let address = SocketAddr::from(([127, 0, 0, 1], port));
+        let reservation = TcpListener::bind((address.ip(), port + 1)).ok()?;
+        TcpListener::bind(address).and_then(|_| UdpSocket::bind(address)).ok()?;
+        std::mem::forget(reservation);
+        Some(address)
+    };
+    (12_000..13_000).step_by(2).find_map(reserve_port).expect("no port from 12000 to 12999 is free")
 }
 
 pub fn create_request(payload: &str, lifetime_ms: u64) -> Value {
@@ -59,7 +57,7 @@ pub struct Group {
 impl Group {
     pub fn create(replica_count: usize, configure: impl Fn(&mut NodeConfig)) -> Self {
         let replicas = (0..replica_count).map(|index| {
-            let (key, address) = (SecretKey::from_seed([index as u8; 32]), find_address());
+            let (key, address) = (SecretKey::from_seed([index as u8; 32]), reserve_address());
             LocalReplicaSpec {
                 key,
                 peer_listen_address: address,

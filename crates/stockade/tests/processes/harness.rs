@@ -5,7 +5,6 @@ use std::{
     net::{TcpListener, UdpSocket},
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
-    sync::atomic::{AtomicU32, Ordering},
     time::{Duration, Instant},
 };
 
@@ -59,18 +58,23 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
 }
 
 /// Returns the first of `2 * REPLICA_COUNT` free ports. They are below the ephemeral range, so no outgoing
-/// connection takes one while its replica is down.
-pub fn find_base_port() -> u16 {
-    static ATTEMPT_COUNT: AtomicU32 = AtomicU32::new(0);
+/// connection takes one while its replica is down. A listener on the next port reserves them against concurrent
+/// tests until this process ends.
+pub fn reserve_base_port() -> u16 {
+    const PORT_COUNT: u16 = 2 * REPLICA_COUNT as u16;
     let is_free =
         |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
-    loop {
-        let slot = (std::process::id() * 37 + ATTEMPT_COUNT.fetch_add(1, Ordering::Relaxed)) % 1000;
-        let base_port = 24_000 + slot as u16 * 2 * REPLICA_COUNT as u16;
-        if (base_port..).take(2 * REPLICA_COUNT).all(is_free) {
-            return base_port;
-        }
-    }
+    let reserve_range = |base_port| {
+        let reservation = TcpListener::bind(("127.0.0.1", base_port + PORT_COUNT)).ok()?;
+        (base_port..base_port + PORT_COUNT).all(is_free).then(|| {
+            std::mem::forget(reservation);
+            base_port
+        })
+    };
+    (9_000..12_000)
+        .step_by(usize::from(PORT_COUNT) + 1)
+        .find_map(reserve_range)
+        .expect("no port range is free")
 }
 
 pub fn create_request(payload: &[u8]) -> Value {
@@ -87,7 +91,7 @@ impl Group {
     /// Returns a group without files.
     pub fn new() -> Self {
         let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-        Self { directory, base_port: find_base_port(), replicas: Default::default() }
+        Self { directory, base_port: reserve_base_port(), replicas: Default::default() }
     }
 
     pub fn initialize(options: &str) -> Self {
