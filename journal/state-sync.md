@@ -64,6 +64,46 @@ One simulated sync of 3.3 GB took 1.7 to 1.8 s of wall time on one thread, servi
   100 MB/s: the window undershot after each overshoot.
 - **That probes are negligible.** A probe of 512 KiB per holder every 20 s is about 1 MB/s at n = 40.
 
+## Real processes
+
+These are single runs on a shared 32-core machine with load averages of 20 to 90; the testbed marked all of its runs
+invalid. The reference is `sync_bytes_per_s` = 30 MB/s. That limit applies to each holder, so a sync can exceed it. A
+holder supplies at most 11.4 MB/s (`peer_bytes_per_s`), and about 7 MB/s at 100 ms (`window_bytes`).
+
+**3.5 GB into an empty replica**, n = 4, no delay, 1,000 messages/s meanwhile: 160 s, including a SIGKILL after 20 s
+from which it resumed. The steady rate was 22.8 MB/s (76%), the quota of two holders; the third was demoted. With three
+holders a shorter sync ran at 35 MB/s. RSS stayed between 38 and 53 MiB, and was 40 MiB afterwards against 44 to 47 MiB
+at the other replicas. With a log of 3.2 GiB in the page cache, a restart served the API after 0.11 s and was ready after 0.32 s.
+
+The preload of that run (33 MB/s) exceeded what a lagging replica can fetch, so one replica fell behind for good. Wiping
+another one then halted the group for about 17 s, until the first had caught up. The default `capacity_bytes_per_s` of
+32 MB/s leaves a group of four almost no margin for catch-up.
+
+**400 MB at 100 ms**, n = 7, 500 messages/s meanwhile, from the start of the process until it votes:
+
+| Two hostile holders | Default | `max_queue_delay_ms = 500` |
+|---|---|---|
+| None | 17.2 s, 78% | 13.1 s, 101% |
+| Answer after 1.9 s | 35.4 s, 38% | 17.2 s, 77% |
+| Corrupt | 27.3 s, 49% | 18.2 s, 73% |
+
+The two default runs with hostile holders had a later build and the highest machine load, and in the stalling one a
+second replica lagged too. An honest default run of 900 MB beside a compilation reached only 32%. The likely limit is
+the transport's pacer, which takes scheduling delays above 10 ms for queueing; only the honest row compares it under equal
+conditions. The default configuration has not been measured on an idle machine.
+
+**A catch-up that never ended.** At 10 MB/s a restarted replica stayed 13 to 20 blocks behind. History requests ended
+at a lag of 16, where requests by digest took over, and those have a quota of 1 MB/s per holder. Merely continuing the
+history requests changed nothing (17 to 19 blocks), presumably because the refused requests by digest put every holder
+into backoff. Requesting only history until the lag is at most 2 ends the lag in under 2 s.
+
+## Repair of damaged blocks
+
+The first plan was to verify one holder's record against the successor's summary. That proves the header, the ids and
+each lane's tip, but not the first batch of a lane's range, nor which copy of a duplicate was delivered. The first
+needs an unbounded backward scan, and the second a deduplication table that no longer exists. The repair therefore also
+requires the same record from `f + 1` members. Adding both to the summary's digest would let one holder suffice.
+
 ## Limits
 
 - Certified blocks must be at most 1,024 blocks and one frame of headers apart.

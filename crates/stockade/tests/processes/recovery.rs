@@ -149,11 +149,11 @@ fn replica_at_max_disk_bytes_replies_busy_and_stops_writing() {
         .unwrap();
     group.start_all();
     let mut message_count = 0;
-    wait_until("the replica pauses", || {
+    while group.get(3, "/readyz").0 == 200 {
+        assert!(message_count < MAX_DISK_BYTES >> 20, "the replica exceeds max_disk_bytes");
         group.save_message(0, &create_request(&vec![7; 1 << 20]));
         message_count += 1;
-        group.get(3, "/readyz").0 != 200
-    });
+    }
     assert_eq!(group.post_message(3, &create_request(b"refused")).0, 429);
     let paused_status = group.get(3, "/v1/status").1;
     group.save_message(0, &create_request(b"last"));
