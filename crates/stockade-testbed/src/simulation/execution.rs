@@ -7,7 +7,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 use anyhow::{anyhow, bail};
 use serde::Serialize;
 use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Violation, WrapperFactory};
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MemberSet, ReplicaId};
 
 use crate::{
     adversary::{Adversary, SharedResult, plan::find_missing_strategies},
@@ -37,6 +37,8 @@ pub struct Outcome {
     pub p99_ms: f64,
     pub worst_entry_p99_ms: f64,
     pub saved_share: f64,
+    /// The median and the maximum of the messages above 32 KiB, which the other figures leave out.
+    pub large_message_ms: Option<[f64; 2]>,
     /// Of the honest member that sent the most.
     pub max_sent_bytes_per_s: f64,
     pub view: u64,
@@ -184,7 +186,7 @@ impl Group<'_> {
         Ok(simulation)
     }
 
-    /// Offers the load, and returns each message's time, entry replica and latency in milliseconds.
+    /// Offers the load, and returns each small message's time, entry replica and latency in milliseconds.
     fn offer_load(
         &self,
         simulation: &mut Simulation,
@@ -195,7 +197,7 @@ impl Group<'_> {
             entries.iter().copied().zip(compute_zipf_shares(entries.len(), scenario.load.entry_skew));
         let honest_shares = shares.filter(|(id, _)| !self.layout.hostile.contains(*id)).collect();
         let lifetime = Duration::from_secs_f64(scenario.load.timeout_s * 0.75);
-        let mut requests = Vec::new();
+        let (mut requests, mut large_requests) = (Vec::new(), Vec::new());
         for scheduled in create_schedule(scenario, honest_shares, scenario.derive_seed("load", 0, 0), 0.0)? {
             simulation
                 .run_for((STARTUP + scheduled.offset).saturating_sub(simulation.get_elapsed()))
@@ -209,11 +211,13 @@ impl Group<'_> {
                 .resize(scheduled.offset.as_secs() as usize + 1, Second { p99_ms: 0.0, epoch, view });
             let entry = scheduled.entry.expect("the schedule names each entry");
             let message = simulation.create_message(scheduled.payload_bytes, lifetime);
-            requests.push((
-                scheduled.offset.as_secs_f64(),
-                entry,
-                simulation.submit_message(self.get_host(entry), message),
-            ));
+            let (time_s, request) =
+                (scheduled.offset.as_secs_f64(), simulation.submit_message(self.get_host(entry), message));
+            if scheduled.payload_bytes <= MAX_INLINE_MESSAGE_BYTES {
+                requests.push((time_s, entry, request));
+            } else if self.is_measured(time_s) {
+                large_requests.push(request);
+            }
         }
         simulation.run_for(DRAIN).map_err(to_error)?;
         let get_latency_ms = |request| {
@@ -221,6 +225,9 @@ impl Group<'_> {
                 .get_completion(request)
                 .map_or(f64::INFINITY, |completion| completion.latency.as_secs_f64() * 1e3)
         };
+        let mut large_ms: Vec<_> = large_requests.into_iter().map(get_latency_ms).collect();
+        outcome.large_message_ms =
+            (!large_ms.is_empty()).then(|| [0.5, 1.0].map(|quantile| get_quantile(&mut large_ms, quantile)));
         Ok(requests
             .into_iter()
             .map(|(time_s, entry, request)| (time_s, entry, get_latency_ms(request)))

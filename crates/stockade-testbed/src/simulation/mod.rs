@@ -79,6 +79,9 @@ fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Err
             "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ms:11.0}  {worst_entry_p99_ratio:5.2}  \
              {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {view:4}  {name}"
         )?;
+        if let Some([p50_ms, max_ms]) = outcome.large_message_ms {
+            write!(text, "; large messages p50 {p50_ms:.0} ms, max {max_ms:.0} ms")?;
+        }
         outcome.hostile_states.iter().try_for_each(|(state, count)| write!(text, "; {count} {state}"))?;
         if !missing_strategies.is_empty() {
             write!(text, "; INVALID: strategies {missing_strategies:?} did not take place")?;
