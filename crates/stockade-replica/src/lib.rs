@@ -45,6 +45,7 @@
 //! ```
 
 mod cadence;
+mod erasure;
 mod history;
 mod outbox;
 mod peer;

@@ -1,6 +1,6 @@
 //! The frames that replicas exchange. The transport negotiates their version and authenticates their sender.
 //!
-//! A frame is one tag byte and a Borsh body. Batches and responses end with raw bytes, which are never copied.
+//! A frame is one tag byte and a Borsh body. Batches, shards and responses end with raw bytes, which are never copied.
 
 use std::sync::Arc;
 
@@ -12,6 +12,8 @@ use stockade_types::{
     BatchStatement, CommitStatement, Digest, HistoryRequest, LaneId, LaneTip, MemberSet, PrepareStatement,
     Proposal, ReplicaId, Signature, encode,
 };
+
+pub use crate::erasure::{MAX_RUN_BYTES, Manifest};
 
 /// Upper bound on the lanes for which a status grants credit: the receiver's own two, and those it should relay.
 pub const MAX_LANE_CREDITS: usize = 6;
@@ -133,6 +135,16 @@ pub enum Control {
     Closing(Arc<stockade_types::Certificate>),
 }
 
+/// One erasure-coded part of the run of a lane's batches that ends at `end_offset`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Shard {
+    pub lane: LaneId,
+    pub end_offset: u64,
+    /// Present from the owner to a relay, and absent from a relay to the other members.
+    pub manifest: Option<Arc<Manifest>>,
+    pub bytes: Bytes,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Frame {
     Control {
@@ -149,6 +161,7 @@ pub enum Frame {
     Proposal(Arc<Proposal>),
     /// Sent instead of a status by a replica that has no frame credit.
     Credit(CreditHeader),
+    Shard(Shard),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -165,6 +178,9 @@ impl Frame {
             }
             Self::Proposal(proposal) => encode(&(3u8, proposal)),
             Self::Credit(credit) => encode(&(4u8, credit)),
+            Self::Shard(Shard { lane, end_offset, manifest, bytes }) => {
+                [&encode(&(5u8, lane, end_offset, manifest)), &bytes[..]].concat()
+            }
         }
         .into()
     }
@@ -188,6 +204,11 @@ impl Frame {
             },
             3 => Ok(Self::Proposal(borsh::from_slice(&frame)?)),
             4 => Ok(Self::Credit(borsh::from_slice(&frame)?)),
+            5 if frame.len() as u64 <= MAX_RUN_BYTES => {
+                let mut unread = &frame[..];
+                let (lane, end_offset, manifest) = BorshDeserialize::deserialize(&mut unread)?;
+                Ok(Self::Shard(Shard { lane, end_offset, manifest, bytes: frame.slice_ref(unread) }))
+            }
             _ => invalid(),
         }
     }

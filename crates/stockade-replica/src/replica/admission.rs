@@ -94,10 +94,11 @@ impl Replica {
         if message.get_expiry_ms() > self.now.unix_ms.max(head.timestamp_ms).saturating_add(max_ahead_ms) {
             return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
         }
+        let lane = LaneId::both_of(self.id)[usize::from(is_large_message(&message))];
+        let charge_bytes = self.get_admission_charge(lane, get_message_charge(&message));
         let Some(writer) = self.own_lanes.writer.as_mut().filter(|_| self.is_ready) else {
             return Admission::Unavailable;
         };
-        let lane = LaneId::both_of(self.id)[usize::from(is_large_message(&message))];
         let final_tip = self.lanes[lane.to_index()].get_final_tip();
         let unordered_bytes = writer.get_unordered_bytes(final_tip);
         let unordered_count = unordered_bytes / MIN_MESSAGE_CHARGE_BYTES;
@@ -105,7 +106,7 @@ impl Replica {
             || !writer.has_room_for_message(&message, final_tip, parameters)
             || !(lane.is_bulk() || self.own_lanes.queue_delay.try_admit(self.now.instant, unordered_bytes))
             || !self.ledger.has_room_for(self.id, unordered_count + 1, parameters)
-            || !self.own_lanes.rate.try_consume(self.now.instant, get_message_charge(&message))
+            || !self.own_lanes.rate.try_consume(self.now.instant, charge_bytes)
         {
             return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * self.timing.round_trip };
         }

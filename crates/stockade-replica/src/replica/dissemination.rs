@@ -109,6 +109,13 @@ impl Replica {
                     (request.settled_sequence, request.waiting_since) = (settled_sequence, now);
                 }
                 for batch in lane.get_chain_after(request.sent_sequence.max(advertised_sequence)) {
+                    if owner == self.id
+                        && (lane_id.is_bulk() || peer_id != leader)
+                        && self.dispersal.is_dispersed(lane_id, batch.header.sequence)
+                    {
+                        request.sent_sequence = batch.header.sequence;
+                        continue;
+                    }
                     let is_allowed = batch.header.offset <= request.limit_offset
                         && if owner == self.id {
                             batch.header.sequence <= published_sequence
@@ -199,6 +206,17 @@ impl Replica {
         if is_from_leader {
             self.make_adverts_prompt();
         }
+        self.accept_pushed_batch(peer, encoding, is_from_leader)
+    }
+
+    /// Handles a batch that `peer` sent within its credit.
+    pub(super) fn accept_pushed_batch(
+        &mut self,
+        peer: ReplicaId,
+        encoding: Bytes,
+        is_from_leader: bool,
+    ) -> Verdict {
+        let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
         let (lane, owner) = (self.get_lane(header.lane), header.lane.get_owner());
         if header.sequence <= lane.get_final_tip().sequence
             || self.lane_watch.incarnations[owner.to_index()] != Some(header.incarnation)

@@ -56,6 +56,7 @@ impl Replica {
                 link.credit.receive_header(credit, false).map_err(|_| Reason::CreditOverrun)
             }
             Frame::Batch(encoding) => self.handle_pushed_batch(peer, encoding),
+            Frame::Shard(shard) => self.handle_shard(peer, shard),
             Frame::Response { request_id, body } => self.handle_response(peer, request_id, body),
             Frame::Proposal(proposal) => self.handle_proposal(peer, proposal),
         }

@@ -7,6 +7,7 @@ mod admission;
 mod authenticity;
 mod backup_push;
 mod complaints;
+mod dispersal;
 mod dissemination;
 mod drain;
 mod durability;
@@ -16,6 +17,7 @@ mod ingress;
 mod lane_watch;
 mod proposal_relay;
 mod proposing;
+mod reassembly;
 mod rejoin;
 mod service;
 mod serving;
@@ -102,6 +104,8 @@ pub struct Replica {
     own_lanes: admission::OwnLanes,
     backup_push: backup_push::BackupPush,
     complaints: complaints::ComplaintState,
+    dispersal: dispersal::Dispersal,
+    reassembly: reassembly::Reassembly,
     durability: durability::Durability,
     fetching: fetching::FetchState,
     lane_watch: lane_watch::LaneWatch,
@@ -233,6 +237,8 @@ impl Replica {
         self.watch_members();
         self.repeat_view_start();
         self.repeat_stalled_pushes();
+        self.watch_dispersal();
+        self.expire_runs();
         self.exchange_snapshot_signatures();
         self.select_snapshot();
     }
@@ -287,6 +293,7 @@ impl Protocol for Replica {
         self.request_artifacts();
         self.request_sync();
         self.send_statuses();
+        self.disperse_batches();
         self.push_batches();
         self.push_unadvertised_batches();
     }

@@ -41,11 +41,14 @@ impl Replica {
 
     /// A voter that lost a batch votes on the other members' adverts, which take two one-way delays to reach it. On
     /// lossy links the leader therefore delays the batches of its own lane, and of nearby owners, by the difference.
+    /// A dispersed batch takes two one-way delays too.
     pub(super) fn delay_nearby_batch(&mut self, batch: &Batch) {
         let (now, owner) = (self.now.instant, batch.header.lane.get_owner());
         self.proposer.delayed_batches.retain(|delayed| now < delayed.0);
         if self.get_leader() == self.id
-            && self.select_members(|peer| peer.is_lossy(now)).len() >= self.membership.thresholds.one_honest
+            && (self.is_dispersed_lane(batch.header.lane)
+                || self.select_members(|peer| peer.is_lossy(now)).len()
+                    >= self.membership.thresholds.one_honest)
         {
             let owner_round_trip =
                 if owner == self.id { Duration::ZERO } else { self.get_peer(owner).round_trip };

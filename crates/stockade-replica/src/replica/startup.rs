@@ -119,6 +119,8 @@ impl Replica {
             certificates: BTreeMap::new(),
             own_lanes: OwnLanes::new(&config, &membership),
             complaints: Default::default(),
+            dispersal: Default::default(),
+            reassembly: Default::default(),
             durability: Default::default(),
             fetching: Default::default(),
             lane_watch: Default::default(),

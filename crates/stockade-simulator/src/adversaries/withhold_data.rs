@@ -1,4 +1,4 @@
-//! Advertises everything, but answers no request and sends its own batches only to the leader.
+//! Advertises everything, but answers no request, sends no shard, and sends its own batches only to the leader.
 
 use stockade_replica::{Protocol, wire::Frame};
 
@@ -10,7 +10,7 @@ pub(super) struct WithholdData;
 impl Strategy for WithholdData {
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
         let is_withheld = match Frame::decode(outgoing.frame.clone()) {
-            Ok(Frame::Response { .. }) => true,
+            Ok(Frame::Response { .. } | Frame::Shard(_)) => true,
             Ok(Frame::Batch(_)) => outgoing.peer != context.replica.get_status(context.now).leader,
             _ => false,
         };

@@ -83,7 +83,7 @@ impl FrameCheck<'_> {
                     encodings.into_iter().try_for_each(|encoding| self.check_batch(encoding))
                 }
             },
-            Frame::Control { .. } | Frame::Response { .. } | Frame::Credit(_) => Ok(()),
+            Frame::Control { .. } | Frame::Response { .. } | Frame::Credit(_) | Frame::Shard(_) => Ok(()),
         }
     }
 

@@ -102,10 +102,13 @@ pub(super) fn create_strategy(
     Ok(construct(parameters)?)
 }
 
-/// Returns the owner of the batch in `frame`, if it is a batch frame.
+/// Returns the owner of the batch in `frame`, if it is a batch or a shard.
 fn get_batch_owner(frame: &Frame) -> Option<ReplicaId> {
-    let Frame::Batch(encoding) = frame else { return None };
-    Some(Batch::decode_header(encoding).ok()?.lane.get_owner())
+    match frame {
+        Frame::Batch(encoding) => Some(Batch::decode_header(encoding).ok()?.lane.get_owner()),
+        Frame::Shard(shard) => Some(shard.lane.get_owner()),
+        _ => None,
+    }
 }
 
 /// Returns a batch with the same digest and an invalid signature that is as costly to check as a valid one.

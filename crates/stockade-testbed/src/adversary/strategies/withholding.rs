@@ -118,6 +118,10 @@ impl Strategy for Withholding {
         }
         let is_relayed = get_batch_owner(&outgoing.frame).is_some_and(|owner| owner != context.id);
         self.relayed_batch_count += u64::from(is_relayed);
+        if let (Frame::Shard(shard), Mode::Corrupt, true) = (&mut outgoing.frame, self.mode, is_relayed) {
+            shard.bytes = self.edit_body(&shard.bytes);
+            return true;
+        }
         !is_relayed
     }
 
