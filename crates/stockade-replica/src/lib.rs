@@ -45,6 +45,7 @@
 //! ```
 
 mod cadence;
+#[allow(dead_code)]
 mod erasure;
 mod history;
 mod outbox;
