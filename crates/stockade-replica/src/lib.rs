@@ -45,7 +45,6 @@
 //! ```
 
 mod cadence;
-#[allow(dead_code)]
 mod erasure;
 mod history;
 mod outbox;

@@ -9,11 +9,11 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use stockade_consensus::select_largest;
 use stockade_gossip::TokenBucket;
-use stockade_types::{Batch, Channel, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet};
+use stockade_types::{Batch, Channel, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet, encode};
 
 use super::Replica;
 use crate::{
-    erasure::{MAX_RUN_BYTES, MIN_RELAY_COUNT, Manifest},
+    erasure::{MAX_RUN_BYTES, MIN_RELAY_COUNT, Manifest, compute_shard_digest, encode_shards},
     wire::{Frame, Shard},
 };
 
@@ -27,9 +27,6 @@ const DISPERSED_UPLINK_DIVISOR: u64 = 4;
 const FAILURE_BACKOFF: Duration = Duration::from_secs(10);
 /// A bulk run waits this long for the last members' credit, since those that it leaves out have to fetch.
 const CREDIT_GRACE: Duration = Duration::from_millis(50);
-static COPY_COUNT: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| {
-    std::env::var("RELAY_COPY_COUNT").map_or(2, |count| count.parse().unwrap_or(2))
-});
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Debug, Default)]
@@ -164,17 +161,15 @@ impl Replica {
         let state = &mut self.dispersal.lanes[index];
         (state.sent_sequence, state.covered_since) = (last.sequence, None);
 
+        let run = encode(&run.iter().map(|batch| &batch.encoding).collect::<Vec<_>>());
+        let run_bytes = run.len() as u32;
+        let shards = encode_shards(run, relays.len());
+        let shard_digests = shards.iter().map(|shard| compute_shard_digest(shard)).collect();
+        let manifest = Arc::new(Manifest { incarnation, start_offset, run_bytes, relays, shard_digests });
         let channel = if lane.is_bulk() { Channel::Bulk } else { Channel::Batch };
-        let manifest =
-            Arc::new(Manifest { incarnation, start_offset, run_bytes: 0, relays, shard_digests: Vec::new() });
-        for batch in run {
-            let (end_offset, bytes) = (batch.header.offset, batch.encoding.clone());
-            let frame =
-                Frame::Shard(Shard { lane, end_offset, manifest: Some(manifest.clone()), bytes }).encode();
-            for copy_index in 0..*COPY_COUNT {
-                let rank = batch.header.sequence as usize + copy_index * relays.len() / 2;
-                self.send_frame(relays.iter().nth(rank % relays.len())?, channel, frame.clone());
-            }
+        for (relay, bytes) in relays.iter().zip(shards) {
+            let shard = Shard { lane, end_offset: last.offset, manifest: Some(manifest.clone()), bytes };
+            self.send_frame(relay, channel, Frame::Shard(shard).encode());
         }
         Some(())
     }

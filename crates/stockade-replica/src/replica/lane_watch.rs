@@ -168,11 +168,6 @@ impl LaneWatch {
         }
     }
 
-    pub fn add_fetch_target(&mut self, lane: LaneId, sequence: u64, due_at: Instant) {
-        let target = self.fetch_targets.entry(lane).or_insert((sequence, due_at));
-        target.0 = target.0.max(sequence);
-    }
-
     pub fn get_fetch_targets(&self, now: Instant) -> impl Iterator<Item = (LaneId, u64)> {
         self.fetch_targets
             .iter()

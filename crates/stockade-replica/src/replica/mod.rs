@@ -17,7 +17,6 @@ mod ingress;
 mod lane_watch;
 mod proposal_relay;
 mod proposing;
-#[allow(dead_code)]
 mod reassembly;
 mod rejoin;
 mod service;

@@ -85,42 +85,77 @@ impl Replica {
         self.reassembly.newest_runs.get(&lane).is_some_and(|newest| self.now.instant - newest.1 < RUN_TIMEOUT)
     }
 
-    /// Chunk relay: a shard is a whole batch, which its relay forwards to every member.
     pub(super) fn handle_shard(&mut self, peer: ReplicaId, mut shard: Shard) -> Verdict {
-        let (now, lane, owner) = (self.now.instant, shard.lane, shard.lane.get_owner());
-        let header = Batch::decode_header(&shard.bytes).map_err(|_| Reason::MalformedFrame)?;
-        let manifest = shard.manifest.take().filter(|_| peer == owner);
-        if header.lane != lane
-            || header.sequence <= self.get_lane(lane).get_final_tip().sequence
-            || (manifest.is_none() && self.get_lane(lane).get_batches_at(header.sequence).next().is_some())
+        match (shard.manifest.take(), peer == shard.lane.get_owner()) {
+            (Some(manifest), true) => return self.handle_manifest(manifest, shard),
+            (None, false) => {}
+            _ => return Err(Reason::MalformedFrame),
+        }
+        let lane = shard.lane;
+        if self.reassembly.runs.contains_key(&(lane, shard.end_offset)) {
+            self.add_shard(peer, shard);
+        } else if shard.end_offset > self.get_lane(lane).get_head().offset {
+            let early = self.reassembly.early_shards.entry(peer).or_default();
+            early.push_back((self.now.instant, shard));
+            while early.iter().map(|(_, shard)| shard.bytes.len() + EARLY_SHARD_CHARGE_BYTES).sum::<usize>()
+                > MAX_EARLY_BYTES
+            {
+                early.pop_front();
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_manifest(&mut self, manifest: Arc<Manifest>, shard: Shard) -> Verdict {
+        let (now, lane, end_offset) = (self.now.instant, shard.lane, shard.end_offset);
+        let owner = lane.get_owner();
+        let Some(link) = &self.get_peer(owner).link else { return Ok(()) };
+        if end_offset > *link.granted_offsets.get(&lane).ok_or(Reason::UnrequestedDelivery)? {
+            return Err(Reason::CreditOverrun);
+        }
+        if !manifest.is_well_formed(end_offset) {
+            return Err(Reason::MalformedFrame);
+        }
+        let index = manifest.verify_shard(self.id, &shard.bytes).ok_or(Reason::WrongDigest)?;
+        let newest = self.reassembly.newest_runs.get(&lane).map_or((0, 0), |newest| newest.0);
+        // A restarted owner may repeat a run, and its view of the members may be an epoch apart.
+        if self.lane_watch.incarnations[owner.to_index()] != Some(manifest.incarnation)
+            || (manifest.incarnation, manifest.start_offset) < newest
+            || end_offset <= self.get_lane(lane).get_final_tip().offset
+            || !self.charge_relay_budget(owner, (shard.bytes.len() * manifest.relays.len()) as u64)
         {
             return Ok(());
         }
-        let batch = Batch::decode(self.membership.group_id, shard.bytes.clone())
-            .map_err(|_| Reason::MalformedFrame)?;
-        if !batch.verify_signature(&self.membership) {
-            return Err(Reason::InvalidSignature);
+        self.reassembly.newest_runs.insert(lane, ((manifest.incarnation, end_offset), now));
+        // The leader gets a main lane directly.
+        let skipped = if lane.is_bulk() { owner } else { self.get_leader() };
+        let requesters = self.select_members(|peer| {
+            peer.is_responsive(now)
+                && peer.link.as_ref().is_some_and(|link| !link.standing_requests.is_empty())
+        });
+        let frame = Frame::Shard(shard.clone()).encode();
+        for receiver in (manifest.relays & requesters).without(owner).without(skipped).iter() {
+            self.send_frame(receiver, Channel::Bulk, frame.clone());
         }
-        self.accept_batch(Arc::new(batch), self.membership.epoch.parameters.get_window_bytes(lane));
-        let newest = self.reassembly.newest_runs.entry(lane).or_default();
-        newest.1 = now;
-        if header.sequence > self.lanes[lane.to_index()].get_head().sequence {
-            let grace = if lane.is_bulk() { self.timing.round_trip } else { self.timing.round_trip / 4 };
-            self.lane_watch.add_fetch_target(lane, header.sequence, now + grace);
-        }
-        let Some(manifest) = manifest.filter(|_| (header.incarnation, header.offset) > newest.0) else {
+
+        let runs = self.reassembly.runs.range((lane, 0)..=(lane, u64::MAX));
+        let used_bytes = runs.map(|(_, run)| u64::from(run.manifest.run_bytes)).sum::<u64>()
+            + self.get_lane(lane).get_stored_bytes();
+        if used_bytes > self.membership.epoch.parameters.get_window_bytes(lane) + MAX_RUN_BYTES {
             return Ok(());
-        };
-        newest.0 = (header.incarnation, header.offset);
-        if self.charge_relay_budget(owner, (shard.bytes.len() * manifest.relays.len()) as u64) {
-            let skipped = if lane.is_bulk() { owner } else { self.get_leader() };
-            let frame = Frame::Shard(shard).encode();
-            for receiver in
-                (manifest.relays & self.get_other_members()).without(owner).without(skipped).iter()
-            {
-                self.send_frame(receiver, Channel::Bulk, frame.clone());
-            }
         }
+        let (checked_relays, shards) = (MemberSet::EMPTY.with(self.id), vec![(index, shard.bytes)]);
+        self.reassembly
+            .runs
+            .insert((lane, end_offset), Run { manifest, received_at: now, checked_relays, shards });
+        let mut early_shards = Vec::new();
+        for (&relay, shards) in &mut self.reassembly.early_shards {
+            let index =
+                shards.iter().position(|(_, shard)| (shard.lane, shard.end_offset) == (lane, end_offset));
+            early_shards
+                .extend(index.and_then(|index| shards.remove(index)).map(|(_, shard)| (relay, shard)));
+        }
+        early_shards.into_iter().for_each(|(relay, shard)| self.add_shard(relay, shard));
         Ok(())
     }
 
