@@ -188,8 +188,10 @@ impl Replica {
         for member in self.get_other_members().iter() {
             let (vote_lag, counters) = (self.get_vote_lag(member), self.fetcher.get_counters(member));
             let head_sequence = self.get_lane(LaneId::main_of(member)).get_head().sequence;
-            let is_excused =
-                !self.is_ready || self.own_lanes.is_space_low || !self.get_peer(member).is_responsive(now);
+            let is_excused = !self.is_ready
+                || self.own_lanes.is_space_low
+                || !self.get_peer(member).is_responsive(now)
+                || self.is_dispersed_lane(LaneId::main_of(member));
             if self.complaints.supplies[member.to_index()].end_interval(head_sequence, is_excused) {
                 self.lane_watch.record_skipped_lane(now, member);
                 if self.complaints.supplies[member.to_index()].skip_score >= SKIP_SCORE.1 {

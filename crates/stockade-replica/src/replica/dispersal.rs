@@ -27,7 +27,10 @@ const DISPERSED_UPLINK_DIVISOR: u64 = 4;
 const FAILURE_BACKOFF: Duration = Duration::from_secs(10);
 /// A bulk run waits this long for the last members' credit, since those that it leaves out have to fetch.
 const CREDIT_GRACE: Duration = Duration::from_millis(50);
-const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+const RATE_SAMPLES_PER_S: u64 = 5;
+const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(1_000 / RATE_SAMPLES_PER_S);
+/// The samples over which each lane averages the group's traffic. Large messages come in clusters.
+const RATE_SAMPLE_COUNTS: [u64; 2] = [5, 25];
 
 #[derive(Debug, Default)]
 struct OwnLane {
@@ -50,12 +53,11 @@ pub(super) struct Dispersal {
     direct_budget: Option<TokenBucket>,
     hot_until: Instant,
     disabled_until: Instant,
-    /// Whether enough members respond, and the group's traffic leaves them the uplink to forward shards.
-    is_affordable: bool,
+    has_enough_relays: bool,
     /// The sum of all lanes' final offsets, and when it was taken.
     offset_sample: (u64, Instant),
-    /// A moving average over about a second.
-    group_bytes_per_s: u64,
+    /// Moving averages, for the main lane and for the bulk lane.
+    group_bytes_per_s: [u64; 2],
 }
 
 impl Dispersal {
@@ -78,7 +80,9 @@ impl Replica {
         } else {
             now < state.hot_until
         };
-        is_faster && state.is_affordable && now >= state.disabled_until
+        let is_affordable = state.group_bytes_per_s[usize::from(lane.is_bulk())]
+            <= self.config.uplink_bytes_per_s / DISPERSED_UPLINK_DIVISOR;
+        is_faster && is_affordable && state.has_enough_relays && now >= state.disabled_until
     }
 
     /// Returns what a message costs of the admission rate, which is the uplink divided by the number of peers.
@@ -191,11 +195,14 @@ impl Replica {
             let relay_count = self.select_relays(LaneId::main_of(self.id), 0).len();
             let (state, uplink_bytes_per_s) = (&mut self.dispersal, self.config.uplink_bytes_per_s);
             // The bound keeps a start or a catch-up from counting as seconds of overload.
-            let added_bytes = offset.saturating_sub(sampled_offset).min(uplink_bytes_per_s / 5);
-            state.group_bytes_per_s = state.group_bytes_per_s / 5 * 4 + added_bytes;
+            let added_bytes =
+                offset.saturating_sub(sampled_offset).min(uplink_bytes_per_s / RATE_SAMPLES_PER_S);
+            for (average, count) in state.group_bytes_per_s.iter_mut().zip(RATE_SAMPLE_COUNTS) {
+                *average = *average / count * (count - 1) + added_bytes * RATE_SAMPLES_PER_S / count;
+            }
             state.offset_sample = (offset, now);
-            state.is_affordable = relay_count >= MIN_RELAY_COUNT.max(self.membership.thresholds.quorum - 1)
-                && state.group_bytes_per_s <= uplink_bytes_per_s / DISPERSED_UPLINK_DIVISOR;
+            state.has_enough_relays =
+                relay_count >= MIN_RELAY_COUNT.max(self.membership.thresholds.quorum - 1);
         }
         for lane in LaneId::both_of(self.id) {
             self.watch_dispersed_lane(lane);

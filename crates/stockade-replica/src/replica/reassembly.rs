@@ -41,7 +41,7 @@ struct RelayBudget {
 impl RelayBudget {
     fn new(bytes_per_s: u64, runs_per_s: u64) -> Self {
         Self {
-            bytes: TokenBucket::new(bytes_per_s, BURST_BYTES.max(bytes_per_s / 2)),
+            bytes: TokenBucket::new(bytes_per_s, BURST_BYTES.max(bytes_per_s.saturating_mul(2))),
             runs: TokenBucket::new(runs_per_s, (runs_per_s / 2).max(10)),
         }
     }

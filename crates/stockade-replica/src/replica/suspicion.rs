@@ -260,9 +260,10 @@ impl Replica {
         } else {
             self.get_peer(self.get_leader()).round_trip
         };
-        // On lossy links the leader delays the batches of nearby owners.
+        // On lossy links, and for a dispersed lane, the leader delays the batches of nearby owners.
         let nearby_delay = match self.get_peer(self.get_leader()).is_lossy(self.now.instant)
             || self.get_leader() == self.id
+            || self.is_dispersed_lane(lane)
         {
             true => self.timing.round_trip.saturating_sub(leader_round_trip) / 2,
             false => Duration::ZERO,

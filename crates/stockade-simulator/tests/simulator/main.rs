@@ -5,6 +5,7 @@
 mod accountability;
 mod checkers;
 mod degraded_group;
+mod dispersal;
 mod drain;
 mod epochs;
 mod fuzzing;

@@ -1,6 +1,6 @@
 //! Advertises each batch before any correct member can, then stalls, trickles or corrupts every response to the
-//! targets and relays nothing. Targets fetch only what they lack, so combine it with loss, `partial_adverts` or a
-//! restart.
+//! targets and relays nothing. Targets fetch only what they lack, so combine it with loss, `partial_adverts`, a
+//! restart, or a load that is dispersed.
 
 use std::time::Duration;
 
@@ -147,6 +147,7 @@ impl Strategy for Withholding {
 
     fn get_achievement(&self) -> Achievement {
         Achievement::from_counts(&[
+            ("withheld_count", self.fetch_count + self.relayed_batch_count),
             ("withheld_fetch_count", self.fetch_count),
             ("withheld_history_fetch_count", self.history_fetch_count),
             ("withheld_relayed_batch_count", self.relayed_batch_count),
