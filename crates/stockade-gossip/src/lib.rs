@@ -32,10 +32,3 @@ pub use adverts::*;
 pub use credit::*;
 pub use fetcher::*;
 pub use token_bucket::*;
-
-/// An experiment: `LANE_DESIGN` is `certified` or `pull`.
-pub fn is_lane_design(name: &str) -> bool {
-    static DESIGN: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("LANE_DESIGN").unwrap_or_default());
-    *DESIGN == name
-}

@@ -98,9 +98,6 @@ impl LatencyModel {
 
     /// Returns the time after which another holder is asked. An inflated `round_trip` does not extend it.
     pub fn get_hedge_delay(&self, round_trip: Duration, spec: &FetchSpec) -> Duration {
-        if crate::is_lane_design("pull") {
-            return REQUEST_TIMEOUT;
-        }
         self.estimate_response_time(round_trip.min(self.round_trip_cap), spec)
     }
 

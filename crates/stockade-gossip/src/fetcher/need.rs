@@ -79,7 +79,6 @@ impl Need {
     /// Returns whether another peer should be asked. The width grows with each failed round.
     pub fn lacks_request(&self) -> bool {
         let width = match self.spec.urgency {
-            _ if crate::is_lane_design("pull") => 1,
             Urgency::Blocking => self.failure_count.clamp(2, MAX_PARALLEL_REQUESTS),
             Urgency::Early => self.failure_count.clamp(1, MAX_PARALLEL_REQUESTS),
             Urgency::Background => 1,

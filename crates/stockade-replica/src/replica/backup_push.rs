@@ -67,7 +67,6 @@ impl Replica {
     pub(super) fn record_batch_arrival(&mut self, batch: &Batch) {
         let (now, lane) = (self.now.instant, batch.header.lane);
         if now < self.prompt_adverts_until
-            && !stockade_gossip::is_lane_design("pull")
             && self.get_leader() == self.id
             && lane.get_owner() != self.id
             && !self.lane_watch.is_certified_lane(now, lane)

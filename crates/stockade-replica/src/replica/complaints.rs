@@ -191,7 +191,6 @@ impl Replica {
             let is_excused = !self.is_ready
                 || self.own_lanes.is_space_low
                 || !self.get_peer(member).is_responsive(now)
-                || stockade_gossip::is_lane_design("pull")
                 || self.is_dispersed_lane(LaneId::main_of(member));
             if self.complaints.supplies[member.to_index()].end_interval(head_sequence, is_excused) {
                 self.lane_watch.record_skipped_lane(now, member);

@@ -82,11 +82,7 @@ impl Replica {
         };
         let is_affordable = state.group_bytes_per_s[usize::from(lane.is_bulk())]
             <= self.config.uplink_bytes_per_s / DISPERSED_UPLINK_DIVISOR;
-        !stockade_gossip::is_lane_design("pull")
-            && is_faster
-            && is_affordable
-            && state.has_enough_relays
-            && now >= state.disabled_until
+        is_faster && is_affordable && state.has_enough_relays && now >= state.disabled_until
     }
 
     /// Returns what a message costs of the admission rate, which is the uplink divided by the number of peers.

@@ -71,9 +71,6 @@ impl Replica {
 
     /// Sends each peer the batches that its standing requests cover and that it has not advertised.
     pub(super) fn push_batches(&mut self) {
-        if stockade_gossip::is_lane_design("pull") {
-            return;
-        }
         let (now, leader) = (self.now.instant, self.get_leader());
         // Under heavy load loss means congestion, which the paced streams handle better than datagrams.
         let is_light = self.get_unordered_bytes(LaneId::main_of(self.id))

@@ -258,14 +258,9 @@ impl Replica {
 
     /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
     fn collect_sequence_needs(&self, lane: LaneId, target: u64, urgency: Urgency, needs: &mut Vec<Need>) {
-        let (range_length, batch_bytes) = if lane.is_bulk() {
-            (FRAGMENTS_PER_REQUEST, MAX_BATCH_BODY_BYTES as u64)
-        } else if stockade_gossip::is_lane_design("pull") {
-            (1, 4_000)
-        } else {
-            (16, 4_000)
-        };
-        let stored = self.get_lane(lane);
+        let (range_length, batch_bytes) =
+            if lane.is_bulk() { (FRAGMENTS_PER_REQUEST, MAX_BATCH_BODY_BYTES as u64) } else { (16, 4_000) };
+        let (stored, holders) = (self.get_lane(lane), self.get_lane_holders(lane, target));
         // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
         let lowest = (stored.get_head().sequence + 1).min(target);
         // Likewise, a stored batch that directly follows the chain without extending it is on a fork.
@@ -275,10 +270,6 @@ impl Replica {
             let range =
                 (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);
             if let (Some(first), Some(last)) = (range.clone().find(is_absent), range.rev().find(is_absent)) {
-                let holders = self.get_lane_holders(
-                    lane,
-                    if stockade_gossip::is_lane_design("pull") { last } else { target },
-                );
                 let spec = self.create_spec(holders, urgency, (last - first + 1) * batch_bytes);
                 needs.push((
                     Artifact::Batches { lane, first, last, digest: None },

@@ -185,7 +185,6 @@ impl LaneWatch {
     pub fn is_certified_lane(&self, now: Instant, lane: LaneId) -> bool {
         let owner = lane.get_owner();
         lane.is_bulk()
-            || stockade_gossip::is_lane_design("certified")
             || self.forgers.contains(owner)
             || now < self.members[owner.to_index()].certified_path.until
     }
@@ -275,16 +274,7 @@ impl Replica {
             let advertised = members
                 .iter()
                 .map(|member| self.get_peer(member).get_advertised_sequence(&lane.get_final_tip()));
-            let holder_count = if stockade_gossip::is_lane_design("pull") {
-                1
-            } else {
-                self.membership.thresholds.one_honest
-            };
-            let target = select_largest(advertised, holder_count).unwrap_or(0);
-            if stockade_gossip::is_lane_design("pull") && target > lane.get_head().sequence {
-                self.lane_watch.fetch_targets.insert(lane_id, (target, self.now.instant));
-                continue;
-            }
+            let target = select_largest(advertised, self.membership.thresholds.one_honest).unwrap_or(0);
             if target > lane.get_head().sequence {
                 // The owner's copies of a large message finish at different times, so the own one may still be coming.
                 let grace = self.get_reorder_grace()
@@ -321,9 +311,6 @@ impl Replica {
     fn replace_relays(&mut self, lane: LaneId, have_stalled: bool) {
         let (now, owner) = (self.now.instant, lane.get_owner());
         let has_just_caught_up = now < self.fetching.history_until + Duration::from_secs(1);
-        if stockade_gossip::is_lane_design("pull") {
-            return;
-        }
         let mut member = self.lane_watch.members[owner.to_index()];
         let is_relayed = now < member.relay.until;
         let is_settled =
@@ -448,16 +435,11 @@ impl Replica {
             let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
             (2 + (unordered_bytes / BULK_BYTES_PER_ROUND_TRIP) as u32) * self.timing.round_trip
                 + Duration::from_millis(100)
-        } else if stockade_gossip::is_lane_design("certified") {
-            Duration::ZERO
         } else if self.lane_watch.is_certified_lane(now, lane_id) {
             2 * self.timing.round_trip
         } else {
             self.timing.round_trip / 2
         };
-        if wait.is_zero() {
-            state.certified_sequence = state.certified_sequence.max(quorum_sequence);
-        }
         let aged =
             state.quorum.take_if(|(_, since)| now - *since >= wait).map_or(0, |(sequence, _)| sequence);
         state.certified_sequence = state.certified_sequence.max(unanimous_sequence).max(aged);

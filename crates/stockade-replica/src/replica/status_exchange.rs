@@ -59,8 +59,6 @@ impl Replica {
     /// Returns whether votes recently depended on adverts: members often lacked batches, or loss met a scarce quorum.
     pub(super) fn are_adverts_prompt(&self) -> bool {
         self.now.instant < self.prompt_adverts_until
-            || stockade_gossip::is_lane_design("certified")
-            || stockade_gossip::is_lane_design("pull")
     }
 
     /// Returns how long an advert may wait for a vote's sync or datagram. Under load those come twice per block.

@@ -247,7 +247,6 @@ impl Replica {
         let is_heavy = self.get_unordered_bytes(lane)
             > if self.is_at_capacity() { fair_bytes } else { parameters.lane_window_bytes / 4 };
         if is_heavy
-            || stockade_gossip::is_lane_design("pull")
             || self.is_pipeline_full()
             || self.pipeline.end.is_closed
             || self.lane_watch.is_certified_lane(self.now.instant, lane)
