@@ -4,6 +4,7 @@
 //! is therefore enforced once, against this sum. Kernel socket buffers and the page cache are not included.
 
 use serde::Serialize;
+use stockade_replica::wire::MAX_RUN_BYTES;
 use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
 use stockade_types::{BULK_WINDOW_BYTES, Membership, Thresholds};
@@ -21,7 +22,8 @@ const DEDUPLICATION_ENTRY_BYTES: u64 = 48;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct MemoryBudget {
     pub base_bytes: u64,
-    /// Two windows of each lane: one for its chain and one for forks.
+    /// Two windows of each lane: one for its chain and one for forks. Incomplete dispersals can exceed that by two
+    /// runs per lane, and each member's early shards by one more.
     pub lane_bytes: u64,
     pub deduplication_bytes: u64,
     pub transport_bytes: u64,
@@ -40,7 +42,8 @@ impl MemoryBudget {
         let queue_bytes = MAX_QUEUED_SUBMISSION_BYTES + MAX_QUEUED_EVENT_BYTES + BACK_PRESSURE_BYTES;
         Self {
             base_bytes: BASE_BYTES,
-            lane_bytes: 2 * member_count as u64 * (parameters.lane_window_bytes + BULK_WINDOW_BYTES),
+            lane_bytes: member_count as u64
+                * (2 * (parameters.lane_window_bytes + BULK_WINDOW_BYTES) + 5 * MAX_RUN_BYTES),
             deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: (receive_bytes + send_bytes) as u64,
             queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES,
