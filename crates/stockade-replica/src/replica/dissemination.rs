@@ -206,11 +206,11 @@ impl Replica {
         if is_from_leader {
             self.make_adverts_prompt();
         }
-        self.accept_pushed_batch(peer, encoding, is_from_leader)
+        self.handle_credited_batch(peer, encoding, is_from_leader)
     }
 
     /// Handles a batch that `peer` sent within its credit.
-    pub(super) fn accept_pushed_batch(
+    pub(super) fn handle_credited_batch(
         &mut self,
         peer: ReplicaId,
         encoding: Bytes,

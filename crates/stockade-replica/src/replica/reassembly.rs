@@ -192,7 +192,9 @@ impl Replica {
             .filter(|batches| batches.iter().all(is_in_run))
             .ok_or(Reason::MalformedFrame)
             .and_then(|batches| {
-                batches.into_iter().try_for_each(|encoding| self.accept_pushed_batch(owner, encoding, false))
+                batches
+                    .into_iter()
+                    .try_for_each(|encoding| self.handle_credited_batch(owner, encoding, false))
             });
         if let Err(reason) = verdict {
             self.blame_member(owner, reason);
