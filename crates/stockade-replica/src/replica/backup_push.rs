@@ -69,6 +69,7 @@ impl Replica {
         if now < self.prompt_adverts_until
             && self.get_leader() == self.id
             && lane.get_owner() != self.id
+            && !(batch.charge_bytes > PAIR_BYTES_PER_S && self.is_dispersed_lane(lane))
             && !self.lane_watch.is_certified_lane(now, lane)
         {
             self.backup_push.arrivals.push_back((now, lane, batch.header.sequence));

@@ -36,7 +36,10 @@ fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) ->
 impl Replica {
     pub(super) fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
         let now = self.now.instant;
-        if matches!(artifact, Artifact::Batches { .. }) && !self.occasional_requests.try_consume(now, 1) {
+        // No vote waits for a bulk lane, which is proposed only once a quorum holds it.
+        if matches!(artifact, Artifact::Batches { lane, .. } if !lane.is_bulk())
+            && !self.occasional_requests.try_consume(now, 1)
+        {
             self.make_adverts_prompt();
         }
         let has_quota = self.peers[peer.to_index()].repair_budget.try_consume(now, REQUEST_CHARGE_BYTES);
