@@ -1,12 +1,18 @@
 //! Proposals with unavailable data, forked lanes and invalid times. Host 0 leads, under the control of the script.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::wire::{Artifact, Control, Frame, Status};
-use stockade_simulator::{Config, Simulation, Violation, adversaries::sign_proposal};
-use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, Message, Signature, encode};
+use stockade_simulator::{
+    Config, Simulation, Violation,
+    adversaries::{Context, Outgoing, Strategy, edit_frame, sign_proposal},
+};
+use stockade_types::{
+    Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet, Message, ReplicaId,
+    Signature, encode,
+};
 
 use crate::script::*;
 
@@ -252,4 +258,60 @@ fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> Tes
     leader.simulation.run_until(TIMEOUT, |simulation| {
         simulation.get_protocol(1).unwrap().get_governance().get_disconnected().contains(to_replica(0))
     })
+}
+
+/// Proposes its own batches at once, but sends them late, and ignores every suspicion and report of a late lane.
+#[derive(Default)]
+struct DelayOwnBatches {
+    delayed: VecDeque<(Instant, Outgoing)>,
+}
+
+impl Strategy for DelayOwnBatches {
+    fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
+        Some(edit_frame(frame, |frame| {
+            get_status_mut(frame).into_iter().for_each(|status| {
+                (status.position.late_lanes, status.position.suspected_until) = (MemberSet::EMPTY, 0)
+            });
+        }))
+    }
+
+    fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
+        let mut frame = Frame::decode(outgoing.frame.clone()).unwrap();
+        if let Some(status) = get_status_mut(&mut frame) {
+            (status.position.suspected_until, status.position.next_view, status.position.is_accusing) =
+                (0, 0, false);
+        }
+        let now = context.now.instant;
+        if matches!(frame, Frame::Batch(_) | Frame::Response { .. }) && now > Instant(3_000_000) {
+            // The delay grows in steps, each of which is below the progress timeout.
+            let delay = Duration::from_micros((2 * (now.0 - 3_000_000)).min(1_400_000));
+            self.delayed.push_back((now + delay, outgoing));
+        } else {
+            context.send_frame(Outgoing { frame: frame.encode(), ..outgoing });
+        }
+    }
+
+    fn make_progress(&mut self, context: &mut Context) {
+        while let Some((_, outgoing)) = self.delayed.pop_front_if(|delayed| delayed.0 <= context.now.instant)
+        {
+            context.send_frame(outgoing);
+        }
+    }
+}
+
+/// Certificates still arrive regularly, and once the voters' pipelines are full they excuse slow commits.
+#[test]
+fn replaces_a_leader_that_keeps_proposing_batches_that_nobody_holds_yet() -> TestResult {
+    let mut config = Config::new(4, 0);
+    (config.parameters.block_interval_ms, config.load.zipf_exponent) = (40, 3.0);
+    config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
+    config.adversaries.insert(0, Rc::new(|| Box::<DelayOwnBatches>::default()));
+    let mut simulation = Simulation::start(config)?;
+    simulation.run_for(Duration::from_secs(20))?;
+    let message = simulation.create_message(16, LIFETIME);
+    let request_index = simulation.submit_message(1, message);
+    wait_for_index(&mut simulation, request_index)?;
+    let latency = simulation.get_completion(request_index).unwrap().latency;
+    assert_ne!(simulation.get_status(1).unwrap().leader, to_replica(0), "the latency is {latency:?}");
+    Ok(())
 }
