@@ -32,14 +32,19 @@ impl Simulation {
             let probe = self.create_message(1, self.get_default_lifetime());
             self.submit_message(host, probe);
         }
-        let request_time =
-            self.wait_for_recovery(healed_at, |simulation| simulation.list_open_requests(healed_at))?;
-        let height = self.get_blocks().len() as u64;
-        let is_rate_limited = self.events.now - healed_at > request_time + POLL_INTERVAL;
-        let started_at = if is_rate_limited { self.events.now } else { healed_at };
-        let member_time =
-            self.wait_for_recovery(started_at, |simulation| simulation.list_unready_members(height))?;
-        Ok(request_time.max(member_time))
+        self.wait_for_recovery(healed_at, RECOVERY_TIMEOUT, |simulation, host| {
+            !host.is_some_and(|host| simulation.has_rejoin_allowance(host))
+        })?;
+        let recovery_time = self.events.now - healed_at;
+        if self.get_honest_members().into_iter().any(|host| self.has_rejoin_allowance(host)) {
+            self.wait_for_recovery(healed_at, RECOVERY_TIMEOUT + REJOIN_ALLOWANCE, |_, _| true)?;
+        }
+        Ok(recovery_time)
+    }
+
+    fn has_rejoin_allowance(&self, host: HostId) -> bool {
+        self.get_epochs().get_newest().epoch.number >= EPOCH_BURST
+            && self.checkers.hosts_with_lost_data.contains(&host)
     }
 
     fn list_open_requests(&self, healed_at: Instant) -> Vec<Obstacle> {
@@ -70,30 +75,29 @@ impl Simulation {
             .collect()
     }
 
-    /// Returns the time from `started_at` until only obstacles with an allowance were left.
+    /// Runs until no obstacle is left for which `is_checked` holds, or fails `timeout` after `healed_at`.
     fn wait_for_recovery(
         &mut self,
-        started_at: Instant,
-        list_obstacles: impl Fn(&Self) -> Vec<Obstacle>,
-    ) -> Result<Duration, Violation> {
-        let mut recovery_time = Duration::ZERO;
+        healed_at: Instant,
+        timeout: Duration,
+        is_checked: impl Fn(&Self, Option<HostId>) -> bool,
+    ) -> Result<(), Violation> {
+        let mut required_height = None;
         loop {
-            let (obstacles, elapsed) = (list_obstacles(self), self.events.now - started_at);
-            if obstacles.is_empty() {
-                return Ok(recovery_time);
-            }
-            for (description, host) in obstacles {
-                let has_allowance = self.get_epochs().get_newest().epoch.number >= EPOCH_BURST
-                    && host.is_some_and(|host| self.checkers.hosts_with_lost_data.contains(&host));
-                if elapsed >= RECOVERY_TIMEOUT + REJOIN_ALLOWANCE * u32::from(has_allowance) {
+            let obstacles = match required_height {
+                None => self.list_open_requests(healed_at),
+                Some(height) => self.list_unready_members(height),
+            };
+            let elapsed = self.events.now - healed_at;
+            match obstacles.into_iter().find(|(_, host)| is_checked(self, *host)) {
+                None if required_height.is_some() => return Ok(()),
+                None => required_height = Some(self.get_blocks().len() as u64),
+                Some((description, _)) if elapsed >= timeout => {
                     let message = format!("{elapsed:?} after the heal, {description}");
                     return Err(self.add_context(Violation::new(Invariant::Liveness, message)));
                 }
-                if !has_allowance {
-                    recovery_time = elapsed + POLL_INTERVAL;
-                }
+                Some(_) => self.run_for(POLL_INTERVAL)?,
             }
-            self.run_for(POLL_INTERVAL)?;
         }
     }
 
