@@ -44,6 +44,16 @@ No seed violated agreement, durability, exactly-once delivery, signing or accoun
   kept 13 members saturated for good (1 seed in 100,000). The client library has a hedge budget, so the simulated clients
   now back off. Clients without backoff can still keep a saturated group saturated.
 
+### Second opinion
+
+A model that wrote neither the simulator nor these three changes checked them against the code.
+
+| Change | Does it hide a product fault? |
+|---|---|
+| 60 s more for a member that lost its disk | No. The rate limit is deliberate and documented, and the rest of the group must still serve within 30 s. But the wait also restarted the 30 s limit for intact members to be ready voters. They now keep the limit from the heal, and seeds 0 to 999 pass. The allowance is still granted after any two epoch changes, so a rejoin that is up to 60 s late for another reason would pass there |
+| Clients back off | It hides a weakness, though not a broken promise: copies of a message at different entries each use capacity, so open-loop retries can sustain an overload. The Rust client has a hedge budget. The Python client has none, but it blocks, and stops at `f + 1` copies. The threat model now states the limit |
+| Operators switch the proposer, or drop an impossible removal | No. A replica accepts records only as a voter, so a proposer that waits for its rejoin cannot open a proposal, and any other member can. A removal below four members is refused by design. That an open proposal survives rejoins and removals has its own test in `stockade-accountability` |
+
 ## Results
 
 | Commit | Seeds | Failures |
