@@ -94,6 +94,12 @@ impl Manifest {
     }
 
     pub fn add_final_block(&mut self, block: &FinalBlock) {
+        if let Some(epoch) = block.next_epoch.as_ref().filter(|_| block.header.height > self.stored_height) {
+            // No block can order the batches of an incarnation that ends here.
+            self.batches.retain(|(lane, ..), _| {
+                epoch.get_member(lane.get_owner()).is_some_and(|member| member.incarnation < epoch.number)
+            });
+        }
         self.stored_height = self.stored_height.max(block.header.height);
         self.proposals.retain(|&(height, _)| height > block.header.height);
         for tip in &block.header.cut {
@@ -150,5 +156,59 @@ impl Manifest {
             }
         }
         None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BlockHeader, DeliverySummary, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    /// A member could otherwise leave a window of batches behind with each rejoin, all of which a start reads.
+    #[test]
+    fn forgets_the_pending_batches_of_an_ended_incarnation_once() {
+        let mut epoch = TestGroup::new(4).membership.epoch.clone();
+        (epoch.number, epoch.members[1].incarnation) = (1, 1);
+        epoch.members.pop();
+        let digest = Digest::ZERO;
+        let closing = FinalBlock {
+            header: BlockHeader {
+                format_version: 1,
+                group_id: digest,
+                epoch: 0,
+                view: 0,
+                height: 1,
+                parent: digest,
+                timestamp_ms: 0,
+                backlog_bytes: 0,
+                cut: Vec::new(),
+                next_epoch: Some(epoch.compute_digest()),
+            },
+            summary: DeliverySummary {
+                previous: digest,
+                height: 1,
+                block: digest,
+                timestamp_ms: 0,
+                first_index: 0,
+                message_count: 0,
+                root: digest,
+            },
+            certificate: None,
+            batches: Vec::new(),
+            messages: Vec::new(),
+            records: Vec::new(),
+            next_epoch: Some(epoch),
+        };
+        let mut manifest = Manifest::default();
+        // The second append is a repair, by which time the pending batches belong to later incarnations.
+        for expected_owners in [&[0, 2][..], &[0, 1, 2, 3]] {
+            for owner in (0..4).map(ReplicaId::from_index) {
+                manifest.add_batch((LaneId::main_of(owner), 1_000, digest), Location::default());
+            }
+            manifest.add_final_block(&closing);
+            let owners: Vec<_> = manifest.batches.keys().map(|key| key.0.get_owner().to_index()).collect();
+            assert_eq!(owners, expected_owners);
+        }
     }
 }

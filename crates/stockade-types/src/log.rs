@@ -108,7 +108,7 @@ pub struct RecoveredState {
     pub checkpoint: Option<Arc<Checkpoint>>,
     /// The proofs of every epoch change in the intact log, in order.
     pub epoch_proofs: Vec<Arc<EpochProof>>,
-    /// At least every stored batch whose sequence is above its lane's final tip, in the order of appending.
+    /// At least every stored batch of a current incarnation above its lane's final tip, in the order of appending.
     pub batches: Vec<Arc<Batch>>,
     /// At least every stored proposal above the final height, in the order of appending.
     pub proposals: Vec<Arc<Proposal>>,
