@@ -1,0 +1,128 @@
+# Attacks and the defences that they forced
+
+All figures are from the simulator (`stockade-testbed simulate`) unless marked real: 100 ms round trips, 4,000
+messages/s, one seed, no processing time. A pair is the p99 ratio of the group and of its worst honest entry replica.
+The limit of 1.20 is about 50 ms, which is one one-way delay (δ). In a 62 s run, p99 excuses 600 ms of messages, which
+is one view change and not two.
+
+## How the adversaries are built
+
+A strategy rewrites the frames of a real replica and has no I/O, so one implementation serves processes and the
+simulator. The alternative, a hook in the replica, would have put hostile code into the server. The price is that the
+inner replica still files complaints. Colluders therefore behave correctly toward each other and never see the votes
+that would convict one of them.
+
+Three things made early runs look better than they were:
+
+- `time_scale` does not scale `warmup_s`. At 0.3 the attack began inside the warm-up, and a censoring leader showed 1.02
+  because its replacement was not measured. The results below that say "19 s" have this flaw and show only what
+  persists after the onset.
+- `withholding` never took place in its first scenario: `partial_adverts` swallowed the requests, and in later stages
+  the fetcher no longer asked holders that had failed. One flag per member would have passed that run. The result is now
+  per strategy.
+- The baseline with 1% loss is 278 ms if the leader has clients and 259 ms if it has none, because a leader delays its
+  own lane on lossy links. Scenarios in which hostile members lead have the lower, harder baseline.
+
+## A lane that skips voters
+
+A voter learns from the proposal that it lacks a batch and fetches it: 2δ. Thirteen colluders each have a first
+offence, so moving a lane to the certified path comes too late.
+
+| Option | Result |
+|---|---|
+| Certified path for all lanes under attack | Not built: it costs every lane δ plus the advert delay, more than the limit |
+| The leader forwards every batch | Not built: 39 times the group's load on one uplink |
+| The leader pushes a batch that a member has not advertised δ later, then that lane's next batches at once | Built. n = 40, one colluder per second, 25 s, 25 ms blocks: 1.55 / 1.94 before, 1.05 / 1.05 after |
+
+The same change made fixed victims worse (n = 13, 19 s: 1.07 / 1.14 to 1.18 / 1.19). A likely cause: victims that the
+leader had supplied looked like holders and were chosen as each other's relays, and every hop adds δ. At n = 40 this gave
+a p50 of 271 ms against 238 ms. Choosing relays among the earliest advertisers, replacing those that deliver after the
+proposal, and reporting a lane that skipped a whole second brought that p50 to 242 ms. At n = 13 with 1% loss it took the
+worst stage from 1.13 / 1.20 to 1.02 / 1.01. Keeping relays for as long as the owner skips was expected to remove the rest
+at n = 40, and gained nothing measurable (p99 314 ms to 313 ms).
+
+The push has a budget per lane and receiver, so that colluders cannot spend an honest pair's. A colluder can spend its
+own lane's budget by being late, or by sending more than the burst, and then costs 2δ again until it is on the certified
+path. No scenario does that yet.
+
+**Large messages.** A 2 MiB message was proposed 300 ms after a quorum held it, before the skipped members had fetched it
+from stalling holders: 1.79 / 2.22 at n = 13 with 1% loss. Waiting one more round trip per 256 KiB gave 1.01 / 1.01. The
+wait applies only while a responsive member lacks the message.
+
+**One follower fed.** Waiting two round trips instead of half of one on the certified path: 1.17 / 1.21 to 1.11 / 1.17
+(n = 13, 1% loss).
+
+**Altered signatures.** A batch digest does not cover the signature, so a holder could make an honest lane look forged.
+A bad signature now counts against the owner only above the highest fetched sequence. No ratio changed (1.02 before).
+
+## A hostile leader
+
+These changes were measured together, but each row is the attack that one of them addresses. n = 13. "Before" is 19 s
+with 25 ms blocks and "after" is 62 s with 40 ms blocks, so the rows show the direction and not an exact gain.
+
+| Attack | Cause | Change | Before | After |
+|---|---|---|---|---|
+| Proposals 150 ms late for one rotating voter | The voter fetched them, 3δ late | Three voters relay proposals once any block stalls | 1.38 / 1.36 | 1.01 / 1.01 |
+| Every proposal 600 ms late | Four colluders led in turn; only the oldest outstanding batch counted | Start the search `f` entries later; sum the excess of all outstanding batches | 6.50 / 6.53 | 1.03 / 1.06 |
+| Censoring `f` lanes | 1.3 s omission timeout, four times | 430 ms unless the rules let the lane wait; join an accuser at once if its lane is visibly overdue | 7.10 / 7.11 | 1.04 / 1.08 |
+| Starving `f` members | Each proposal was fetched | Relays | 3.25 / 3.50 | 1.13 / 1.13 |
+| Two chains | Neither reached a quorum, so the proof could not be ordered; four leaders waited for the progress timeout | Answer a conflicting prepare with the leader's signature; a locally convicted leader is unfit | 21.5 / 21.1 | 1.02 / 1.08 |
+| Every proposal 35 ms late | Within the slack; just-in-time batches then miss their block | Slack of 8 ms instead of 30 | 1.27 / 1.25 (18 ms slack, 40 ms blocks) | 1.18 / 1.18 |
+
+What failed on the way:
+
+- Relays alone left the starving leader at 2.92. Every fetch replaced all relays, including the ones that worked, and the
+  proposals made during the handover were never relayed, which caused the next fetch. Prompt relays are now kept, and a new
+  relay sends its last four proposals.
+- Preferring timely voters was meant to skip a silent leader's colluders. It did not: they vote until the leader goes
+  silent. Two view changes gave 1.40 / 1.54. Starting `f` entries later after any silence on an open link gave 1.10 / 1.10
+  (with 1% loss).
+- The first step was `f + 1`. `f` is enough, since the failed leader is one of the run, and keeps a group of four in order.
+
+The step defeats colluders that are adjacent in the leader order. Colluders placed `f` entries apart get one turn each,
+and two turns in a minute miss the ratio. No deterministic order prevents that.
+
+Disputes by up to `f` members now cause one handover per 90 s instead of 30 s, so that a window of a minute has at most
+one, and one per 300 s if the accuser's lane is not visibly overdue.
+
+## Honest members that were punished
+
+- At 1% loss an honest leader was demoted about once a minute: two fetched batches of a lane within 60 s drew a
+  complaint. A complaint now needs about three seconds in which the owner sent fewer than half of its batches.
+- On real processes, victims counted more stalls against honest relays than against the colluders, and one complained. A
+  relay cannot send what the owner withheld from it, so a failed standing request now only lowers its rank.
+- A member that was paused twice stayed on the certified path for 160 s. The penalty now starts anew after an absence.
+  A colluder can use that for one offence every 22 s.
+- On a CPU-starved machine an all-honest group of 40 changed its view 10 to 14 times in 12 s and demoted 13 members,
+  because the slack doubled only after `f + 1` slow leaders. It now grows from the second one, and a slow leader is reported
+  only after its successor has led well for 3 s. The gain was not measured by itself. The cost: after two hostile
+  leaders, a third may add 40 ms for 30 s.
+
+## Results
+
+The last measurement of each, from several commits. 62 s with the onset included, unless stated.
+
+| Scenario | n | Loss | Group / worst entry | Sanction |
+|---|---|---|---|---|
+| `advert_flood` | 13 | 1% | 1.02 / 1.01 | removed |
+| `withholding` | 13 | 1% | 1.01 / 1.01 | demoted |
+| `partial_adverts`, all stages; each alone at most | 13 | 1% | 1.05 / 1.12; 1.12 / 1.11 | demoted, or none at `c - 1` victims |
+| `slow_leader`, five of six stages, at most | 13 | 1% | 1.12 / 1.16 | none |
+| `slow_leader`, stage 0 | 40 | 0 | 1.02 / 1.05 | none |
+| `equivocation` | 13 | 0 | 1.07 / 1.14 | removed |
+| `filler`, 28 s | 13 | 0 | 1.00 / 1.01 | none |
+| `partial_adverts` on eight regions, 2,000/s; the control is 1.53 / 1.52 | 13 | 1% | 1.52 / 1.51 | demoted |
+
+Misses:
+
+| Scenario | n | Loss | Group / worst entry | Cause |
+|---|---|---|---|---|
+| `slow_leader`, 35 ms delay | 13 | 1% | 1.22 / 1.23 | The allowed turnaround includes a whole block interval, so the leader lasts about 9 s |
+| `equivocation`, all three stages in one run | 13 | 1% | 1.16 / 1.31 | Not traced. An earlier commit gave 1.10 / 1.19, and at most 1.10 / 1.12 for each stage alone |
+| `partial_adverts`, `c - 1` fixed victims, 25 s, 2,000/s | 40 | 0 | 1.21 / 1.22 | Not traced. The p50 is normal, and the short window weights the onset 2.5 times |
+| `partial_adverts`, one follower fed, 25 s, 2,000/s | 40 | 0 | 1.51 / 1.63 | The fed member sends 41 MB/s, and the view changes. Repair has no replica-wide budget in the simulator, and is not charged to the lane's owner |
+| `filler`, real, on a machine too busy for a valid run | 13 | 0 | 1.68 / 1.71, CPU 1.86 | Valid filler takes the configured capacity, and costs CPU and disk that the simulator omits |
+
+On real processes at n = 13, flooders and equivocators were removed, and the victim of false complaints was not
+sanctioned through a pause, a kill and a partition. In `hostile_entry` the honest entries kept their p99, but the clients
+of hostile entries raised the p99 over all messages from 297 ms to 959 ms in a 25 s run.
