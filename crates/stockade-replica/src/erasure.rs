@@ -30,7 +30,7 @@ pub(crate) fn get_data_shard_count(relay_count: usize) -> usize {
     relay_count * 3 / 5
 }
 
-pub(crate) fn compute_shard_digest(shard: &[u8]) -> Digest {
+pub fn compute_shard_digest(shard: &[u8]) -> Digest {
     Digest::of_parts("stockade/shard", [shard])
 }
 
@@ -38,8 +38,8 @@ fn get_shard_bytes(run_bytes: usize, relay_count: usize) -> usize {
     run_bytes.div_ceil(get_data_shard_count(relay_count)).next_multiple_of(2)
 }
 
-/// Returns `relay_count` shards, which must be at least [`MIN_RELAY_COUNT`], of a run that is not empty.
-pub(crate) fn encode_shards(mut run: Vec<u8>, relay_count: usize) -> Vec<Bytes> {
+/// Returns `relay_count` shards, which must be at least `MIN_RELAY_COUNT`, of a run that is not empty.
+pub fn encode_shards(mut run: Vec<u8>, relay_count: usize) -> Vec<Bytes> {
     let (data_count, shard_bytes) =
         (get_data_shard_count(relay_count), get_shard_bytes(run.len(), relay_count));
     run.resize(data_count * shard_bytes, 0);

@@ -13,7 +13,7 @@ use stockade_types::{
     Proposal, ReplicaId, Signature, encode,
 };
 
-pub use crate::erasure::{MAX_RUN_BYTES, Manifest};
+pub use crate::erasure::{MAX_RUN_BYTES, Manifest, compute_shard_digest, encode_shards};
 
 /// Upper bound on the lanes for which a status grants credit: the receiver's own two, and those it should relay.
 pub const MAX_LANE_CREDITS: usize = 6;

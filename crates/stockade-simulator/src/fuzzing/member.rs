@@ -4,7 +4,7 @@
 //! reach the voting rules. The simulator's checkers and the recovery at the end are the oracle.
 //! Memory: [`POOL_SIZE`] of each kind of value.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
@@ -12,11 +12,13 @@ use stockade_consensus::{NewView, Phase, Report, ReportStatement};
 use stockade_gossip::{Advert, CreditHeader};
 use stockade_replica::{
     build_history_response,
-    wire::{Artifact, Control, Frame, Position, Status},
+    wire::{
+        Artifact, Control, Frame, Manifest, Position, Shard, Status, compute_shard_digest, encode_shards,
+    },
 };
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, BlockRef, Digest, HistoryRequest, LaneId, LaneTip, Message, ReplicaId,
-    SecretKey, encode,
+    Batch, BatchContent, BlockHeader, BlockRef, Digest, HistoryRequest, LaneId, LaneTip, MemberSet, Message,
+    ReplicaId, SecretKey, encode,
 };
 
 use super::{draw_near, governance::draw_record, mutate_bytes};
@@ -65,7 +67,8 @@ pub fn fuzz_replica(data: &[u8]) -> std::result::Result<(), Violation> {
         let Ok(&[operation, argument]) = input.bytes(2) else { break };
         let honest_host = (member.host + 1 + usize::from(argument) % 3) % MEMBER_COUNT;
         match operation {
-            ..=191 => member.send_drawn_frame(&mut input),
+            ..=183 => member.send_drawn_frame(&mut input),
+            184..=191 => _ = member.disperse_drawn_run(&mut input),
             192..=247 => member.simulation.run_for(Duration::from_millis(u64::from(argument) / 4))?,
             248..=249 => member.simulation.run_for(Duration::from_millis(u64::from(argument) * 4))?,
             250..=251 => {
@@ -124,6 +127,36 @@ impl HostileMember {
         {
             self.simulation.inject_frame(self.host, receiver, frame.clone());
         }
+    }
+
+    /// Disperses a new batch. Only the three honest relays forward their shards, which is just enough to restore it.
+    fn disperse_drawn_run(&mut self, input: &mut Unstructured) -> Result<()> {
+        let batch = self.draw_batch(input)?;
+        let run = mutate_bytes(input, &encode(&vec![&batch.encoding]))?;
+        let run_bytes = draw_near(input, run.len() as u64)? as u32;
+        // With the owner as a relay, the honest members get a parity shard.
+        let excluded_index = if input.arbitrary()? { self.host } else { MEMBER_COUNT + 2 };
+        let relays: MemberSet = (0..MEMBER_COUNT + 3)
+            .filter(|&index| index != excluded_index)
+            .map(ReplicaId::from_index)
+            .collect();
+        let shards = encode_shards(if run.is_empty() { vec![0] } else { run }, relays.len());
+        let manifest = Arc::new(Manifest {
+            incarnation: batch.header.incarnation,
+            start_offset: draw_near(input, batch.to_parent_tip().offset)?,
+            run_bytes,
+            relays,
+            shard_digests: shards.iter().map(|shard| compute_shard_digest(shard)).collect(),
+        });
+        let (lane, end_offset) = (batch.header.lane, draw_near(input, batch.header.offset)?);
+        push_bounded(&mut self.batches, batch);
+        for (receiver, bytes) in relays.iter().map(ReplicaId::to_index).zip(shards) {
+            if receiver < MEMBER_COUNT && receiver != self.host {
+                let shard = Shard { lane, end_offset, manifest: Some(manifest.clone()), bytes };
+                self.simulation.inject_frame(self.host, receiver, Frame::Shard(shard).encode());
+            }
+        }
+        Ok(())
     }
 
     /// Returns a frame and a bit mask of the hosts that do not get it.
