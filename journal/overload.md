@@ -32,7 +32,8 @@ The two changes were measured only together. The intended split is that admissio
 | RSS in the overload window | 67 MiB | 55 MiB |
 
 At n = 13 it saved 10,001/s, with no busy reply afterwards. That run missed the p99 ratio after the overload (1.28,
-limit 1.2) on a machine that was 100% busy.
+limit 1.2) on a machine that was 100% busy. A later run at a CPU pressure of 29% had no violation: 9,997/s, recovery
+in 1 s, ratio 0.86.
 
 `stockade dev --replicas 4 --raise-caps` on tmpfs:
 
@@ -42,15 +43,27 @@ limit 1.2) on a machine that was 100% busy.
 | 400,000/s for 10 s | 1.46 million saved in about 12 s, p50 3,158 ms | 1.60 million in 10 s, p50 572 ms |
 | 600,000/s for 6 s | 523,000 saved, 1,526,000 retries | 228,000 saved, 49,000 retries |
 
-The machine's load changed between runs, so only the fall in retries is clear, and two of the three rows are worse. The
+Later, on a somewhat quieter machine; the two runs after the change are different builds:
+
+| Offered | Before | After |
+|---|---|---|
+| 250,000/s for 6 s | 217,000/s, p50 524 ms | 248,000/s twice, p50 55 ms |
+| 750,000/s for 6 s | 379,000/s, 1,781,000 retries | 284,000/s with 133,000 retries; and 11,000/s with p50 7.8 s |
+| 900,000/s for 8 s | 114,000/s, 1,850,000 retries | 72,000/s, 99,000 retries |
+
+Two runs at 250,000/s and 350,000/s in which the generator was seconds late saved 38,000/s and 20,000/s.
+
+Only the fall in retries is clear. At 600,000/s and more, every run after the change saved fewer messages than the one
+before it, and two stalled for about 7 s for a reason that is not diagnosed. The
 first two seconds remain poor: no window exists before the first busy reply, so the 32 MiB lanes admit over 300,000
-messages. A slow start in the client is the next thing to try. Whether a CPU-limited group keeps 90% of its peak is
-not established.
+messages. A slow start in the client is the next thing to try. A CPU-limited group does not yet keep 90% of its peak
+reliably.
 
 A tenfold burst (40,000/s for 4 s at 100 ms) has the same p99 in the simulator before and after, within 1 ms, at
 n = 7 and 13, so the new rule refuses nothing there; the busiest lane's window does. On real processes neither version
 absorbed it on the saturated machine. At n = 7 and 100 ms, 84,000 messages were unsaved before and 90,000 to 101,000
-after; with `max_queue_delay_ms = 500`, 47,000 before and 36,000 to 40,000 after. Killing the leader at 4,000/s caused no busy reply.
+after; with `max_queue_delay_ms = 500`, 47,000 before and 36,000 to 40,000 after. At a CPU pressure of 29% the new version
+saved the whole burst with a p99 of 338 ms; 757 busy replies were redirected to other replicas. Killing the leader at 4,000/s caused no busy reply.
 
 ## The API's memory bound
 

@@ -66,8 +66,8 @@ One simulated sync of 3.3 GB took 1.7 to 1.8 s of wall time on one thread, servi
 
 ## Real processes
 
-These are single runs on a shared 32-core machine with load averages of 20 to 90; the testbed marked all of its runs
-invalid. The reference is `sync_bytes_per_s` = 30 MB/s. That limit applies to each holder, so a sync can exceed it. A
+These are single runs on a shared 32-core machine with load averages of 20 to 90; the testbed marked its runs
+invalid unless noted. The reference is `sync_bytes_per_s` = 30 MB/s. That limit applies to each holder, so a sync can exceed it. A
 holder supplies at most 11.4 MB/s (`peer_bytes_per_s`), and about 7 MB/s at 100 ms (`window_bytes`).
 
 **3.5 GB into an empty replica**, n = 4, no delay, 1,000 messages/s meanwhile: 160 s, including a SIGKILL after 20 s
@@ -90,7 +90,8 @@ another one then halted the group for about 17 s, until the first had caught up.
 The two default runs with hostile holders had a later build and the highest machine load, and in the stalling one a
 second replica lagged too. An honest default run of 900 MB beside a compilation reached only 32%. The likely limit is
 the transport's pacer, which takes scheduling delays above 10 ms for queueing; only the honest row compares it under equal
-conditions. The default configuration has not been measured on an idle machine.
+conditions. Two later, valid runs with the default configuration (CPU pressure 13 to 14%) took 18.2 s (73%) with
+stalling holders and 17.2 s (78%) with corrupting ones. Four honest holders can supply about 29 MB/s at this round trip.
 
 **A catch-up that never ended.** At 10 MB/s a restarted replica stayed 13 to 20 blocks behind. History requests ended
 at a lag of 16, where requests by digest took over, and those have a quota of 1 MB/s per holder. Merely continuing the
