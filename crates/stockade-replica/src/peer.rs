@@ -27,6 +27,11 @@ const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// A larger measurement is treated as this value, so that a peer cannot inflate timeouts without bound.
 const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 
+/// The base round trip rises by this much per measurement, so that it follows a longer route.
+const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
+/// A link whose round trip exceeds its base by more than this has a standing queue.
+const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
+
 /// The peer's standing request for one lane.
 #[derive(Debug, Default)]
 pub(crate) struct StandingRequest {
@@ -82,6 +87,8 @@ impl Link {
 pub(crate) struct Peer {
     pub link: Option<Box<Link>>,
     pub round_trip: Duration,
+    /// The round trip without queueing.
+    pub base_round_trip: Duration,
     pub position: Position,
     pub heard_at: Option<Instant>,
     /// While the link loses frames, votes are repeated sooner and the leader's path gets parity.
@@ -104,6 +111,7 @@ impl Default for Peer {
         Self {
             link: None,
             round_trip: INITIAL_ROUND_TRIP,
+            base_round_trip: MAX_ROUND_TRIP,
             position: Position::default(),
             heard_at: None,
             lossy_until: Instant::default(),
@@ -122,6 +130,24 @@ impl Default for Peer {
 impl Peer {
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = round_trip.min(MAX_ROUND_TRIP);
+        self.base_round_trip = self.round_trip.min(self.base_round_trip + BASE_ROUND_TRIP_RISE);
+    }
+
+    /// Returns the least time between two statuses, which is zero unless the link has a standing queue.
+    ///
+    /// The transport does not pace datagrams, so without this they would keep an overloaded peer's queue full. A
+    /// status carries all votes and adverts since the previous one, so nothing is lost.
+    pub fn get_min_status_interval(&self) -> Duration {
+        self.round_trip.saturating_sub(self.base_round_trip + CONGESTED_QUEUE_DELAY) / 2
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.round_trip > self.base_round_trip + CONGESTED_QUEUE_DELAY
+    }
+
+    /// Returns whether parity and copies are worth their packets. On a congested link they would cause more loss.
+    pub fn needs_redundancy(&self, now: Instant) -> bool {
+        self.is_lossy(now) && !self.is_congested()
     }
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
@@ -138,7 +164,7 @@ impl Peer {
 
     /// Returns whether votes are repeated to this peer in datagrams of their own.
     pub fn needs_repeats(&self, now: Instant) -> bool {
-        self.is_lossy(now) && self.position.lacks_spare_votes
+        self.needs_redundancy(now) && self.position.lacks_spare_votes
     }
 
     pub fn has_advertised(&self, tip: &LaneTip) -> bool {
@@ -152,5 +178,21 @@ impl Peer {
         self.link
             .as_ref()
             .map_or(0, |link| link.adverts.get_newest_sequence(final_tip.lane.0, final_tip.sequence))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn standing_queue_spaces_statuses_and_stops_redundancy_until_it_is_the_base() {
+        let (now, mut peer) = (Instant(0), Peer { lossy_until: Instant(1), ..Peer::default() });
+        peer.set_round_trip(Duration::from_millis(300));
+        assert!(peer.needs_redundancy(now) && peer.get_min_status_interval().is_zero());
+        peer.set_round_trip(Duration::from_millis(400));
+        assert!(!peer.needs_redundancy(now) && peer.get_min_status_interval() > Duration::from_millis(30));
+        (0..200).for_each(|_| peer.set_round_trip(Duration::from_millis(400)));
+        assert!(peer.needs_redundancy(now) && peer.get_min_status_interval().is_zero());
     }
 }

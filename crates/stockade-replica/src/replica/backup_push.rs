@@ -121,6 +121,7 @@ impl Replica {
             (self.now.instant, &self.peers[peer_id.to_index()], &self.lanes[lane_id.to_index()]);
         // A status that names this replica as the leader is the standing request.
         let is_requested = peer.link.as_ref()?.status_serial > 0
+            && !peer.is_congested()
             && peer.position.epoch == self.membership.epoch.number
             && self.membership.get_leader(peer.position.view) == self.id;
         let pair = self.backup_push.pairs.entry((lane_id, peer_id)).or_insert_with(|| Pair {

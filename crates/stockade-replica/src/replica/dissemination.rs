@@ -88,7 +88,7 @@ impl Replica {
         // The leader is served first, because its copy is on the critical path.
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
-            let needs_parity = is_light && peer.is_lossy(now);
+            let needs_parity = is_light && peer.needs_redundancy(now);
             // A voter needs a batch only when the proposal reaches it, so the batch can share a packet with a vote.
             let detour = leader_round_trip + Duration::from_millis(peer.position.leader_round_trip_ms.into());
             let slack = (detour.saturating_sub(peer.round_trip) / 2).saturating_sub(SHARED_PACKET_MARGIN);

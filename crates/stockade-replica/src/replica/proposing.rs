@@ -157,7 +157,7 @@ impl Replica {
         let frame = Frame::Proposal(proposal).encode();
         for peer in self.select_members(|peer| peer.link.is_some()).iter() {
             // With `f` members silent, one voter that misses a proposal delays every voter by a round trip.
-            let copy_count = if self.get_peer(peer).is_lossy(self.now.instant) { 2 } else { 1 };
+            let copy_count = if self.get_peer(peer).needs_redundancy(self.now.instant) { 2 } else { 1 };
             (0..copy_count).for_each(|_| self.send_frame(peer, Channel::Protected, frame.clone()));
         }
     }

@@ -95,6 +95,7 @@ impl Replica {
             } else {
                 heartbeat
             };
+            let interval = interval.max(peer.get_min_status_interval().min(heartbeat));
             if self.is_due(link.status_sent_at + interval) {
                 self.send_status(peer_id, position);
             }
