@@ -3,6 +3,8 @@
 //! Rationale: a voter that a lane skipped would notice only from the proposal, and its fetch costs a round trip. The
 //! leader notices at the same time from the missing advert, and its push costs a one-way delay. Pushes are on only
 //! while members lack batches, so an all-honest group without loss pays nothing.
+//! An advert that arrives before the push could have caused it shows that the member was only slow, and lengthens
+//! its timeout. Otherwise ordinary jitter makes the leader send every lane to every member (`journal/fleet.md`).
 //! Invariant: each pair of lane and receiver has its own byte budget, so colluders cannot spend that of an honest pair.
 //! Memory: one entry per pair, and one per batch of the last [`MAX_ADVERT_TIMEOUT`].
 
@@ -19,6 +21,10 @@ use crate::wire::Frame;
 
 /// Covers the receiver's wait for a sync and for a datagram.
 const ADVERT_SLACK: Duration = Duration::from_millis(18);
+/// A member's timeout grows by the first with each needless push, and shrinks by the second with each timely advert.
+const EXTRA_SLACK_INCREASE: Duration = Duration::from_millis(1);
+const EXTRA_SLACK_DECREASE: Duration = Duration::from_micros(5);
+const MAX_EXTRA_SLACK: Duration = Duration::from_millis(60);
 const MAX_ADVERT_TIMEOUT: Duration = Duration::from_millis(500);
 const PAIR_BYTES_PER_S: u64 = 8_000;
 const PAIR_BURST_BYTES: u64 = 128_000;
@@ -29,6 +35,8 @@ struct Pair {
     sent_sequence: u64,
     /// After a missing advert the lane's next batches are pushed at once, until the receiver has found relays.
     eager_until: Instant,
+    /// The sequence that started the eager period, and until when an advert of it cannot result from the push.
+    trigger: (u64, Instant),
 }
 
 #[derive(Debug)]
@@ -38,6 +46,7 @@ pub(super) struct BackupPush {
     expired_count: usize,
     /// Per member: the number of arrivals, expired ones included, whose advert was checked.
     checked_counts: [usize; MAX_MEMBERS],
+    extra_slacks: [Duration; MAX_MEMBERS],
     /// The number of arrivals, expired ones included, that were offered to the eager pairs.
     eager_count: usize,
     pairs: BTreeMap<(LaneId, ReplicaId), Pair>,
@@ -49,6 +58,7 @@ impl Default for BackupPush {
             arrivals: VecDeque::new(),
             expired_count: 0,
             checked_counts: [0; MAX_MEMBERS],
+            extra_slacks: [Duration::ZERO; MAX_MEMBERS],
             eager_count: 0,
             pairs: BTreeMap::new(),
         }
@@ -86,12 +96,17 @@ impl Replica {
             let pairs = self.backup_push.pairs.range((lane, ReplicaId::from_index(0))..);
             let eager = pairs.take_while(|(key, _)| key.0 == lane).filter(|(_, pair)| now < pair.eager_until);
             for peer in eager.map(|(key, _)| key.1).collect::<Vec<_>>() {
-                self.push_lane(lane, peer);
+                if !self.end_needless_eagerness(lane, peer) {
+                    self.push_lane(lane, peer);
+                }
             }
         }
         for peer in self.select_members(|peer| peer.is_responsive(now) && !peer.is_hostile).iter() {
             let round_trip = self.get_peer(peer).round_trip;
-            let timeout = round_trip / 2 + ADVERT_SLACK + self.timing.noise;
+            let timeout = round_trip / 2
+                + ADVERT_SLACK
+                + self.timing.noise
+                + self.backup_push.extra_slacks[peer.to_index()];
             while let Some((number, (arrived_at, lane, sequence))) =
                 self.backup_push.get_arrival(self.backup_push.checked_counts[peer.to_index()])
             {
@@ -104,7 +119,11 @@ impl Replica {
                     }
                     if let Some(pair) = self.push_lane(lane, peer).filter(|pair| now >= pair.eager_until) {
                         pair.eager_until = now + 4 * round_trip;
+                        pair.trigger = (sequence, now + round_trip);
                     }
+                } else {
+                    let slack = &mut self.backup_push.extra_slacks[peer.to_index()];
+                    *slack = slack.saturating_sub(EXTRA_SLACK_DECREASE);
                 }
                 self.backup_push.checked_counts[peer.to_index()] = number + 1;
             }
@@ -113,6 +132,22 @@ impl Replica {
         while state.arrivals.pop_front_if(|arrival| now - arrival.0 > MAX_ADVERT_TIMEOUT).is_some() {
             state.expired_count += 1;
         }
+    }
+
+    /// Ends the pair's eager period, and returns true, if `peer` got the batch that started it from elsewhere.
+    fn end_needless_eagerness(&mut self, lane: LaneId, peer: ReplicaId) -> bool {
+        let now = self.now.instant;
+        let advertised_sequence =
+            self.get_peer(peer).get_advertised_sequence(&self.get_lane(lane).get_final_tip());
+        let pair = self.backup_push.pairs.get_mut(&(lane, peer));
+        let Some(pair) = pair.filter(|pair| advertised_sequence >= pair.trigger.0 && now < pair.trigger.1)
+        else {
+            return false;
+        };
+        pair.eager_until = now;
+        let slack = &mut self.backup_push.extra_slacks[peer.to_index()];
+        *slack = (*slack + EXTRA_SLACK_INCREASE).min(MAX_EXTRA_SLACK);
+        true
     }
 
     /// Sends `peer` the batches of `lane` that it has not advertised. Returns their pair if there was any.
@@ -128,6 +163,7 @@ impl Replica {
             budget: TokenBucket::new(PAIR_BYTES_PER_S, PAIR_BURST_BYTES),
             sent_sequence: 0,
             eager_until: now,
+            trigger: (0, now),
         });
         let known_sequence = pair.sent_sequence.max(peer.get_advertised_sequence(&lane.get_final_tip()));
         let batches: Vec<_> = (lane.get_chain_after(known_sequence))

@@ -202,6 +202,9 @@ impl Replica {
         }
         self.complaints.supplies[peer.to_index()].direct_count +=
             u64::from(header.lane == LaneId::main_of(peer));
+        if peer == header.lane.get_owner() {
+            self.handle_direct_batch(header);
+        }
         let is_from_leader = is_backup && peer == self.get_leader();
         if is_from_leader {
             self.make_adverts_prompt();

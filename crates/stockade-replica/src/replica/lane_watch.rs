@@ -72,6 +72,8 @@ struct MemberWatch {
     relay: Penalty,
     relays: MemberSet,
     relays_chosen_at: Instant,
+    /// The sequence whose absence started the relays, and `relay` before that.
+    relay_trigger: Option<(u64, Penalty)>,
     /// The highest sequence of the main lane that was stored from a response, whose signatures a holder may have altered.
     fetched_sequence: u64,
 }
@@ -321,6 +323,9 @@ impl Replica {
         if is_relayed && have_stalled {
             member.relays.iter().for_each(|relay| self.fetcher.record_stall(now, relay));
         }
+        if !is_relayed {
+            member.relay_trigger = Some((self.get_lane(lane).get_head().sequence, member.relay));
+        }
         member.relay.impose(now, &RELAY_BACKOFF);
         self.lane_watch.members[owner.to_index()].relays = MemberSet::EMPTY;
         // The members that the owner serves itself are the ones that advertise its newest batches.
@@ -344,6 +349,18 @@ impl Replica {
         member.relays_chosen_at = now;
         self.lane_watch.members[owner.to_index()] = member;
         self.lane_watch.relayed_members.insert(owner);
+    }
+
+    /// Called for each batch that arrives from its owner. Ends the lane's relays if the owner was only slow.
+    ///
+    /// Relays triple a lane's traffic, so on a replica that is short of CPU they would make every other lane late too.
+    pub(super) fn handle_direct_batch(&mut self, header: BatchHeader) {
+        let member = &mut self.lane_watch.members[header.lane.get_owner().to_index()];
+        let is_trigger =
+            |trigger: &mut (u64, Penalty)| !header.lane.is_bulk() && trigger.0 == header.sequence;
+        if let Some((_, previous)) = member.relay_trigger.take_if(is_trigger) {
+            member.relay = previous;
+        }
     }
 
     fn watch_unproposed_tips(&mut self, lane_id: LaneId) {
