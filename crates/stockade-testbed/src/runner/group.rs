@@ -134,6 +134,10 @@ impl Group {
                 if run.is_resumed {
                     // This key may have signed on a disk that is gone, so it must not get a voting disk.
                     disk::empty_directory(&replica.get_data_directory())?;
+                    eprintln!(
+                        "group {}: --start-at-unix-ms has passed, so replica {id} starts with an empty disk and votes only once a quorum lets it rejoin",
+                        placement.index
+                    );
                 }
             }
             let limit = scenario
