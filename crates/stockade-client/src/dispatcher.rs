@@ -371,7 +371,7 @@ impl Dispatcher {
         if !self.has_reached_group && members.iter().all(|member| self.failures.contains_key(&member)) {
             let is_any_attempt_open = !pending.outstanding.is_empty();
             let failures: Vec<_> = self.failures.values().cloned().collect();
-            return (!is_any_attempt_open).then(|| Failure::summarize(&failures));
+            return (!is_any_attempt_open).then(|| Failure::summarize_failures(&failures));
         }
         if (pending.get_refusers(&[code]) & members).len() < self.membership.thresholds.one_honest {
             return None;

@@ -70,7 +70,7 @@ impl Failure {
     }
 
     /// Returns the error for a request that the replicas in `failures` have all failed.
-    pub fn summarize(failures: &[Self]) -> ClientError {
+    pub fn summarize_failures(failures: &[Self]) -> ClientError {
         let find_text = |code| failures.iter().find(|failure| failure.code == code).map(ToString::to_string);
         let describe_all = || {
             let examples: Vec<_> = failures.iter().take(3).map(ToString::to_string).collect();

@@ -132,7 +132,7 @@ impl Client {
                 Ok(Some(Err(_))) => return Err(ClientError::Closed),
                 Ok(None) => {
                     return decide(&mut answers, one_honest, true)
-                        .ok_or_else(|| Failure::summarize(&failures));
+                        .ok_or_else(|| Failure::summarize_failures(&failures));
                 }
                 Err(_) => {}
             }

@@ -147,7 +147,7 @@ impl Subscription {
             let pruned_count =
                 failures.iter().filter(|failure| failure.code == proto::ErrorCode::Pruned).count();
             if !self.has_reached_group || pruned_count >= self.group.get_membership().thresholds.one_honest {
-                return Err(Failure::summarize(&failures));
+                return Err(Failure::summarize_failures(&failures));
             }
             tokio::time::sleep(ROUND_DELAY).await;
         }

@@ -77,6 +77,6 @@ impl Account {
         self.stats.sent_packets +=
             segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes)) as u64;
         self.send_quota.charge_send(packets.len());
-        context.uplink.charge(packets.len() as f64);
+        context.uplink.charge_tokens(packets.len() as f64);
     }
 }

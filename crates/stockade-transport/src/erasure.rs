@@ -9,7 +9,7 @@ pub(crate) const MAX_DATA_SHARDS: usize = 64;
 
 /// Multiplies modulo x^8 + x^4 + x^3 + x^2 + 1, without branches or tables so that loops vectorize.
 #[inline(always)]
-const fn multiply(mut left: u8, right: u8) -> u8 {
+const fn multiply_elements(mut left: u8, right: u8) -> u8 {
     let mut product = 0;
     let mut bit = 0;
     while bit < 8 {
@@ -26,8 +26,8 @@ const INVERSES: [u8; 256] = {
     let (mut power, mut inverse, mut exponent) = (1, 1, 0);
     while exponent < 255 {
         inverses[power as usize] = inverse;
-        power = multiply(power, 2);
-        inverse = multiply(inverse, 0x8e);
+        power = multiply_elements(power, 2);
+        inverse = multiply_elements(inverse, 0x8e);
         exponent += 1;
     }
     inverses
@@ -36,14 +36,14 @@ const INVERSES: [u8; 256] = {
 /// An entry of a Cauchy matrix whose columns are scaled so that row 0 is all ones.
 fn get_coefficient(parity_index: usize, data_index: usize) -> u8 {
     let column = MAX_PARITY_SHARDS + data_index;
-    multiply(column as u8, INVERSES[column ^ parity_index])
+    multiply_elements(column as u8, INVERSES[column ^ parity_index])
 }
 
 fn add_multiple(target: &mut [u8], factor: u8, source: &[u8]) {
     let pairs = target.iter_mut().zip(source);
     match factor {
         1 => pairs.for_each(|(sum, byte)| *sum ^= byte),
-        _ => pairs.for_each(|(sum, byte)| *sum ^= multiply(factor, *byte)),
+        _ => pairs.for_each(|(sum, byte)| *sum ^= multiply_elements(factor, *byte)),
     }
 }
 

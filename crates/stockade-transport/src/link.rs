@@ -206,7 +206,7 @@ impl Link {
     }
 
     /// Runs QUIC's timers and sends. Retransmissions may use `spare_bytes` of the uplink, or else one packet.
-    pub fn transmit(
+    pub fn transmit_packets(
         &mut self,
         spare_bytes: usize,
         account: &mut Account,

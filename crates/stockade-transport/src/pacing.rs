@@ -80,7 +80,7 @@ impl Pacer {
 
     pub fn charge_bytes(&mut self, size_bytes: usize, is_urgent: bool, now: Instant) {
         let controller = self.select_controller(is_urgent);
-        controller.bucket.charge(size_bytes as f64);
+        controller.bucket.charge_tokens(size_bytes as f64);
         controller.round_bytes += size_bytes;
         controller.is_limiting |= controller.bucket.get_tokens(now) < controller.bucket.get_burst() / 4.0;
     }

@@ -120,10 +120,10 @@ impl Peer {
         selection.inspect_err(|error| self.log_failure("cannot resolve the address", error, now)).ok()?
     }
 
-    pub fn dial(&mut self, address: SocketAddr, context: &mut Context, now: Instant) {
+    pub fn dial_peer(&mut self, address: SocketAddr, context: &mut Context, now: Instant) {
         let route_payload_bytes =
             self.account.get_socket_to(address).and_then(Socket::get_route_payload_bytes);
-        match self.endpoint.dial(address, &context.limits, route_payload_bytes, now) {
+        match self.endpoint.dial_peer(address, &context.limits, route_payload_bytes, now) {
             Ok(session) => self.start_handshake(Origin::Dialed, session, context, now),
             Err(error) => self.log_failure("cannot dial", &error, now),
         }
@@ -138,7 +138,7 @@ impl Peer {
         };
         if !quota.try_charge_one(now) {
             self.account.stats.quota_drops += u64::from(socket.is_some());
-            return self.endpoint.ignore(incoming);
+            return self.endpoint.ignore_incoming(incoming);
         }
         let route_payload_bytes = socket.and_then(Socket::get_route_payload_bytes);
         match self.endpoint.accept(
@@ -243,7 +243,12 @@ impl Peer {
     }
 
     /// Sends what is due, and returns when this member next needs a flush.
-    pub fn transmit(&mut self, spare_bytes: usize, context: &mut Context, now: Instant) -> Option<Instant> {
+    pub fn transmit_packets(
+        &mut self,
+        spare_bytes: usize,
+        context: &mut Context,
+        now: Instant,
+    ) -> Option<Instant> {
         let mut timeout = self.resume_reading_at;
         let mut add_timeout = |other: Option<Instant>| timeout = timeout.into_iter().chain(other).min();
         for slot in 0..HANDSHAKE_SLOT_COUNT {
@@ -252,7 +257,7 @@ impl Peer {
             }
         }
         if let Some(link) = &mut self.link {
-            link.transmit(spare_bytes, &mut self.account, context, now);
+            link.transmit_packets(spare_bytes, &mut self.account, context, now);
             add_timeout(link.get_timeout(now));
         }
         add_timeout(self.needs_dial().then_some(self.next_dial_at));

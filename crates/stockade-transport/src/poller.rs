@@ -111,7 +111,7 @@ impl Poller {
         }
         self.waker.0.is_wake_requested.swap(false, SeqCst);
         let wakeup_tokens = self.wakeups.get_tokens(Instant::now());
-        self.wakeups.charge(wakeup_tokens.min(1.0));
+        self.wakeups.charge_tokens(wakeup_tokens.min(1.0));
     }
 
     /// Replaces `ready_tokens` by the readable sockets, without blocking. Returns whether a waker fired.

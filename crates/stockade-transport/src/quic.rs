@@ -78,7 +78,7 @@ impl PeerEndpoint {
         Self { endpoint, local_id, client_tls, server_tls }
     }
 
-    pub fn dial(
+    pub fn dial_peer(
         &mut self,
         address: SocketAddr,
         limits: &Limits,
@@ -113,7 +113,7 @@ impl PeerEndpoint {
         Ok(Session { handle, connection, acknowledged_bytes })
     }
 
-    pub fn ignore(&mut self, incoming: Incoming) {
+    pub fn ignore_incoming(&mut self, incoming: Incoming) {
         self.endpoint.ignore(incoming);
     }
 

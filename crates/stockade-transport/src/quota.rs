@@ -68,12 +68,12 @@ impl ReadQuota {
     }
 
     pub fn charge_packets(&mut self, packet_count: usize, size_bytes: usize) {
-        self.bytes.charge(size_bytes as f64);
-        self.work.charge(packet_count as f64 * PACKET_COST);
+        self.bytes.charge_tokens(size_bytes as f64);
+        self.work.charge_tokens(packet_count as f64 * PACKET_COST);
     }
 
     pub fn charge_frame(&mut self) {
-        self.work.charge(FRAME_COST);
+        self.work.charge_tokens(FRAME_COST);
     }
 
     pub fn try_charge_datagram(&mut self, now: Instant) -> bool {
@@ -81,12 +81,12 @@ impl ReadQuota {
     }
 
     pub fn refund_payload(&mut self, size_bytes: usize) {
-        self.work.refund(size_bytes as f64);
+        self.work.refund_tokens(size_bytes as f64);
     }
 
     /// Pays for the acknowledgements that `sent_bytes` elicit.
     pub fn refund_acknowledgements(&mut self, sent_bytes: usize) {
-        self.work.refund(sent_bytes as f64 / 8.0);
+        self.work.refund_tokens(sent_bytes as f64 / 8.0);
     }
 }
 
@@ -115,18 +115,18 @@ impl SendQuota {
     }
 
     pub fn charge_send(&mut self, size_bytes: usize) {
-        self.bytes.charge(size_bytes as f64);
-        self.sends.charge(1.0);
+        self.bytes.charge_tokens(size_bytes as f64);
+        self.sends.charge_tokens(1.0);
     }
 
     /// Mirrors [`ReadQuota::refund_payload`] at the receiver.
     pub fn refund_payload(&mut self, size_bytes: usize) {
-        self.sends.refund(size_bytes as f64 / FULL_PACKET_BYTES);
+        self.sends.refund_tokens(size_bytes as f64 / FULL_PACKET_BYTES);
     }
 
     /// Mirrors [`ReadQuota::refund_acknowledgements`] at the receiver.
     pub fn refund_acknowledgements(&mut self, received_bytes: usize) {
-        self.sends.refund(received_bytes as f64 / 16.0 / PACKET_COST);
+        self.sends.refund_tokens(received_bytes as f64 / 16.0 / PACKET_COST);
     }
 }
 

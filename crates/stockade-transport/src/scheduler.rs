@@ -93,7 +93,7 @@ impl Scheduler {
             uplink_bytes -= size_bytes as f64;
             self.pacer.charge_bytes(size_bytes, is_urgent, now);
             if uses_sync_budget {
-                self.sync_budget.charge(size_bytes as f64);
+                self.sync_budget.charge_tokens(size_bytes as f64);
             }
         }
         self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))

@@ -37,17 +37,17 @@ impl TokenBucket {
 
     pub fn get_tokens(&mut self, now: Instant) -> f64 {
         if now > self.refilled_at {
-            self.refund((now - self.refilled_at).as_secs_f64() * self.rate_per_s);
+            self.refund_tokens((now - self.refilled_at).as_secs_f64() * self.rate_per_s);
             self.refilled_at = now;
         }
         self.tokens
     }
 
-    pub fn charge(&mut self, cost: f64) {
+    pub fn charge_tokens(&mut self, cost: f64) {
         self.tokens -= cost;
     }
 
-    pub fn refund(&mut self, amount: f64) {
+    pub fn refund_tokens(&mut self, amount: f64) {
         self.tokens = (self.tokens + amount).min(self.burst);
     }
 
@@ -55,7 +55,7 @@ impl TokenBucket {
     pub fn try_charge_one(&mut self, now: Instant) -> bool {
         let has_token = self.get_tokens(now) >= 1.0;
         if has_token {
-            self.charge(1.0);
+            self.charge_tokens(1.0);
         }
         has_token
     }

@@ -200,7 +200,8 @@ impl Transport {
         let has_queued_streams = self.scheduler.write_streams(&mut self.peers, &mut self.context, now);
         let mut timeout = if has_queued_streams { now } else { self.next_link_check_at };
         for peer in &mut self.peers {
-            timeout = timeout.min(peer.transmit(spare_bytes, &mut self.context, now).unwrap_or(timeout));
+            timeout =
+                timeout.min(peer.transmit_packets(spare_bytes, &mut self.context, now).unwrap_or(timeout));
         }
         timeout = timeout.min(self.resume_listening_at.unwrap_or(timeout));
         self.next_flush_at = timeout.max(now + self.context.limits.tick);
@@ -317,7 +318,7 @@ impl Transport {
         for index in 0..self.peers.len() {
             if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
                 self.connect_socket(index, address, false, now);
-                self.peers[index].dial(address, &mut self.context, now);
+                self.peers[index].dial_peer(address, &mut self.context, now);
             }
         }
     }

@@ -129,7 +129,7 @@ impl History {
     }
 
     /// `expires_at_ms` must be the one that `message_id` commits to, not a caller's claim.
-    pub fn remember_expiry(&self, message_id: Digest, expires_at_ms: u64) {
+    pub fn store_expiry(&self, message_id: Digest, expires_at_ms: u64) {
         let mut expiries = lock(&self.expiries);
         expiries.truncate(MAX_REMEMBERED_EXPIRIES - 1);
         expiries.push_front((message_id, expires_at_ms));

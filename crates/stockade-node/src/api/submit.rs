@@ -274,7 +274,7 @@ fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
                 continue;
             }
             Ok(Location::Expired { timestamp_ms }) => {
-                history.remember_expiry(waiter.id, waiter.expires_at_ms);
+                history.store_expiry(waiter.id, waiter.expires_at_ms);
                 let message = format!(
                     "expires_at_ms is before the block time {timestamp_ms}; the message is not saved and never will be"
                 );

@@ -169,7 +169,7 @@ impl Replica {
             if previous.epoch.get_member(replica).map(get_identity)
                 != self.membership.epoch.get_member(replica).map(get_identity)
             {
-                self.forget_member(replica);
+                self.clear_member_state(replica);
             }
         }
         if self.membership.epoch.parameters.lane_window_bytes < previous.epoch.parameters.lane_window_bytes {
@@ -200,7 +200,7 @@ impl Replica {
     }
 
     /// Drops what belongs to a member's previous incarnation: its lanes end at the closing block's cut.
-    fn forget_member(&mut self, replica: ReplicaId) {
+    fn clear_member_state(&mut self, replica: ReplicaId) {
         for lane in LaneId::both_of(replica) {
             self.lanes[lane.to_index()] = Lane::new(self.get_lane(lane).get_final_tip());
             self.outbox.retain_adverts(|tip| tip.lane != lane);
@@ -209,7 +209,7 @@ impl Replica {
                 link.standing_requests.remove(&lane);
             }
         }
-        self.lane_watch.forget_member(replica);
+        self.lane_watch.clear_member_state(replica);
         self.complaints.convicted.remove(replica);
         let peer = &mut self.peers[replica.to_index()];
         *peer = Peer {

@@ -52,7 +52,7 @@ struct Penalty {
 }
 
 impl Penalty {
-    fn impose(&mut self, now: Instant, backoff: &Backoff) {
+    fn impose_penalty(&mut self, now: Instant, backoff: &Backoff) {
         if now >= self.until {
             let is_repeated = now - self.until < backoff.maximum.min(self.duration * backoff.factor * 2);
             self.duration = if is_repeated {
@@ -133,7 +133,7 @@ impl Default for LaneWatch {
 }
 
 impl LaneWatch {
-    pub fn forget_member(&mut self, member: ReplicaId) {
+    pub fn clear_member_state(&mut self, member: ReplicaId) {
         self.members[member.to_index()] = MemberWatch::default();
         self.forgers.remove(member);
         self.fetch_targets.retain(|lane, _| lane.get_owner() != member);
@@ -164,7 +164,7 @@ impl LaneWatch {
         }
     }
 
-    pub fn note_advert(&mut self, lane: &Lane, advert: Advert) {
+    pub fn record_advert(&mut self, lane: &Lane, advert: Advert) {
         if advert.sequence.wrapping_sub(lane.get_head().sequence as u32) as i32 > 0 {
             self.advertised_ahead.insert(LaneId(advert.slot));
         }
@@ -255,7 +255,7 @@ impl Replica {
                 member.certified_path = Penalty::default();
             }
             if report_counts[owner.to_index()] >= self.membership.thresholds.one_honest {
-                member.certified_path.impose(now, &CERTIFIED_PATH_BACKOFF);
+                member.certified_path.impose_penalty(now, &CERTIFIED_PATH_BACKOFF);
             }
             if now < member.late_until {
                 watch.late_lanes.insert(owner);
@@ -326,7 +326,7 @@ impl Replica {
         if !is_relayed {
             member.relay_trigger = Some((self.get_lane(lane).get_head().sequence, member.relay));
         }
-        member.relay.impose(now, &RELAY_BACKOFF);
+        member.relay.impose_penalty(now, &RELAY_BACKOFF);
         self.lane_watch.members[owner.to_index()].relays = MemberSet::EMPTY;
         // The members that the owner serves itself are the ones that advertise its newest batches.
         let head = self.get_lane(lane).get_head();

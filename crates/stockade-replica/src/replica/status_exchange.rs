@@ -173,7 +173,7 @@ impl Replica {
                 .is_some_and(|incarnation| incarnation <= position.epoch)
             {
                 link.adverts.insert_advert(advert);
-                self.lane_watch.note_advert(&self.lanes[lane.to_index()], advert);
+                self.lane_watch.record_advert(&self.lanes[lane.to_index()], advert);
             }
         }
         if serial > link.status_serial {

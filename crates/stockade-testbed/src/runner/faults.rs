@@ -72,7 +72,7 @@ pub(super) async fn apply_faults(group: Arc<Group>, timeline: Timeline) -> anyho
         async move {
             timeline.sleep_until(fault.start_s).await;
             let context = format!("faults.{index} ({})", fault.get_description());
-            ActiveFault::new(group, fault, index, timeline)?.execute().await.context(context)
+            ActiveFault::new(group, fault, index, timeline)?.execute_fault().await.context(context)
         }
     });
     join_tasks(tasks.collect()).await
@@ -108,7 +108,7 @@ impl ActiveFault {
         self.fault.duration_s.is_some()
     }
 
-    async fn execute(self) -> anyhow::Result<()> {
+    async fn execute_fault(self) -> anyhow::Result<()> {
         let (start_s, replicas) = (self.timeline.get_time_s(), self.targets.iter().collect());
         eprintln!(
             "{}: group {}: {} of {:?}",

@@ -28,7 +28,7 @@ impl Fixture {
         FinalBlock::clone(&self.history.blocks[self.height as usize - 1].0)
     }
 
-    fn respond(&mut self, peer: usize, request: HistoryRequest, body: Bytes) -> Outcome {
+    fn send_response(&mut self, peer: usize, request: HistoryRequest, body: Bytes) -> Outcome {
         let (epochs, peer) = (&self.history.group.epochs, ReplicaId::from_index(peer));
         self.repair.handle_response(Instant(0), epochs, peer, request, &body).unwrap()
     }
@@ -36,7 +36,7 @@ impl Fixture {
     fn send_record(&mut self, peer: usize, edit: impl FnOnce(&mut FinalBlock)) -> Outcome {
         let mut block = self.get_block();
         edit(&mut block);
-        self.respond(peer, HistoryRequest::FinalBlock { height: self.height }, encode(&block).into())
+        self.send_response(peer, HistoryRequest::FinalBlock { height: self.height }, encode(&block).into())
     }
 
     /// Answers each request for batches with a corrupt body, and then with the correct one.
@@ -46,8 +46,8 @@ impl Fixture {
                 let body = self.history.serve_request(request, MAX_FRAME_BYTES).unwrap();
                 let mut corrupt_body = body.to_vec();
                 *corrupt_body.last_mut().unwrap() ^= 1;
-                assert_eq!(self.respond(1, request, corrupt_body.into()), Outcome::Invalid);
-                assert_eq!(self.respond(2, request, body), Outcome::Delivered);
+                assert_eq!(self.send_response(1, request, corrupt_body.into()), Outcome::Invalid);
+                assert_eq!(self.send_response(2, request, body), Outcome::Delivered);
             }
         }
         self.repair.poll_block()
