@@ -1,0 +1,42 @@
+# CPU per replica at 40 members
+
+**Problem.** The `baseline` commit used 0.30 to 0.31 core per replica at the reference conditions, against a limit of 0.20.
+Its profile was flat: about 25% kernel networking, 15 to 20% signatures, 11% quinn, 8% the replica's rules, 6% each the
+allocator and syncs. Nearly all of it is per packet or per block, not per message, and runs on cold caches, because 40
+processes share the machine. No single function was worth optimizing, so the lever was fewer packets and fewer blocks.
+
+Runs are `stockade-testbed run scenarios/wan40.toml --runs baseline`, 11 s, alone on 32 virtual cores, three each, alternating.
+
+| Variant | p99, ms | Cores per replica | Packets/s, group |
+|---|---|---|---|
+| `baseline`: 25 ms blocks, 2.5 ms poll tick | 264, 260, 260 | 0.313, 0.304, 0.304 | 205,000 |
+| 40 ms blocks; batches share a packet with a vote; fewer scans of all peers | 272, 270, 270 | 0.212, 0.203, 0.205 | 137,500 |
+| The same with fat LTO and one codegen unit | 274, 270, 268 | 0.201, 0.196, 0.190 | 137,500 |
+| Fat LTO and a 5 ms tick | 283, 277, 277 | 0.183, 0.177, 0.176 | 137,500 |
+
+**Chosen:** 40 ms blocks, thin LTO and a 4 ms tick. Fat LTO gains 4% but quadruples the first build. The three changes of the
+second row were not timed apart on real processes; `latency.md` has the simulator's frame counts for the interval alone (4,566
+to 3,090 a second). The price is about 20 ms of p99. `block_interval_ms = 25` buys half of it back for 50% more CPU.
+
+## Lossy links
+
+Repeating every vote on every lossy link more than doubled the packets, and an overloaded machine drops packets, so overload fed
+itself (344,000 packets/s in one starved run). A lost vote matters only when the quorum has no spare one, so each replica now
+says whether it has. In the simulator at 1% loss with all members honest, frames fell from 8,260 a second (33 ms blocks) to 3,020
+(40 ms), with p99 unchanged from the lossless run at 262 ms. Two intermediate versions stayed near 5,000: ordinary loss still
+switched on prompt adverts, and links that had not yet lost a frame fell back to streams.
+
+## A group that is short of CPU
+
+The leader and the entry replicas stretch their interval, up to fivefold, while blocks take longer to become final than the
+network explains. With 28 replicas, the emulator and the load on four cores of a busy machine (one run each), packets fell from
+131,000 to 82,000 a second, but p99 stayed at 10 s and saved/s only rose from 1,949 to 2,200. It does not rescue a group that has a
+third of the CPU that it needs; `fleet.md` has the results with a milder shortage.
+
+## Not built
+
+- **Precomputed tables for the members' keys** would save about 40% of signature checking by operation count, or 6% of the total,
+  but mean writing our own batch verifier.
+- **Choosing the interval so that prepares and commits share a packet** works only when all round trips are equal.
+- **A pre-synced lease on prepare votes** removes two syncs of about 1 ms from a 280 ms path. Commit votes would still need theirs,
+  and a restarted voter could not show which chain it had prepared.
