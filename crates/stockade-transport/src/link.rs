@@ -31,7 +31,9 @@ const PACKET_OVERHEAD_BYTES: usize = 64;
 const MAX_SHARD_BACKLOG_BYTES: usize = 32 * 1024;
 /// Largest stream chunk between two quota checks: at most 1,024 frames.
 const MAX_CHUNK_BYTES: usize = 4096;
-const MIN_LINK_BYTES_PER_S: f64 = 200_000.0;
+/// A host that is short of CPU looks congested at any rate, so links to it stay here (`journal/fleet.md`). The links
+/// from 39 members together still fit a downlink of 300 Mbit/s.
+const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LinkError {

@@ -19,7 +19,9 @@ const MIN_BULK_BYTES: u64 = 128 << 10;
 const BULK_SAMPLE_COUNT: usize = 15;
 /// Bound on every timer of a bulk request. It exceeds [`REQUEST_TIMEOUT`] only on a congested downlink.
 const MAX_BULK_DELAY: Duration = Duration::from_secs(16);
-const MIN_WINDOW_BYTES: u64 = 1 << 20;
+/// Responses are also slow while their senders pace them at the minimum rate. This many bytes in flight then still
+/// exceed the reference load, and are 84 ms of queue at 300 Mbit/s.
+const MIN_WINDOW_BYTES: u64 = 3 << 20;
 const INITIAL_WINDOW_BYTES: u64 = 4 << 20;
 /// The window shrinks while bulk responses take this much longer than a round trip.
 const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);

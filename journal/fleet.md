@@ -1,0 +1,77 @@
+# Real machines: what broke at each size
+
+All runs used virtual machines whose traffic passes through user-space tunnels on their own cores, at MTU 1500. A
+machine with a replica of 40 was 34 to 43% busy on two cores, of which the replica itself took 0.24 to 0.29 core. A
+packet therefore costs roughly 100 µs, several times more than on loopback, and processors differ by up to a factor of 2.
+Every figure is one run. `docs/performance.md` has the final tables.
+
+## One group of 13
+
+Nothing broke. Baseline, flooding and withholding matched the emulator, and power cuts that drop unsynced writes lost no
+receipt. After a power cut the message id index reports damaged runs and rebuilds them. A member that returns from a
+power cut or a partition has its lane on the certified path for 20 s, so its clients see p50 338 ms instead of 245 ms.
+
+## One group of 40
+
+**Problem.** `advert_flood.toml` had a p99 ratio of 2.01. `withholding.toml` collapsed from its 2 MiB stage on and stayed
+so after it, with gaps of 9 s and 10,060 unanswered messages. The simulator showed neither, since it has no jitter from
+CPU contention and no cost per packet.
+
+**Wrong guess 1: the slowest of 27.** While 13 members do not vote, every block waits for every honest host, and one host
+had 18% steal time. But the control run with 13 silent members had a ratio of 1.02.
+
+**Cause.** Interface counters showed the leader sending 13 to 21 MB/s and up to 20,000 packets/s, against 5.7 MB/s and
+5,100 before the attack, and to all honest members instead of the 13 victims. One late advert made a pair of lane and
+member eager for four round trips, and with real jitter some advert is always late. In the collapsed run only the first
+leader's log showed it losing its quorum.
+
+| Change, each on top of the previous | Flood, 2 cores | Withholding, 2 cores | Flood, 4 cores | Withholding, 4 cores |
+|---|---|---|---|---|
+| None | 2.01 | collapse | | |
+| A link with a standing queue gets fewer statuses, and no repeats, parity or backup pushes | | 1.48 (2.85 with 1% loss, against 1.81 before) | | |
+| The block interval stretches when commits are late; a needless backup push ends eagerness and widens the member's slack; relays end when the owner's copy arrives | | 1.82 | | |
+| Other work on the main branch: admission, catch-up, leader changes | 1.57 | 1.40 | 1.29 | 1.14 |
+| Other work: choice of relays, dispersal; other hosts for 2 cores | 3.01 | 1.36 | 1.17 | 1.09 |
+
+The ratios in rows 2 to 4, and those for withholding in row 5, are against the seconds before the attack. The differences
+between single runs are as large as the effects, so only these are established: the collapse did not recur in six runs,
+and the leader's packets fell from 15,000 to 9,200 a second.
+
+**Wrong guess 2: the needless pushes also explain the higher median.** They did not: p50 stayed at 334 to 336 ms without
+them. On four cores it is 264 to 268 ms with the same build. What remains on two cores is the hosts' queueing at 60% CPU use,
+of which each step of a bare quorum sees the maximum over 27 hosts.
+
+## 100 one-core machines
+
+Four regions, 30 to 140 ms apart, with 0.1% loss. A one-core machine is throttled as it nears its limit, which shows as up to 25% steal time.
+
+**Placement.** Equal replica counts per host would put two members of groups of 40 on one core. Hosts are now balanced by
+an estimated cost of 14 plus the group's size, a fit to the hosts' CPU use with 13 and 40 members.
+
+**Relays fed on themselves.** One replica per core with the default parameters was saturated, and a replica received 9.5 MB/s
+for 2.1 MB/s of payload. One fetched batch requested two relays for its lane for up to 600 s, and the extra traffic made
+more batches late. Ending the relays when the owner's copy of that batch arrives left 0 to 0.5 MB/s of relayed
+batches per replica, and 4 demoted honest members instead of 23. It did not lower p99 (3.2 and 3.3 s): the busiest entry
+replica of 40 alone must send 14,000 packets/s, more than a core carries.
+
+| Replicas per core | Block interval | Entry skew | Build | p50 | p99 | Hosts busy |
+|---|---|---|---|---|---|---|
+| 1.06 | 40 ms | 1 | Before the stretched interval and the relay change | 399 | 3,178 | 94% |
+| 1.41 | 40 ms | 1 | The same | 594 | 4,030 | 96% |
+| 1.41 | 100 ms | 1 | The same | 514 | 4,391 | 95% |
+| 2.47 | 100 ms | 1 | The same | 5,997 | 67% saved | 100% |
+| 1.06 | 100 ms | 0.5 | Stretched interval | 287 | 647 | 73% |
+| 1.41 | 150 ms | 0.5 | Stretched interval | 395 | 778 | 74% |
+| 1.06 | 40 ms | 1 | Both | 377 | 3,277 | 89% |
+| 1.06 | 100 ms | 0.5 | Both | 297 | 522 | 78% |
+| 1.41 | 150 ms | 0.5 | Both | 352 | 655 | 78% |
+
+**Catch-up was slower than the load.** After a region's power cut, 13 replicas had not caught up 45 s after the load had
+ended, and gained 0.1 to 0.5 MB/s. The first guess was a flood of duplicate responses. The per-link counters showed instead that
+many links ran at 200 to 235 kB/s, the pacer's minimum, on hosts that were up to 36% idle. A throttled host adds delay at any
+rate, so the delay-based pacer falls to its minimum. A 512 KiB chunk then takes 2.5 s, and the fetcher reads that as a
+queue and shrinks its own window to two chunks.
+
+Raising both floors together, the link's from 200 to 800 kB/s and the fetch window's from 1 to 3 MiB, let all 141 replicas
+catch up under load. They were not tried separately. The longest gap fell from 19 s to 2.2 s, but the first run also had an
+earlier outage of three hosts. This treats the symptom: the pacer still cannot tell CPU throttling from a queue.
