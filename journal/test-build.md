@@ -21,6 +21,10 @@ Level 1 raises the replica library from 6 s to 31 s, and repays that in the simu
 Clippy costs 143 s. It now runs at low priority beside the Python tests, which mostly wait. Running it as the compiler
 of the test build would save that time too, but the tests would then not run the code that `rustc` generates; not tried.
 
+A cold `.ci/run` at cb088c1 took 13 min 48 s and 1,059 s of CPU time, pinned at the lowest priority to two logical CPUs
+of a machine with a load average of 17 to 30. Compilation took 6 min, the Rust tests 4 min, and clippy 3 min, which is
+86 s longer than the Python tests beside it. An idle two-core machine was not measured.
+
 ## Flaky tests
 
 The test binaries ran in four concurrent loops, two on two cores each and two on all cores, at a load average of 60 to
