@@ -34,12 +34,15 @@ A testbed scenario ran on `0f07e0d` only: 7 replicas, 500 messages/s, 1% loss, t
 complaints, sent false reports and equivocated. `stockade-checker` found promises 1, 3 and 4 held for 22,585 saved messages.
 Both hostile members were removed, and no honest one was sanctioned.
 
-## Open defect
+## The defect
 
-After state sync, a lookup of a message that was saved before the snapshot and has not expired returns `unknown`, and should
-return `pruned`. `History::locate_message` considers the pruned range only once the expiry has passed. No message is lost
-or duplicated, and no false `expired` was seen. By the code, a lookup without `expires_at_ms` has the same result for any
-pruned message. It is not fixed; [services.md](../docs/services.md#state-sync) states it.
+After state sync, a lookup of a message that was saved before the snapshot and had not expired returned `unknown`.
+`History::locate_message` considered the pruned range only once the expiry had passed. No message was lost or duplicated.
+A lookup without `expires_at_ms` had the same result for any pruned message. Both now return `pruned`.
+
+The simplest fix was `pruned` whenever the lifetime reaches into the deleted range. With a short retention that is every
+message, and a service's rejection, which takes the same path, could then never be reported. Retention deletes only expired
+messages, so a live one is called `pruned` only while the deduplication table has entries from a snapshot.
 
 ## Aborted run
 

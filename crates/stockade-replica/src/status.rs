@@ -33,6 +33,8 @@ pub struct ReplicaStatus {
     pub message_count: u64,
     /// Delivered messages that have not expired.
     pub live_message_count: u64,
+    /// Whether some of those are known only from a restored snapshot.
+    pub has_restored_messages: bool,
     /// Charged bytes that this replica admitted and that are not ordered yet.
     pub unordered_bytes: u64,
     /// Why the replica suspects the leader, if it does.

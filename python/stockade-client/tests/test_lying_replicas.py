@@ -210,3 +210,10 @@ def test_believes_pruning_only_from_two_members(create_mocked_client):
         create_mocked_client(handlers, replicas=(0, 1)).read_messages()
     with pytest.raises(PrunedError):
         next(create_mocked_client(handlers, replicas=(0, 1)).subscribe())
+
+
+def test_lookup_believes_pruning_only_from_two_members(create_mocked_client, client):
+    handlers, message = {"Lookup": report_pruned}, client.create_message(b"pruned")
+    assert create_mocked_client(handlers).lookup_message(message) is None
+    with pytest.raises(PrunedError):
+        create_mocked_client(handlers, replicas=(0, 1, 2)).lookup_message(message)

@@ -95,6 +95,9 @@ fn store_survives_kills_pruning_and_a_lost_disk() {
         processes[3].wait_for_value("color", "green");
         let retried = group.post_until_answered(3, &live_request).1;
         assert_eq!(retried["error"]["index"], live["index"], "{retried}");
+        let (id, expiry_ms) = (live["message_id"].as_str().unwrap(), &live["expires_at_ms"]);
+        let lookup = group.get(3, &format!("/v1/messages/{id}?expires_at_ms={expiry_ms}")).1;
+        assert_eq!(lookup["error"]["code"], "pruned", "{lookup}");
         let saved = group.save_message(0, "set size small");
         wait_until("the restored replica continues with history", || {
             group.get_status(3)["service_applied_height"].as_u64() >= saved["height"].as_u64()

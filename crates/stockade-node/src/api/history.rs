@@ -1,7 +1,8 @@
 //! Blocking reads of stored history: pages, receipts and lookups.
 //!
 //! Invariant: pages and receipts cover only certified blocks. A message is called expired only if an intact,
-//! indexed range of blocks covers its whole lifetime and does not contain it.
+//! indexed range of blocks covers its whole lifetime and does not contain it. It is called absent only if no
+//! pruned block can contain it.
 //! Memory: one page per running read, `MAX_CACHED_TREES` Merkle trees and `MAX_REMEMBERED_EXPIRIES` ids.
 
 use std::{
@@ -110,22 +111,36 @@ impl History {
         };
         let find_remembered =
             || lock(&self.expiries).iter().find(|(id, _)| *id == message_id).map(|entry| entry.1);
-        let Some(expiry_ms) =
-            expires_at_ms.or_else(find_remembered).filter(|_| final_height >= first_height.max(1))
-        else {
-            return Ok(Location::Absent);
+        let expiry_ms = expires_at_ms.or_else(find_remembered);
+        let read_timestamp_ms = |height: u64| {
+            let is_stored = (first_height.max(1)..=final_height).contains(&height);
+            is_stored
+                .then(|| self.reader.read_block(height).map(|block| block.header.timestamp_ms))
+                .transpose()
         };
-        let timestamp_ms = self.reader.read_block(final_height)?.header.timestamp_ms;
-        if timestamp_ms <= expiry_ms {
-            return Ok(Location::Absent);
-        }
+        let final_timestamp_ms = read_timestamp_ms(final_height)?;
         if first_height > 1 {
-            let first = self.reader.read_block(first_height)?.summary;
-            if first.timestamp_ms.saturating_add(self.get_max_lifetime_ms()) >= expiry_ms {
-                return Err(ReadError::Pruned { first_height, first_index: first.first_index }.into());
+            let timestamps_ms = read_timestamp_ms(first_height)?.zip(final_timestamp_ms);
+            if expiry_ms.zip(timestamps_ms).is_none_or(|(expiry_ms, (first_ms, final_ms))| {
+                self.may_be_pruned(expiry_ms, first_ms, final_ms)
+            }) {
+                let first_index = self.reader.get_first_index();
+                return Err(ReadError::Pruned { first_height, first_index }.into());
             }
         }
-        Ok(Location::Expired { timestamp_ms })
+        Ok(match expiry_ms.zip(final_timestamp_ms) {
+            Some((expiry_ms, timestamp_ms)) if expiry_ms < timestamp_ms => Location::Expired { timestamp_ms },
+            _ => Location::Absent,
+        })
+    }
+
+    /// Returns whether a block before the first stored one can have delivered a message with `expiry_ms`.
+    /// Retention deletes only expired messages, but a restored snapshot also stands for live ones.
+    fn may_be_pruned(&self, expiry_ms: u64, first_timestamp_ms: u64, final_timestamp_ms: u64) -> bool {
+        let snapshot = self.node.get_snapshot();
+        let is_live = expiry_ms >= final_timestamp_ms.max(snapshot.status.block_timestamp_ms);
+        (!is_live || snapshot.status.has_restored_messages)
+            && first_timestamp_ms.saturating_add(self.get_max_lifetime_ms()) >= expiry_ms
     }
 
     /// `expires_at_ms` must be the one that `message_id` commits to, not a caller's claim.

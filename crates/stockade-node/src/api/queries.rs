@@ -107,16 +107,17 @@ impl Api {
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ApiError> {
         let (is_pending, readiness) = (lock(&self.waiters).is_pending(&message_id), self.check_ready());
-        let read = move |history: &History| match history.locate_message(message_id, expires_at_ms)? {
-            Location::Saved { height, .. } if height > history.reader.get_certified_height() => {
+        let read = move |history: &History| match history.locate_message(message_id, expires_at_ms) {
+            Ok(Location::Saved { height, .. }) if height > history.reader.get_certified_height() => {
                 Ok(Lookup::Pending)
             }
-            Location::Saved { height, index } => {
+            Ok(Location::Saved { height, index }) => {
                 history.read_receipt(message_id, height, index).map(Lookup::Saved)
             }
-            Location::Absent | Location::Expired { .. } if is_pending => Ok(Lookup::Pending),
-            Location::Expired { .. } => Ok(Lookup::Expired),
-            Location::Absent => readiness.map(|()| Lookup::Unknown),
+            _ if is_pending => Ok(Lookup::Pending),
+            Ok(Location::Expired { .. }) => Ok(Lookup::Expired),
+            Ok(Location::Absent) => readiness.map(|()| Lookup::Unknown),
+            Err(error) => Err(error),
         };
         self.read_history(client, read).await
     }

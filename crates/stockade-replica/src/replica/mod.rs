@@ -344,6 +344,7 @@ impl Protocol for Replica {
             block_timestamp_ms: head.timestamp_ms,
             message_count: head.message_count,
             live_message_count: self.ledger.get_live_message_count(),
+            has_restored_messages: self.ledger.has_restored_entries(),
             unordered_bytes: LaneId::both_of(self.id)
                 .into_iter()
                 .map(|lane| self.get_unordered_bytes(lane))

@@ -29,7 +29,8 @@ fn create_views(
         let mut view = json!({
             "replica": observer, "role": "voter", "is_ready": true, "is_draining": false, "epoch": 0, "view": 0,
             "leader": 0, "height": height, "certified_height": height, "group_height": height, "block_timestamp_ms": 0, "message_count": 0,
-            "live_message_count": 0, "unordered_bytes": 0, "suspicion": null, "links": [], "complaints": [],
+            "live_message_count": 0, "has_restored_messages": false, "unordered_bytes": 0, "suspicion": null,
+            "links": [], "complaints": [],
             "sanctions": [], "is_space_low": false, "damaged_block_count": 0,
             "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),
             "members": (0..MEMBER_COUNT).map(|replica| json!({"replica": replica, "state": "active"})).collect::<Vec<_>>(),

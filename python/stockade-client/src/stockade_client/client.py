@@ -131,7 +131,7 @@ class Client:
     def lookup_message(self, message: Message) -> Receipt | None:
         """Return the message's receipt, or None if f + 1 members have not saved it so far.
 
-        Raises `ExpiredError` if it never will be saved.
+        Raises `ExpiredError` if it never will be saved, and `PrunedError` if it can be in a deleted block.
         """
         connections = self._connections
         message_id = message.compute_id(self.group.group_id)

@@ -93,6 +93,8 @@ def query_replicas(
                 tally.record_failure(replica, convert_error(error))
             if tally.is_established("absent"):
                 return None
+        if tally.is_established("pruned"):
+            raise PrunedError(tally.describe_outcome("pruned"))
         if tally.is_established("timeout"):
             # An honest replica timed out as well, so the link is too slow for a page.
             request_timeout_s *= 2

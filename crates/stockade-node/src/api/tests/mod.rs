@@ -60,6 +60,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         block_timestamp_ms: 0,
         message_count: 0,
         live_message_count: 0,
+        has_restored_messages: false,
         unordered_bytes: 0,
         suspicion: None,
         peers: Vec::new(),

@@ -68,6 +68,12 @@ async fn pruned_history_never_yields_expired_for_a_lifetime_that_it_does_not_cov
         server.call_json(&format!("GET /v1/messages?from_index={}", error["first_index"]), "").await.1;
     assert_eq!(first_page["messages"][0]["index"], error["first_index"]);
     assert_eq!(server.call_json(SUBMIT, &body).await.1["error"]["code"], "pruned");
+
+    let id = Message::new(server.epochs.get_group_id(), &[0], 5000, b"old").unwrap().get_id();
+    let lookup = async |query: &str| server.call_json(&format!("GET /v1/messages/{id}{query}"), "").await.1;
+    assert_eq!(lookup("").await["error"]["code"], "pruned");
+    assert_eq!(lookup("?expires_at_ms=5000").await["error"]["code"], "pruned");
+    assert_eq!(lookup("?expires_at_ms=7000").await["status"], "unknown");
 }
 
 #[tokio::test]
