@@ -5,6 +5,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use stockade_testbed::{adversary, commands, emulator, simulation};
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const ERROR_EXIT_CODE: u8 = 2;
 
 /// Checks Stockade's promises from outside, with real replica processes.

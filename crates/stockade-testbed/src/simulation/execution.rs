@@ -25,6 +25,7 @@ const MIN_ENTRY_MESSAGES: usize = 100;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Second {
+    pub p50_ms: f64,
     pub p99_ms: f64,
     pub epoch: u64,
     pub view: u64,
@@ -208,7 +209,7 @@ impl Group<'_> {
                 .map_or((0, 0), |block| (block.header.epoch, block.header.view));
             outcome
                 .seconds
-                .resize(scheduled.offset.as_secs() as usize + 1, Second { p99_ms: 0.0, epoch, view });
+                .resize(scheduled.offset.as_secs() as usize + 1, Second { epoch, view, ..Second::default() });
             let entry = scheduled.entry.expect("the schedule names each entry");
             let message = simulation.create_message(scheduled.payload_bytes, lifetime);
             let (time_s, request) =
@@ -244,6 +245,7 @@ impl Group<'_> {
             }
         }
         for (second, latencies_ms) in outcome.seconds.iter_mut().zip(&mut by_second) {
+            second.p50_ms = get_quantile(latencies_ms, 0.5);
             second.p99_ms = get_quantile(latencies_ms, 0.99);
         }
         let mut all_ms: Vec<f64> = by_entry.values().flatten().copied().collect();

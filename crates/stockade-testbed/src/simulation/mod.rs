@@ -10,7 +10,7 @@ use std::{fmt::Write, process::ExitCode};
 use anyhow::Context;
 use serde::Serialize;
 
-pub use execution::{Outcome, simulate_run};
+pub use execution::{Outcome, Second, simulate_run};
 
 use crate::{
     commands::{INVALID_RUN_EXIT_CODE, ScenarioArguments, VIOLATION_EXIT_CODE},
@@ -28,9 +28,12 @@ pub struct SimulateArguments {
     /// Also run the control, in which the hostile members are silent
     #[arg(long)]
     control: bool,
-    /// Print each second's p99, view and epoch
+    /// Print each second's p50, p99, view and epoch
     #[arg(long)]
     timeline: bool,
+    /// Omit the baseline; the ratios then refer to the first run
+    #[arg(long)]
+    no_baseline: bool,
     /// Run only the attack, and print the replicas' debug log
     #[arg(long, conflicts_with_all = ["each", "control"])]
     trace: bool,
@@ -89,8 +92,11 @@ fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Err
         text.push_str(if *is_within_limits { "\n" } else { "; MISS\n" });
         if has_timeline {
             for (second, sample) in outcome.seconds.iter().enumerate() {
-                let (p99_ms, epoch, view) = (sample.p99_ms, sample.epoch, sample.view);
-                writeln!(text, "    {second:4} s: p99 {p99_ms:6.0} ms, epoch {epoch}, view {view}")?;
+                let Second { p50_ms, p99_ms, epoch, view } = sample;
+                writeln!(
+                    text,
+                    "    {second:4} s: p50 {p50_ms:4.0} ms, p99 {p99_ms:4.0} ms, epoch {epoch}, view {view}"
+                )?;
             }
             outcome.counters.iter().try_for_each(|(name, value)| writeln!(text, "    {name}: {value:.0}"))?;
         }
@@ -105,6 +111,8 @@ pub fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCo
         let subscriber =
             tracing_subscriber::fmt().with_max_level(tracing_subscriber::filter::LevelFilter::DEBUG);
         subscriber.without_time().with_target(false).with_ansi(false).init();
+    }
+    if arguments.trace || (arguments.no_baseline && scenario.hostile.is_some()) {
         runs.clear();
     }
     if arguments.control {
