@@ -22,10 +22,14 @@ pub enum BlockError {
     EarlyTimestamp { timestamp_ms: u64, earliest_ms: u64 },
     #[error("the tip of lane {} is out of order, not a member's, or not within one window", .0.0)]
     InvalidTip(LaneId),
-    #[error("a closing block has a cut")]
-    ClosingBlockWithCut,
     #[error("backlog_bytes {actual} is not {expected} or exceeds the limit {limit}")]
     InvalidBacklog { actual: u64, expected: u64, limit: u64 },
+}
+
+/// Returns the least difference between the timestamps of consecutive blocks. It is below the block interval, so that
+/// block time can lose a lead over the clocks without a pause.
+pub fn get_min_timestamp_step(block_interval_ms: u64) -> u64 {
+    block_interval_ms * 15 / 16
 }
 
 /// Returns the backlog up to which the leader adds any batch.
@@ -66,7 +70,7 @@ impl ChainEnd {
     }
 
     pub fn get_earliest_timestamp(&self, parameters: &Parameters) -> u64 {
-        self.timestamp_ms.saturating_add(parameters.block_interval_ms)
+        self.timestamp_ms.saturating_add(get_min_timestamp_step(parameters.block_interval_ms))
     }
 
     /// Returns the backlog that remains at `timestamp_ms`.
@@ -87,9 +91,6 @@ impl ChainEnd {
         }
         if self.is_closed {
             return Err(BlockError::ChildOfClosingBlock);
-        }
-        if header.next_epoch.is_some() && !header.cut.is_empty() {
-            return Err(BlockError::ClosingBlockWithCut);
         }
         let earliest_ms = self.get_earliest_timestamp(parameters);
         if header.timestamp_ms < earliest_ms {

@@ -7,10 +7,12 @@
 
 use std::{collections::VecDeque, time::Duration};
 
+use stockade_consensus::get_min_timestamp_step;
 use stockade_types::Instant;
 
-/// The offset estimate is a minimum that rises by this much per block, so that it follows a slower path.
-const OFFSET_RISE_US: i128 = 50;
+/// The offset estimate is a minimum that rises by this much per block, so that it follows the drift of the clocks.
+/// Following a leader that delays its proposals would make the batches miss their blocks as well.
+const OFFSET_RISE_US: i128 = 10;
 
 /// The margin covers two syncs and the jitter of the path. The ratio of its steps makes 1 batch in 200 miss its block.
 const INITIAL_MARGIN: Duration = Duration::from_millis(9);
@@ -49,22 +51,32 @@ impl Cadence {
     }
 
     /// Adapts the margin, given that the proposals so far name the own lane up to `sequence`.
+    ///
+    /// A larger margin does not help against a proposal that is late, so only its timestamp counts.
     pub fn observe_proposed_sequence(&mut self, now: Instant, sequence: u64, interval: Duration) {
+        let due_us = i128::from(self.timestamp_ms) * 1_000 + self.offset_us;
         while let Some((_, expected_at)) =
             self.expectations.pop_front_if(|expectation| expectation.0 <= sequence)
         {
-            if now - expected_at > interval * 2 / 3 {
+            if due_us - i128::from(expected_at.0) > interval.as_micros() as i128 * 2 / 3 {
                 self.margin = (self.margin + MARGIN_INCREASE).min(interval * 2 / 3);
                 // The batches in flight were sealed with the old margin.
                 self.expectations.clear();
-            } else {
+            } else if now - expected_at < interval / 2 {
+                // While proposals are late, the rising offset has the same effect.
                 self.margin = self.margin.saturating_sub(MARGIN_DECREASE);
             }
         }
     }
+
     pub fn observe_proposal(&mut self, now: Instant, timestamp_ms: u64, interval: Duration) {
         let step_ms = timestamp_ms.wrapping_sub(self.timestamp_ms);
         let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
+        let interval_ms = interval.as_millis() as u64;
+        if step_ms == get_min_timestamp_step(interval_ms) {
+            // Block time is losing a lead, while the leader keeps its cadence.
+            self.offset_us += i128::from(interval_ms - step_ms) * 1_000;
+        }
         let is_continuous =
             now < self.regular_until && offset_us - self.offset_us < 4 * interval.as_micros() as i128;
         self.offset_us =

@@ -46,6 +46,7 @@
 
 mod cadence;
 mod erasure;
+mod group_clock;
 mod history;
 mod outbox;
 mod peer;

@@ -22,6 +22,8 @@ pub(crate) struct Timing {
     pub own_noise: Duration,
     /// The larger of `own_noise` and the same value of the slowest third of the group.
     pub noise: Duration,
+    /// The time that frames queue on the links to the worst third of the group.
+    pub queue_delay: Duration,
     group_noise: Duration,
     noise_set_at: Instant,
 }
@@ -56,6 +58,8 @@ impl Timing {
         );
         let noise_ms =
             select_largest(responsive().map(|peer| peer.position.noise_ms), membership.thresholds.one_honest);
+        let queue_delays = responsive().map(|peer| peer.round_trip.saturating_sub(peer.base_round_trip));
+        self.queue_delay = select_largest(queue_delays, membership.thresholds.one_honest).unwrap_or_default();
         self.group_noise = Duration::from_millis(noise_ms.unwrap_or(0).into());
         self.round_trip = self.own_round_trip.max(Duration::from_millis(reported_ms.unwrap_or(0).into()));
     }

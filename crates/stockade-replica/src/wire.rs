@@ -20,6 +20,20 @@ pub const MAX_LANE_CREDITS: usize = 6;
 /// Upper bound on the votes of a status.
 pub const MAX_STATUS_VOTES: usize = 6;
 
+/// What a suspicion rests on, which decides how other members count it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SuspicionKind {
+    /// The suspicions of other members.
+    #[default]
+    Indirect,
+    /// A silence that is about to reach the timeout. It counts only for a member whose own timeout has passed.
+    Early,
+    /// The sender's commit latency. Members that cannot measure their own may join.
+    SlowCommits,
+    /// The leader's own conduct toward the sender. All members may join.
+    Accusation,
+}
+
 /// A replica's position and its opinion of the leader. Each status replaces the previous one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Position {
@@ -27,6 +41,8 @@ pub struct Position {
     pub view: u64,
     /// Height of the newest delivered block.
     pub height: u64,
+    /// The sender's wall clock.
+    pub clock_ms: u64,
     pub is_voter: bool,
     /// The sender is about to stop, and asks not to lead.
     pub is_draining: bool,
@@ -36,8 +52,7 @@ pub struct Position {
     pub next_view: u64,
     /// The sender suspects the leader of every view below this one. Retractable.
     pub suspected_until: u64,
-    /// Whether the suspicion rests on the leader's own conduct toward the sender, so that others may join it.
-    pub is_accusing: bool,
+    pub suspicion_kind: SuspicionKind,
     /// The round trip within which the sender reaches a quorum.
     pub quorum_round_trip_ms: u16,
     pub leader_round_trip_ms: u16,
@@ -133,6 +148,8 @@ pub enum Control {
     Service(crate::ServiceFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<stockade_types::Certificate>),
+    /// The newest blocks up to the prepared block of the report or view start that follows.
+    Ancestors(Vec<Arc<Proposal>>),
 }
 
 /// One erasure-coded part of the run of a lane's batches that ends at `end_offset`.

@@ -97,6 +97,7 @@ impl Replica {
     pub(super) fn file_proof(&mut self, culprit: ReplicaId, proof: Proof) {
         if self.complaints.convicted.insert(culprit) {
             self.reporter.queue_record(self.id, Record::Proof(proof));
+            self.suspicion.review_at = Some(self.now.instant);
         }
     }
 

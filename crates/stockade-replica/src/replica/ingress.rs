@@ -67,6 +67,7 @@ impl Replica {
             Control::Status(status) => self.handle_status(peer, serial, status),
             Control::Request { request_id, artifact } => self.serve_request(peer, request_id, artifact),
             Control::Report(report) => self.handle_report(peer, report),
+            Control::Ancestors(proposals) => self.handle_ancestors(peer, proposals),
             Control::NewView(new_view) => return self.handle_new_view(peer, &new_view),
             Control::Closing(certificate) => return self.handle_closing_certificate(peer, certificate),
             Control::Query { nonce } => self.answer_query(peer, nonce),

@@ -15,6 +15,7 @@ mod fetching;
 mod finality;
 mod ingress;
 mod lane_watch;
+mod leader_delay;
 mod proposal_relay;
 mod proposing;
 mod reassembly;
@@ -24,6 +25,7 @@ mod serving;
 mod startup;
 mod state_sync;
 mod status_exchange;
+mod succession;
 mod suspicion;
 mod views;
 mod voting;
@@ -45,6 +47,7 @@ use stockade_types::{
 
 use crate::{
     Admission, Input, Output, PeerStatus, Protocol, RecordRejection, ReplicaConfig, ReplicaStatus, Role,
+    group_clock::GroupClock,
     outbox::Outbox,
     peer::Peer,
     pipeline::Pipeline,
@@ -87,6 +90,7 @@ pub struct Replica {
     /// The members to keep links with.
     peer_set: MemberSet,
     timing: Timing,
+    group_clock: GroupClock,
     outbox: Outbox,
     fetcher: Fetcher<Artifact>,
     reporter: Reporter,
@@ -113,6 +117,8 @@ pub struct Replica {
     proposer: proposing::Proposer,
     rejoin: rejoin::RejoinState,
     service: service::ServiceState,
+    leader_delay: leader_delay::LeaderDelay,
+    succession: succession::Succession,
     suspicion: suspicion::SuspicionState,
     views: views::ViewState,
     repeated_at: Instant,
@@ -229,6 +235,7 @@ impl Replica {
             self.get_other_members(),
             &self.membership,
         );
+        self.update_group_clock();
         self.update_peer_heights();
         self.update_role();
         self.watch_lanes();

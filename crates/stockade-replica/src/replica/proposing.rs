@@ -15,6 +15,8 @@ use crate::{Role, wire::Frame};
 pub(super) const MAX_PIPELINE_DEPTH: usize = 32;
 /// An idle leader proposes an empty block this often, so that block time advances and messages expire.
 pub(super) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
+/// The lead of block time over the clock that the leader does not try to lose.
+const MAX_KEPT_LEAD_MS: u64 = 250;
 
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
@@ -42,17 +44,25 @@ impl Replica {
     /// A voter that lost a batch votes on the other members' adverts, which take two one-way delays to reach it. On
     /// lossy links the leader therefore delays the batches of its own lane, and of nearby owners, by the difference.
     /// A dispersed batch takes two one-way delays too.
-    pub(super) fn delay_nearby_batch(&mut self, batch: &Batch) {
-        let (now, owner) = (self.now.instant, batch.header.lane.get_owner());
-        self.proposer.delayed_batches.retain(|delayed| now < delayed.0);
-        if self.get_leader() == self.id
-            && (self.is_dispersed_lane(batch.header.lane)
+    pub(super) fn get_nearby_delay(&self, lane: LaneId) -> Duration {
+        let (now, owner) = (self.now.instant, lane.get_owner());
+        let is_delayed = self.get_leader() == self.id
+            && (self.is_dispersed_lane(lane)
                 || self.select_members(|peer| peer.is_lossy(now)).len()
-                    >= self.membership.thresholds.one_honest)
-        {
-            let owner_round_trip =
-                if owner == self.id { Duration::ZERO } else { self.get_peer(owner).round_trip };
-            let delay = self.timing.own_round_trip.saturating_sub(owner_round_trip) / 2;
+                    >= self.membership.thresholds.one_honest);
+        let owner_round_trip =
+            if owner == self.id { Duration::ZERO } else { self.get_peer(owner).round_trip };
+        if is_delayed {
+            self.timing.own_round_trip.saturating_sub(owner_round_trip) / 2
+        } else {
+            Duration::ZERO
+        }
+    }
+
+    pub(super) fn delay_nearby_batch(&mut self, batch: &Batch) {
+        let (now, delay) = (self.now.instant, self.get_nearby_delay(batch.header.lane));
+        self.proposer.delayed_batches.retain(|delayed| now < delayed.0);
+        if !delay.is_zero() {
             self.proposer.delayed_batches.push((now + delay, batch.header.lane, batch.header.sequence));
         }
     }
@@ -75,6 +85,16 @@ impl Replica {
                 .then(|| LaneCandidates { previous: self.pipeline.end.lane_tips[lane.to_index()], tips })
         });
         candidates.collect()
+    }
+
+    /// Block time advances by at least the interval, which hides late wake-ups, unless it has a lead to lose.
+    fn choose_timestamp(&self) -> u64 {
+        let (end, parameters) = (&self.pipeline.end, &self.membership.epoch.parameters);
+        let time_ms = self.group_clock.get_proposal_time_ms(self.now);
+        match end.timestamp_ms.saturating_add(parameters.block_interval_ms) {
+            regular_ms if regular_ms.saturating_sub(time_ms) <= MAX_KEPT_LEAD_MS => regular_ms.max(time_ms),
+            _ => end.get_earliest_timestamp(parameters),
+        }
     }
 
     pub(super) fn propose_block(&mut self) {
@@ -100,9 +120,9 @@ impl Replica {
             return;
         }
         let next_epoch = self.governance.get_pending_epoch().map(|epoch| epoch.compute_digest());
-        let candidates = if next_epoch.is_some() { Vec::new() } else { self.collect_candidates() };
+        let candidates = self.collect_candidates();
         let parameters = &self.membership.epoch.parameters;
-        let timestamp_ms = self.now.unix_ms.max(self.pipeline.end.get_earliest_timestamp(parameters));
+        let timestamp_ms = self.choose_timestamp();
         let backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
         let (mut cut, backlog_bytes) =
             self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);

@@ -11,7 +11,7 @@ use stockade_types::{
 };
 
 use super::{Replica, admission::OwnLanes, rejoin::RejoinState, views::ViewState};
-use crate::{Output, ReplicaConfig, Role, peer::Peer, pipeline::Pipeline};
+use crate::{Output, ReplicaConfig, Role, group_clock::GroupClock, peer::Peer, pipeline::Pipeline};
 
 /// Version of the encoding of [`Checkpoint::state`].
 const CHECKPOINT_VERSION: u16 = 1;
@@ -102,6 +102,7 @@ impl Replica {
             peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
             peer_set: MemberSet::EMPTY,
             timing: Default::default(),
+            group_clock: GroupClock::new(now, ledger.get_head().timestamp_ms),
             outbox: Default::default(),
             fetcher: Fetcher::new(u64::from_le_bytes(std::array::from_fn(|index| config.seed[index]))),
             reporter: Reporter::default(),
@@ -128,6 +129,8 @@ impl Replica {
             service: super::service::ServiceState::new(config.replica),
             backup_push: Default::default(),
             proposal_relays: Default::default(),
+            leader_delay: Default::default(),
+            succession: Default::default(),
             suspicion: Default::default(),
             views: ViewState::default(),
             repeated_at: now.instant,

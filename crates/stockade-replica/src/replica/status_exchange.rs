@@ -26,7 +26,7 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 69 + 13 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 77 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
@@ -37,12 +37,13 @@ impl Replica {
             epoch: self.membership.epoch.number,
             view: if is_live { self.voter.get_view() } else { 0 },
             height: self.ledger.get_head().height,
+            clock_ms: self.now.unix_ms,
             is_voter: self.role == Role::Voter,
             is_draining: self.is_draining,
             has_anchor: self.voter.get_anchor(self.get_final_block()).is_some(),
             next_view: self.views.published_next_view,
             suspected_until: self.suspicion.suspected_until,
-            is_accusing: self.suspicion.is_accusing(),
+            suspicion_kind: self.suspicion.get_kind(),
             quorum_round_trip_ms: self.timing.own_round_trip.as_millis() as u16,
             leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
             noise_ms: self.timing.own_noise.as_millis().min(u8::MAX.into()) as u8,
@@ -183,8 +184,10 @@ impl Replica {
             if position.epoch == peer.position.epoch {
                 position.next_view = position.next_view.max(peer.position.next_view);
             }
-            self.views.has_news |= (position.next_view, position.suspected_until, position.epoch)
-                != (peer.position.next_view, peer.position.suspected_until, peer.position.epoch);
+            let get_opinion = |position: Position| {
+                (position.epoch, position.next_view, position.suspected_until, position.suspicion_kind)
+            };
+            self.views.has_news |= get_opinion(position) != get_opinion(peer.position);
             peer.position = position;
             self.update_standing_requests(peer_id, position.epoch, &lane_credits);
             if is_new_request {

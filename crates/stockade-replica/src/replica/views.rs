@@ -3,14 +3,22 @@
 //! Invariant: a replica enters a view only after a quorum voted to leave the views below it. Leave votes are
 //! irrevocable, synced and part of every status, and `f + 1` of them make a replica add its own. So once one honest
 //! replica enters a view, all do, even if the attackers then go silent.
+//! Memory: one report and one offer of [`MAX_ANCESTORS`] proposals per member.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_consensus::{NewView, Report, ReportCollector, select_largest};
-use stockade_types::{Reason, ReplicaId};
+use stockade_consensus::{BlockId, NewView, PathError, Report, ReportCollector, select_largest};
+use stockade_types::{PrepareCertificate, Proposal, Reason, ReplicaId};
 
-use super::{Replica, durability::Effect, ingress::Verdict};
-use crate::{Role, pipeline::CommitVote, wire::Control};
+use super::{Replica, durability::Effect, ingress::Verdict, suspicion::Cause};
+use crate::{
+    Role,
+    pipeline::CommitVote,
+    wire::{Control, SuspicionKind},
+};
+
+/// A member that lacks more blocks than this fetches the older ones.
+const MAX_ANCESTORS: usize = 6;
 
 #[derive(Debug, Default)]
 pub(super) struct ViewState {
@@ -25,10 +33,15 @@ pub(super) struct ViewState {
     report: Option<Report>,
     /// The start of the current view, if this replica leads it.
     new_view: Option<Arc<NewView>>,
+    /// Unverified proposals, by sender, that the anchor of a starting view may need.
+    offered_ancestors: BTreeMap<ReplicaId, Vec<Arc<Proposal>>>,
 }
 
 impl Replica {
     pub(super) fn advance_view(&mut self) {
+        if self.suspicion.review_at.is_some_and(|review_at| self.is_due(review_at)) {
+            self.watch_leader();
+        }
         if std::mem::take(&mut self.views.has_news) {
             self.count_leave_votes();
         }
@@ -46,9 +59,18 @@ impl Replica {
             .filter(|position| position.epoch == epoch && position.is_voter)
             .collect();
         let next_views = || positions.iter().map(|position| position.next_view);
-        let suspicions = positions.iter().map(|position| position.suspected_until.max(position.next_view));
+        // Early suspicions travel while the timeout runs out, which takes one round off the view change.
+        let is_timed_out = self.suspicion.cause == Some(Cause::Silent);
+        let suspicions = positions.iter().map(|position| match position.suspicion_kind {
+            SuspicionKind::Early if !is_timed_out => position.next_view,
+            _ => position.suspected_until.max(position.next_view),
+        });
+        // A proof convinces every member, so it needs no round of suspicions.
+        let is_proved = self.complaints.convicted.contains(self.get_leader())
+            && self.voter.get_next_view() == self.voter.get_view();
         let next_view = select_largest(suspicions, thresholds.quorum)
-            .max(select_largest(next_views(), thresholds.one_honest));
+            .max(select_largest(next_views(), thresholds.one_honest))
+            .max(is_proved.then_some(self.suspicion.suspected_until));
         if let Some(next_view) =
             next_view.filter(|&view| self.role == Role::Voter && view > self.voter.get_next_view())
         {
@@ -65,10 +87,10 @@ impl Replica {
     }
 
     pub(super) fn enter_view(&mut self, view: u64) {
-        let previous_leader = self.get_leader();
+        let (previous_leader, previous_view) = (self.get_leader(), self.voter.get_view());
         if self.voter.enter_view(view) {
             tracing::debug!(view, cause = ?self.suspicion.cause, "entered a view");
-            self.record_view_end(previous_leader);
+            self.record_view_end(previous_leader, previous_view);
             self.reset_view_state();
             self.announce_view();
         }
@@ -85,6 +107,7 @@ impl Replica {
         (self.views.report, self.views.new_view, self.views.has_news) = (None, None, true);
         self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()).for_each(|link| link.repeated_at = None);
         self.suspicion.start_view(self.now.instant);
+        self.leader_delay = Default::default();
     }
 
     /// Publishes what the signing state says about the current view: after entering it, and after a restart.
@@ -113,6 +136,7 @@ impl Replica {
         if let Some(report) = self.views.report.clone().filter(|_| !position.has_anchor)
             && self.take_repeat_turn(leader)
         {
+            self.send_ancestors(leader, report.prepared.as_deref());
             self.send_control(leader, Control::Report(report));
         }
         if let Some(new_view) = self.views.new_view.clone() {
@@ -122,7 +146,52 @@ impl Replica {
             });
             for peer in unstarted.iter() {
                 if self.take_repeat_turn(peer) {
+                    self.send_ancestors(peer, new_view.prepared.as_deref());
                     self.send_control(peer, Control::NewView(new_view.clone()));
+                }
+            }
+        }
+    }
+
+    /// Saves a member that the old leader skipped or showed a fork the round trip of a fetch.
+    fn send_ancestors(&mut self, peer_id: ReplicaId, prepared: Option<&PrepareCertificate>) {
+        let Some(block) = prepared.map(|certificate| BlockId::from(certificate.block)) else { return };
+        let peer = self.get_peer(peer_id);
+        let last_prepare = peer.statements.prepare.map(|(statement, _)| BlockId::from(statement.block));
+        if last_prepare
+            .is_some_and(|last| last.height >= block.height && self.pipeline.find_index(last).is_some())
+        {
+            return;
+        }
+        let chain = std::iter::successors(self.blocks.get_proposal(block), |child| {
+            let height = child.header.height.checked_sub(1)?;
+            self.blocks.get_proposal(BlockId { height, digest: child.header.parent })
+        });
+        let unfinalized = chain.take_while(|proposal| proposal.header.height > peer.position.height);
+        let proposals: Vec<_> = unfinalized.take(MAX_ANCESTORS).cloned().collect();
+        if !proposals.is_empty() {
+            self.send_control(peer_id, Control::Ancestors(proposals));
+        }
+    }
+
+    pub(super) fn handle_ancestors(&mut self, peer: ReplicaId, proposals: Vec<Arc<Proposal>>) {
+        let max_cut_length = 2 * self.membership.thresholds.member_count;
+        if proposals.len() <= MAX_ANCESTORS
+            && proposals.iter().all(|proposal| proposal.header.cut.len() <= max_cut_length)
+        {
+            self.views.offered_ancestors.insert(peer, proposals);
+        }
+    }
+
+    /// Stores the offered proposals that lie on the path to `anchor`. Any others cost no signature check.
+    fn adopt_ancestors(&mut self, anchor: BlockId) {
+        for (peer, proposals) in std::mem::take(&mut self.views.offered_ancestors) {
+            for proposal in proposals {
+                let missing = PathError::Missing(proposal.to_block_ref().into());
+                if self.blocks.resolve_path(self.get_final_block(), anchor).err() == Some(missing)
+                    && let Err(reason) = self.accept_proposal(proposal)
+                {
+                    self.blame_member(peer, reason);
                 }
             }
         }
@@ -169,5 +238,8 @@ impl Replica {
     fn adopt_new_view(&mut self, new_view: &NewView) {
         self.voter.observe_new_view(new_view);
         self.views.base_height = new_view.prepared.as_ref().map_or(0, |certificate| certificate.block.height);
+        if let Some(certificate) = &new_view.prepared {
+            self.adopt_ancestors(certificate.block.into());
+        }
     }
 }

@@ -5,12 +5,13 @@
 
 use std::sync::Arc;
 
-use stockade_consensus::{BlockId, MAX_CLOCK_SKEW_MS, PathError, Phase, Vote, VoteTable};
+use stockade_consensus::{BlockId, PathError, Phase, Vote, VoteTable};
 use stockade_types::{LaneId, LogRecord, PrepareStatement, Proof, Proposal, Reason, ReplicaId};
 
 use super::{Replica, durability::Effect, ingress::Verdict};
 use crate::{
     Output, Role,
+    group_clock::to_clock_offset,
     outbox::VOTES_PER_PHASE,
     pipeline::{CommitVote, Entry},
 };
@@ -221,6 +222,17 @@ impl Replica {
         indexes.end
     }
 
+    pub(super) fn update_group_clock(&mut self) {
+        let peers = self.get_other_members().iter().map(|member| &self.peers[member.to_index()]);
+        let offsets = peers.filter(|peer| peer.is_responsive(self.now.instant)).filter_map(|peer| {
+            Some(
+                to_clock_offset(peer.heard_at?, peer.position.clock_ms)
+                    + peer.round_trip.as_millis() as i128 / 2,
+            )
+        });
+        self.group_clock.update_bounds(self.now, offsets, self.membership.thresholds);
+    }
+
     pub(super) fn cast_votes(&mut self) {
         if self.role == Role::Voter {
             self.cast_prepares();
@@ -255,7 +267,7 @@ impl Replica {
             let proposal = self.pipeline.blocks[index].proposal.clone();
             let header = &proposal.header;
             // Block time cannot go back, so the faulty members and one wrong clock must not suffice to advance it.
-            let is_timely = header.timestamp_ms.abs_diff(self.now.unix_ms) <= MAX_CLOCK_SKEW_MS
+            let is_timely = self.group_clock.is_timestamp_acceptable(self.now, header.timestamp_ms)
                 || (index < endorsed_count && header.timestamp_ms < self.now.unix_ms)
                 || proposal.digest == anchor.digest
                 || self.votes.get_preparers(header.height, proposal.digest).without(self.get_leader()).len()

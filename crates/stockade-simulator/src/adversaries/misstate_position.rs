@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::{Control, Frame};
+use stockade_replica::wire::{Control, Frame, SuspicionKind};
 use stockade_types::{Instant, MemberSet};
 
 use super::{Context, Outgoing, Strategy, edit_frame};
@@ -29,7 +29,8 @@ impl Strategy for MisstatePosition {
                     0 => position.height = position.height.saturating_add(excess),
                     1 => position.next_view = view.saturating_add(excess),
                     2 => {
-                        (position.suspected_until, position.is_accusing) = (view.saturating_add(excess), true)
+                        (position.suspected_until, position.suspicion_kind) =
+                            (view.saturating_add(excess), SuspicionKind::Accusation)
                     }
                     3 => position.quorum_round_trip_ms = u16::MAX,
                     4 => position.late_lanes = context.get_honest_members(),

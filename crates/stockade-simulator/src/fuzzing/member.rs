@@ -333,7 +333,7 @@ impl HostileMember {
                     is_voter: true,
                     next_view: draw_near(input, view)?,
                     suspected_until: draw_near(input, view)?,
-                    is_accusing: input.arbitrary()?,
+                    suspicion_kind: borsh::from_slice(&[input.int_in_range(0..=3)?]).unwrap_or_default(),
                     ..Position::default()
                 },
                 lane_credits: vec![(lane, draw_near(input, 1 << 20)?)],

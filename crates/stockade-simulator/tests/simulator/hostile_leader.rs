@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::wire::{Artifact, Control, Frame, Status};
 use stockade_simulator::{
-    Config, Simulation, Violation,
+    Config, Fault, Simulation, Violation,
     adversaries::{Context, Outgoing, Strategy, edit_frame, sign_proposal},
 };
 use stockade_types::{
@@ -261,8 +261,8 @@ fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> Tes
 }
 
 /// Proposes its own batches at once, but sends them late, and ignores every suspicion and report of a late lane.
-#[derive(Default)]
 struct DelayOwnBatches {
+    max_delay: Duration,
     delayed: VecDeque<(Instant, Outgoing)>,
 }
 
@@ -278,13 +278,13 @@ impl Strategy for DelayOwnBatches {
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
         let mut frame = Frame::decode(outgoing.frame.clone()).unwrap();
         if let Some(status) = get_status_mut(&mut frame) {
-            (status.position.suspected_until, status.position.next_view, status.position.is_accusing) =
-                (0, 0, false);
+            (status.position.suspected_until, status.position.next_view, status.position.suspicion_kind) =
+                Default::default();
         }
         let now = context.now.instant;
         if matches!(frame, Frame::Batch(_) | Frame::Response { .. }) && now > Instant(3_000_000) {
             // The delay grows in steps, each of which is below the progress timeout.
-            let delay = Duration::from_micros((2 * (now.0 - 3_000_000)).min(1_400_000));
+            let delay = Duration::from_micros(2 * (now.0 - 3_000_000)).min(self.max_delay);
             self.delayed.push_back((now + delay, outgoing));
         } else {
             context.send_frame(Outgoing { frame: frame.encode(), ..outgoing });
@@ -299,14 +299,29 @@ impl Strategy for DelayOwnBatches {
     }
 }
 
-/// Certificates still arrive regularly, and once the voters' pipelines are full they excuse slow commits.
-#[test]
-fn replaces_a_leader_that_keeps_proposing_batches_that_nobody_holds_yet() -> TestResult {
+fn start_delaying_leader(max_delay: Duration) -> Result<Simulation, Violation> {
     let mut config = Config::new(4, 0);
     (config.parameters.block_interval_ms, config.load.zipf_exponent) = (40, 3.0);
     config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
-    config.adversaries.insert(0, Rc::new(|| Box::<DelayOwnBatches>::default()));
-    let mut simulation = Simulation::start(config)?;
+    let create_strategy = move || Box::new(DelayOwnBatches { max_delay, delayed: VecDeque::new() }) as _;
+    config.adversaries.insert(0, Rc::new(create_strategy));
+    Simulation::start(config)
+}
+
+/// A draining member seals no batches, so it measures nothing, like one whose lane has to wait by the rules.
+#[test]
+fn replaces_a_leader_with_slow_commits_that_one_honest_member_cannot_measure() -> TestResult {
+    let mut simulation = start_delaying_leader(Duration::from_millis(400))?;
+    simulation.apply_fault(Fault::SetDraining { host: 2, is_draining: true })?;
+    simulation.run_until(Duration::from_secs(10), |simulation| {
+        simulation.get_status(1).unwrap().leader != to_replica(0)
+    })
+}
+
+/// Certificates still arrive regularly, and once the voters' pipelines are full they excuse slow commits.
+#[test]
+fn replaces_a_leader_that_keeps_proposing_batches_that_nobody_holds_yet() -> TestResult {
+    let mut simulation = start_delaying_leader(Duration::from_millis(1_400))?;
     simulation.run_for(Duration::from_secs(20))?;
     let message = simulation.create_message(16, LIFETIME);
     let request_index = simulation.submit_message(1, message);

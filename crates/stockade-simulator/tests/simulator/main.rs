@@ -3,6 +3,7 @@
 //! Every test also runs under all checkers of the simulator, so each `?` asserts their invariants.
 
 mod accountability;
+mod block_time;
 mod checkers;
 mod degraded_group;
 mod dispersal;
@@ -11,6 +12,7 @@ mod epochs;
 mod fuzzing;
 mod hostile_lane;
 mod hostile_leader;
+mod leader_changes;
 mod model;
 mod power_loss;
 mod resource_use;

@@ -36,7 +36,7 @@ impl Collusion {
         let position = &mut status.position;
         position.late_lanes = position.late_lanes - context.colluders;
         if !votes || context.is_leader_hostile() {
-            (position.suspected_until, position.is_accusing) = (0, false);
+            (position.suspected_until, position.suspicion_kind) = Default::default();
             position.next_view = position.next_view.min(position.view);
         }
         if !votes {

@@ -2,6 +2,7 @@
 //! late, and inflates the own height and round trip.
 
 use serde::Deserialize;
+use stockade_replica::wire::SuspicionKind;
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -28,8 +29,8 @@ impl Strategy for FalseReports {
             let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
             let hostile_view =
                 views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
-            (position.suspected_until, position.is_accusing) =
-                (hostile_view.unwrap_or(position.view + 1), true);
+            (position.suspected_until, position.suspicion_kind) =
+                (hostile_view.unwrap_or(position.view + 1), SuspicionKind::Accusation);
             self.accusation_count += 1;
         }
         true

@@ -1,0 +1,99 @@
+//! Bounds block time by the wall clocks of the group, so that no single clock and no leader decides it.
+//!
+//! Invariant: `f` members cannot move a bound beyond the clock of an honest member. A leader whose clock is the
+//! median of the honest ones is always within the bounds of every voter.
+//! Rationale: each time is kept as an offset in milliseconds from the monotonic clock, so a step of the local wall
+//! clock does not move it.
+
+use std::{ops::RangeInclusive, time::Duration};
+
+use stockade_consensus::MAX_CLOCK_SKEW_MS;
+use stockade_types::{Instant, Now, Thresholds};
+
+const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
+/// A leader uses its own clock while that is within this distance of the group's range.
+const OWN_CLOCK_TOLERANCE_MS: i128 = 400;
+/// A leader's substitute for its own clock changes only by more than this, because a change disturbs the cadence.
+const CORRECTION_STEP_MS: i128 = 200;
+/// How far block time may be ahead of the group's range, and behind it.
+const MAX_LEAD_MS: i128 = 1_000;
+const MAX_LAG_MS: i128 = 5_000;
+/// After the clocks were set back, the ceiling loses 1 ms in this many. Block time can lose twice as much.
+const CEILING_DECAY_DIVISOR: i128 = 32;
+
+#[derive(Debug)]
+pub(crate) struct GroupClock {
+    /// The clocks without the `f` earliest and the `f` latest. `None` until a quorum was heard.
+    range: Option<RangeInclusive<i128>>,
+    correction: i128,
+    ceiling: i128,
+    updated_at: Instant,
+}
+
+/// Returns the offset of a wall clock that showed `unix_ms` at `instant`.
+pub(crate) fn to_clock_offset(instant: Instant, unix_ms: u64) -> i128 {
+    i128::from(unix_ms) - i128::from(instant.0 / 1_000)
+}
+
+impl GroupClock {
+    /// `block_time_ms` is the timestamp of the newest final block.
+    pub fn new(now: Now, block_time_ms: u64) -> Self {
+        let ceiling = to_clock_offset(now.instant, block_time_ms);
+        Self { range: None, correction: 0, ceiling, updated_at: now.instant }
+    }
+
+    pub fn update_bounds(
+        &mut self,
+        now: Now,
+        peer_offsets: impl Iterator<Item = i128>,
+        thresholds: Thresholds,
+    ) {
+        let elapsed = now.instant - self.updated_at;
+        if elapsed < UPDATE_INTERVAL {
+            return;
+        }
+        let own = to_clock_offset(now.instant, now.unix_ms);
+        let mut offsets: Vec<_> = peer_offsets.chain([own]).collect();
+        offsets.sort_unstable();
+        if offsets.len() >= thresholds.quorum {
+            let (low, high) =
+                (offsets[thresholds.max_faulty], offsets[offsets.len() - thresholds.one_honest]);
+            if (own.clamp(low, high) - self.correction).abs() > CORRECTION_STEP_MS {
+                self.correction = own.clamp(low, high);
+            }
+            self.range = Some(low..=high);
+        }
+        let decayed = self.ceiling - elapsed.as_millis() as i128 / CEILING_DECAY_DIVISOR;
+        let high = self.range.as_ref().map_or(own, |range| own.max(*range.end()));
+        self.ceiling = decayed.max(high).min(own + i128::from(MAX_CLOCK_SKEW_MS));
+        self.updated_at = now.instant;
+    }
+
+    /// Returns the time for a proposal: the own clock, or the group's if that differs by seconds.
+    pub fn get_proposal_time_ms(&self, now: Now) -> u64 {
+        let own = to_clock_offset(now.instant, now.unix_ms);
+        let is_outlier = self.range.as_ref().is_some_and(|range| {
+            own < range.start() - OWN_CLOCK_TOLERANCE_MS || own > range.end() + OWN_CLOCK_TOLERANCE_MS
+        });
+        match i64::try_from(self.correction - own) {
+            Ok(difference_ms) if is_outlier && difference_ms.unsigned_abs() <= MAX_CLOCK_SKEW_MS => {
+                now.unix_ms.saturating_add_signed(difference_ms)
+            }
+            _ => now.unix_ms,
+        }
+    }
+
+    /// Returns whether a block may be prepared without the endorsement of other members.
+    pub fn is_timestamp_acceptable(&self, now: Now, timestamp_ms: u64) -> bool {
+        let ceiling = self.ceiling.max(to_clock_offset(now.instant, now.unix_ms));
+        timestamp_ms.abs_diff(now.unix_ms) <= MAX_CLOCK_SKEW_MS
+            && to_clock_offset(now.instant, timestamp_ms) <= ceiling + MAX_LEAD_MS
+    }
+
+    /// Returns whether a proposal that arrived at `arrived_at` holds block time back.
+    pub fn is_timestamp_stale(&self, now: Now, arrived_at: Instant, timestamp_ms: u64) -> bool {
+        let own = to_clock_offset(now.instant, now.unix_ms);
+        let floor = self.range.as_ref().map(|range| own.min(*range.start()));
+        floor.is_some_and(|floor| to_clock_offset(arrived_at, timestamp_ms) < floor - MAX_LAG_MS)
+    }
+}

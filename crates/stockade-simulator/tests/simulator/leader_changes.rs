@@ -1,0 +1,154 @@
+//! The pauses of view and epoch changes, and the choice and the slack of successors. All times are simulated.
+
+use std::time::Duration;
+
+use stockade_replica::wire::{Control, Frame, SuspicionKind};
+use stockade_simulator::{
+    Config, Fault, HostId, MembershipChange, Simulation, Violation, adversaries::sign_proposal,
+};
+use stockade_types::{BlockHeader, Digest};
+
+use crate::script::*;
+
+const ONE_WAY_DELAY: Duration = Duration::from_millis(50);
+
+fn add_delay(mut config: Config) -> Config {
+    config.network.round_trip = 2 * ONE_WAY_DELAY..=2 * ONE_WAY_DELAY;
+    config
+}
+
+fn get_leader(simulation: &Simulation) -> HostId {
+    simulation.get_status(1).unwrap().leader.to_index()
+}
+
+/// Returns the time until a block of a later view is final.
+fn wait_for_next_view(simulation: &mut Simulation) -> Result<Duration, Violation> {
+    let (started_at, view) = (simulation.get_elapsed(), get_final_header(simulation).view);
+    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view > view)?;
+    Ok(simulation.get_elapsed() - started_at)
+}
+
+/// Pauses the leader until it is replaced, and returns how long that took.
+fn fail_leader(simulation: &mut Simulation) -> Result<Duration, Violation> {
+    let leader = get_leader(simulation);
+    simulation.apply_fault(Fault::Pause(leader))?;
+    let duration = wait_for_next_view(simulation)?;
+    simulation.apply_fault(Fault::Resume(leader))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    Ok(duration)
+}
+
+#[test]
+fn orders_messages_in_the_closing_block() -> TestResult {
+    let mut config = Config::new(4, 0);
+    config.load.messages_per_s = 100.0;
+    let mut simulation = start_group(config)?;
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Add(to_replica(4))))?;
+    simulation.run_until(TIMEOUT, |simulation| get_epoch_number(simulation) == 1)?;
+    let closing = simulation.get_blocks().iter().find(|block| block.next_epoch.is_some()).unwrap();
+    assert!(!closing.messages.is_empty());
+    simulation.verify_recovery().map(drop)
+}
+
+/// The last status takes one delay. After the timeout come the leave votes, the reports and the block's three delays.
+#[test]
+fn replaces_a_silent_leader_five_delays_after_the_timeout() -> TestResult {
+    let mut simulation = start_group(add_delay(create_idle_config(4)))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    let (duration, timeout) = (fail_leader(&mut simulation)?, Duration::from_millis(185));
+    assert!(duration < timeout + 6 * ONE_WAY_DELAY, "the view change took {duration:?}");
+    Ok(())
+}
+
+#[test]
+fn keeps_a_leader_whose_pause_causes_only_early_suspicions() -> TestResult {
+    let mut simulation = start_group(add_delay(create_idle_config(4)))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    for _ in 0..5 {
+        simulation.apply_fault(Fault::Pause(0))?;
+        simulation.run_for(Duration::from_millis(125))?;
+        simulation.apply_fault(Fault::Resume(0))?;
+        simulation.run_for(Duration::from_millis(310))?;
+    }
+    let positions =
+        frames.list_frames().into_iter().filter_map(|mut frame| Some(get_status_mut(&mut frame)?.position));
+    let positions: Vec<_> = positions.collect();
+    assert!(positions.iter().any(|position| position.suspicion_kind == SuspicionKind::Early));
+    assert!(positions.iter().all(|position| position.next_view == 0));
+    Ok(())
+}
+
+#[test]
+fn votes_to_leave_on_a_proof_without_waiting_for_suspicions() -> TestResult {
+    let mut simulation = start_group(add_delay(create_idle_config(4)))?;
+    simulation.mark_hostile(0);
+    simulation.run_for(Duration::from_millis(1_100))?;
+    let first = create_child(&get_final_header(&simulation), 0, &[]);
+    for header in [BlockHeader { timestamp_ms: first.timestamp_ms + 1, ..first.clone() }, first] {
+        let proposal = sign_proposal(simulation.get_key(0), 0, header);
+        broadcast_frame(&mut simulation, 0, &Frame::Proposal(proposal));
+    }
+    simulation.run_for(2 * ONE_WAY_DELAY)?;
+    assert_eq!(get_leader(&simulation), 1);
+    Ok(())
+}
+
+/// The old leader skips the new one, or another voter, and no request for a proposal is answered.
+#[test]
+fn starts_a_view_without_fetching_the_prepared_block() -> TestResult {
+    for skipped in [1, 2] {
+        let mut simulation = start_group(add_delay(create_idle_config(4)))?;
+        simulation.run_for(Duration::from_millis(1_100))?;
+        let frames = FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
+            Frame::Proposal(proposal) => receiver != skipped || proposal.view > 0,
+            Frame::Response { .. } => false,
+            Frame::Control { body: Control::Status(status), .. } if status.position.view == 0 => {
+                !has_vote(frame, |phase, _| phase == stockade_consensus::Phase::Commit)
+                    || status.position.suspected_until > 0 && receiver == 0
+            }
+            _ => true,
+        });
+        simulation.run_until(TIMEOUT, |_| {
+            frames.has_frame(|_, frame| {
+                has_vote(frame, |phase, _: Digest| phase == stockade_consensus::Phase::Commit)
+            })
+        })?;
+        simulation.apply_fault(Fault::Destroy(0))?;
+        wait_for_next_view(&mut simulation)?;
+        assert_eq!(get_final_header(&simulation).view, 1);
+    }
+    Ok(())
+}
+
+/// Colluders at every `f`-th entry of the leader order lead one after another.
+#[test]
+fn grants_no_slack_for_the_failures_of_f_leaders() -> TestResult {
+    let mut simulation = start_group(create_idle_config(13))?;
+    simulation.run_for(Duration::from_secs(1))?;
+    for expected_leader in [0, 4, 8, 12] {
+        assert_eq!(get_leader(&simulation), expected_leader);
+        let duration = fail_leader(&mut simulation)?;
+        assert!(duration < Duration::from_millis(300), "replacing {expected_leader} took {duration:?}");
+    }
+    Ok(())
+}
+
+#[test]
+fn returns_to_a_disputed_leader_when_its_successor_fails() -> TestResult {
+    let mut config = create_idle_config(7);
+    let accuse_first_leader = create_editor(|_, _, mut frame| {
+        if let Some(status) = get_status_mut(&mut frame).filter(|status| status.position.view == 0) {
+            (status.position.suspected_until, status.position.suspicion_kind) =
+                (1, SuspicionKind::Accusation);
+        }
+        vec![frame]
+    });
+    config.adversaries.insert(3, accuse_first_leader);
+    let mut simulation = start_group(config)?;
+    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 1)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    fail_leader(&mut simulation)?;
+    assert_eq!(get_leader(&simulation), 0);
+    Ok(())
+}
