@@ -27,6 +27,8 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The replica accepts messages while it is at most this far behind.
 const MAX_READY_LAG_BLOCKS: u64 = 64;
 const STARTUP_GRACE: Duration = Duration::from_secs(1);
+/// Covers a redial, the watch interval that spans the end of an outage, and the 1.5 s for which a lane stays late.
+const RECOVERY_DURATION: Duration = Duration::from_secs(4);
 
 #[derive(Debug)]
 pub(super) struct RejoinState {
@@ -37,12 +39,21 @@ pub(super) struct RejoinState {
     answered: MemberSet,
     requested_at: Option<Instant>,
     gap_since: Option<Instant>,
+    /// When the replica was last not ready, or had fewer than a quorum of responsive members.
+    outage_at: Instant,
 }
 
 impl RejoinState {
     pub fn new(nonce: Digest, signing_state: Option<SigningState>) -> Self {
         let initial_state = signing_state.filter(|state| state.rejoin_nonce.is_none()).unwrap_or_default();
-        Self { nonce, initial_state, answered: MemberSet::EMPTY, requested_at: None, gap_since: None }
+        Self {
+            nonce,
+            initial_state,
+            answered: MemberSet::EMPTY,
+            requested_at: None,
+            gap_since: None,
+            outage_at: Instant::default(),
+        }
     }
 
     pub fn enter_epoch(&mut self) {
@@ -217,6 +228,15 @@ impl Replica {
             && !self.is_draining
             && voter_count >= membership.thresholds.quorum
             && self.get_group_height() <= self.ledger.get_head().height + MAX_READY_LAG_BLOCKS;
+        let responsive_count = self.select_members(|peer| peer.is_responsive(now)).len() + 1;
+        if !self.is_ready || responsive_count < membership.thresholds.quorum {
+            self.rejoin.outage_at = now;
+        }
+    }
+
+    /// Returns whether this replica's own outage may still be the reason that batches reach it late or indirectly.
+    pub(super) fn is_recovering_from_outage(&self) -> bool {
+        self.now.instant - self.rejoin.outage_at < RECOVERY_DURATION
     }
 
     fn confirm_signing_state(&mut self, member: &Member, tips: [LaneTip; 2]) {

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use stockade_types::{Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, ReplicaId};
+use stockade_types::{Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, MemberSet, ReplicaId};
 
 use super::Replica;
 use crate::{
@@ -48,7 +48,11 @@ impl Replica {
             leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
             noise_ms: self.timing.own_noise.as_millis().min(u8::MAX.into()) as u8,
             lacks_spare_votes: self.spare_votes.is_lacking(self.now.instant),
-            late_lanes: self.lane_watch.late_lanes,
+            late_lanes: if self.is_recovering_from_outage() {
+                MemberSet::EMPTY
+            } else {
+                self.lane_watch.late_lanes
+            },
         }
     }
 

@@ -164,3 +164,20 @@ fn damaged_blocks_are_repaired_while_one_member_is_down() -> TestResult {
     simulation.run_until(TIMEOUT, |simulation| simulation.get_disk(1).damaged_heights.is_empty())?;
     simulation.verify_recovery().map(drop)
 }
+
+/// `f + 1` such reports would move every lane to the slower certified path for 20 s.
+#[test]
+fn reports_no_lane_as_late_after_an_outage_of_the_whole_group() -> TestResult {
+    let mut config = Config::new(4, 0);
+    config.load.messages_per_s = 50.0;
+    let mut simulation = start_group(config)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    cycle_power(&mut simulation, 0..4)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    assert!(!frames.has_frame(|_, frame| matches!(
+        frame,
+        Frame::Control { body: Control::Status(status), .. } if !status.position.late_lanes.is_empty()
+    )));
+    Ok(())
+}
