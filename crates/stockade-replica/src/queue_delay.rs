@@ -1,8 +1,10 @@
 //! Limits the queueing delay of the replica's main lane when the group is overloaded.
 //!
-//! Invariant: nothing is refused until a byte has waited for the target delay while blocks became final. A burst
+//! Invariant: within a default window, nothing is refused until a byte has waited for the target delay while blocks became final. A burst
 //! that the group absorbs, and a view change, therefore cause no refusal. From then on the lane may hold what it
 //! ordered during the last target delay, which keeps the group busy and the delay near the target.
+//! A window that is large enough for seconds of the group's work would be full before that, so beyond
+//! its share of [`UNMEASURED_GROUP_BYTES`] a lane always holds only what it has recently ordered.
 //! Memory: one sample per [`MIN_SAMPLE_INTERVAL`] of the target delay.
 //! `journal/overload.md` has the measurements.
 
@@ -12,6 +14,11 @@ use stockade_types::Instant;
 
 /// Added to the duration of a normal commit to get the target delay.
 const DELAY_ALLOWANCE: Duration = Duration::from_millis(400);
+/// Whatever they have ordered, the lanes may together hold this much, and each at least the default window.
+const UNMEASURED_GROUP_BYTES: u64 = 96 << 20;
+const MIN_UNMEASURED_LANE_BYTES: u64 = 2 << 20;
+/// Like [`DELAY_ALLOWANCE`], for a lane that holds more. Its queue is work for every member's CPU.
+const HEAVY_DELAY_ALLOWANCE: Duration = Duration::from_millis(250);
 /// A longer time between two final blocks is a stall, which is not caused by queueing.
 const MAX_GAP_INTERVALS: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
@@ -36,6 +43,8 @@ pub(crate) struct QueueDelay {
     samples: VecDeque<Sample>,
     limit_bytes: u64,
     limited_until: Instant,
+    /// Applies beyond the lane's share of [`UNMEASURED_GROUP_BYTES`].
+    heavy_limit_bytes: u64,
 }
 
 impl QueueDelay {
@@ -54,7 +63,13 @@ impl QueueDelay {
             let admitted_offset = final_offset + unordered_bytes;
             self.samples.push_back(Sample { service_time, final_offset, admitted_offset });
         }
-        let target_delay = 3 * round_trip + 2 * block_interval + DELAY_ALLOWANCE;
+        let commit_time = 3 * round_trip + 2 * block_interval;
+        let is_before_heavy_delay =
+            |sample: &Sample| service_time - sample.service_time >= commit_time + HEAVY_DELAY_ALLOWANCE;
+        let first_recent =
+            &self.samples[self.samples.partition_point(is_before_heavy_delay).saturating_sub(1)];
+        self.heavy_limit_bytes = final_offset.saturating_sub(first_recent.final_offset);
+        let target_delay = commit_time + DELAY_ALLOWANCE;
         let is_old = |sample: &Sample| service_time - sample.service_time >= target_delay;
         while self.samples.get(1).is_some_and(is_old) {
             self.samples.pop_front();
@@ -68,12 +83,13 @@ impl QueueDelay {
     }
 
     /// Returns whether a lane that holds `unordered_bytes` admits another message.
-    pub fn try_admit(&mut self, now: Instant, unordered_bytes: u64) -> bool {
+    pub fn try_admit(&mut self, now: Instant, unordered_bytes: u64, member_count: usize) -> bool {
         let is_refused = now < self.limited_until && unordered_bytes >= self.limit_bytes;
         if is_refused {
             self.limited_until = now + LIMIT_LINGER;
         }
-        !is_refused
+        let unmeasured_bytes = (UNMEASURED_GROUP_BYTES / member_count as u64).max(MIN_UNMEASURED_LANE_BYTES);
+        !is_refused && unordered_bytes < self.heavy_limit_bytes.max(unmeasured_bytes)
     }
 }
 
@@ -107,7 +123,7 @@ mod tests {
                 self.now = self.now + INTERVAL;
                 let mut offset = self.get_admitted_offset();
                 for _ in 0..rate {
-                    match self.queue.try_admit(self.now, offset - self.final_offset) {
+                    match self.queue.try_admit(self.now, offset - self.final_offset, 13) {
                         true => offset += MESSAGE_BYTES,
                         false => refused_count += 1,
                     }
@@ -132,6 +148,18 @@ mod tests {
         {
             assert_eq!(model.run_intervals(count, rate, capacity).0, 0, "rate={rate}, capacity={capacity}");
         }
+    }
+
+    #[test]
+    fn heavy_overload_has_a_short_queue_from_its_start() {
+        // The model has no window, and 5,000 messages per interval are 62 MB/s.
+        let mut model = Model::default();
+        model.run_intervals(COMMIT_INTERVALS, 15_000, 5_000);
+        assert!(model.get_admitted_offset() < UNMEASURED_GROUP_BYTES / 13 + MESSAGE_BYTES);
+        model.run_intervals(100, 15_000, 5_000);
+        assert_eq!(model.run_intervals(20, 15_000, 5_000).1, 20 * 5_000);
+        let queued_intervals = (model.get_admitted_offset() - model.final_offset) / MESSAGE_BYTES / 5_000;
+        assert!(queued_intervals <= 17, "queued_intervals={queued_intervals}");
     }
 
     #[test]

@@ -102,9 +102,11 @@ impl Replica {
         let final_tip = self.lanes[lane.to_index()].get_final_tip();
         let unordered_bytes = writer.get_unordered_bytes(final_tip);
         let unordered_count = unordered_bytes / MIN_MESSAGE_CHARGE_BYTES;
+        let member_count = self.membership.thresholds.member_count;
         if self.own_lanes.is_space_low
             || !writer.has_room_for_message(&message, final_tip, parameters)
-            || !(lane.is_bulk() || self.own_lanes.queue_delay.try_admit(self.now.instant, unordered_bytes))
+            || !(lane.is_bulk()
+                || self.own_lanes.queue_delay.try_admit(self.now.instant, unordered_bytes, member_count))
             || !self.ledger.has_room_for(self.id, unordered_count + 1, parameters)
             || !self.own_lanes.rate.try_consume(self.now.instant, charge_bytes)
         {
