@@ -108,6 +108,9 @@ impl<P: Protocol> Driver<P> {
             while let Some(event) = self.transport.poll_event() {
                 self.handle_transport_event(now, event);
             }
+            if let Some(duration) = self.transport.get_backlog_duration() {
+                self.protocol.handle_input(now, Input::Backlog(duration));
+            }
             while let Ok(notification) = self.notifications.try_recv() {
                 match notification {
                     Notification::Storage(event) => self.handle_storage_event(now, event)?,

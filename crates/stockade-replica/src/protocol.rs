@@ -45,6 +45,8 @@ pub enum Input {
         peer: ReplicaId,
         frame: Bytes,
     },
+    /// The driver has been reading frames for this long without emptying its sockets.
+    Backlog(Duration),
     /// Everything up to the [`Output::Sync`] with this token is durable.
     Synced {
         token: u64,

@@ -11,6 +11,8 @@ use crate::peer::Peer;
 
 const NOISE_HALF_LIFE: Duration = Duration::from_secs(1);
 const MAX_NOISE: Duration = Duration::from_secs(1);
+/// The duration of a backlog overstates how long each frame waits, so it counts only up to this.
+const MAX_BACKLOG_NOISE: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub(crate) struct Timing {
@@ -18,7 +20,7 @@ pub(crate) struct Timing {
     pub own_round_trip: Duration,
     /// The larger of `own_round_trip` and the same value of the worst-placed third of the group.
     pub round_trip: Duration,
-    /// The recent peak of this machine's own delays: syncs, and wake-ups after their deadline.
+    /// The recent peak of this machine's own delays: syncs, unread input, and wake-ups after their deadline.
     pub own_noise: Duration,
     /// The larger of `own_noise` and the same value of the slowest third of the group.
     pub noise: Duration,
@@ -37,6 +39,11 @@ impl Timing {
             (self.own_noise, self.noise_set_at) = (delay.min(MAX_NOISE), now);
         }
         self.noise = self.own_noise.max(self.group_noise);
+    }
+
+    /// A batch that seems lost or late may be unread. Fetching it again would add to the backlog.
+    pub fn record_backlog(&mut self, now: Instant, duration: Duration) {
+        self.record_delay(now, duration.min(MAX_BACKLOG_NOISE));
     }
 
     pub fn update_round_trips(

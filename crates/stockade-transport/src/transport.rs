@@ -58,6 +58,8 @@ pub struct Transport {
     next_link_check_at: Instant,
     next_flush_at: Instant,
     last_pass_bytes: usize,
+    /// Since when every read pass has ended at its limit.
+    backlog_since: Option<Instant>,
     ready_tokens: Vec<usize>,
     receive_buffer: Box<[u8]>,
 }
@@ -94,6 +96,7 @@ impl Transport {
             next_link_check_at: now,
             next_flush_at: now,
             last_pass_bytes: 0,
+            backlog_since: None,
             ready_tokens: Vec::new(),
             receive_buffer: vec![0; 1 << 16].into(),
             context: Context {
@@ -241,7 +244,13 @@ impl Transport {
             self.poller.poll_ready(&mut ready_tokens);
             now = Instant::now();
         }
+        self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| !ready_tokens.is_empty());
         self.ready_tokens = ready_tokens;
+    }
+
+    /// Returns for how long the read passes have left input in the sockets.
+    pub fn get_backlog_duration(&self) -> Option<Duration> {
+        self.backlog_since.map(|since| since.elapsed())
     }
 
     fn get_peer_index(&self, peer: ReplicaId) -> Option<usize> {

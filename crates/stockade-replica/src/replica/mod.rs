@@ -262,6 +262,7 @@ impl Protocol for Replica {
                 self.fetcher.set_round_trip(peer, self.get_peer(peer).round_trip);
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
+            Input::Backlog(duration) => self.timing.record_backlog(now.instant, duration),
             Input::Synced { token } => self.handle_synced(token),
             Input::Damage(blocks) => self.fetching.repair.set_damaged_blocks(&blocks),
             Input::Service(input) => self.handle_service_input(input),

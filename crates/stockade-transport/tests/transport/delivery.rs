@@ -39,6 +39,20 @@ fn every_channel_carries_its_smallest_and_largest_frame_and_refuses_more() {
 }
 
 #[test]
+fn backlog_lasts_while_read_passes_leave_input_in_a_socket() {
+    let mut group = Group::connect(&[&Limits::default(); 2], None);
+    let has_backlog = |group: &mut Group| group.replicas[1].transport.get_backlog_duration().is_some();
+    // A pass reads one socket at most 63 times.
+    for index in 0..80 {
+        assert!(group.send_frame(0, 1, Datagram, create_frame(index, 100)));
+        group.replicas[0].transport.flush(std::time::Instant::now());
+    }
+    assert!(!has_backlog(&mut group));
+    group.run_until(has_backlog);
+    group.run_until(|group| !has_backlog(group));
+}
+
+#[test]
 fn concurrent_streams_stay_ordered_under_loss_without_exceeding_a_quota() {
     let limits = Limits { queue_bytes: 8 << 20, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], create_lossy_path(0.02));
