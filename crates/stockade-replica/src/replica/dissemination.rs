@@ -21,6 +21,9 @@ const DATAGRAM_PUSH_SLACK: Duration = Duration::from_millis(150);
 /// A batch that is passed on to many members is verified once, while it is among this many.
 const MAX_VERIFIED_BATCHES: usize = 64;
 
+/// A faster lane is never sent as datagrams with parity, however large its window is.
+const MAX_LIGHT_BYTES_PER_MS: u64 = 2_000;
+
 /// A batch that waits for a vote's packet still arrives this long before the proposal that names it.
 const SHARED_PACKET_MARGIN: Duration = Duration::from_millis(8);
 
@@ -73,8 +76,10 @@ impl Replica {
     pub(super) fn push_batches(&mut self) {
         let (now, leader) = (self.now.instant, self.get_leader());
         // Under heavy load loss means congestion, which the paced streams handle better than datagrams.
-        let is_light = self.get_unordered_bytes(LaneId::main_of(self.id))
-            < self.membership.epoch.parameters.lane_window_bytes / 4;
+        let commit_time = 3 * self.timing.round_trip + self.get_block_interval();
+        let light_bytes = (self.membership.epoch.parameters.lane_window_bytes / 4)
+            .min(MAX_LIGHT_BYTES_PER_MS * commit_time.as_millis() as u64);
+        let is_light = self.get_unordered_bytes(LaneId::main_of(self.id)) < light_bytes;
         let is_calm =
             is_light && !self.are_adverts_prompt() && self.get_unordered_bytes(LaneId::bulk_of(self.id)) == 0;
         if is_calm && now >= self.relaying_until && !self.is_due(self.push_due_at) {
