@@ -150,7 +150,6 @@ impl Dispatcher {
     fn handle_command(&mut self, command: Command) {
         match command {
             Command::Submit(submissions) => {
-                self.hedge_budget.refill_balance(self.now, submissions.len());
                 submissions.into_iter().for_each(|submission| self.admit_submission(submission));
             }
             Command::Connect => self.membership.members.iter().for_each(|member| _ = self.open_link(member)),
@@ -194,9 +193,13 @@ impl Dispatcher {
         let final_refusers =
             pending.get_refusers(&[ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge]);
         let all_refusers = pending.refusals.iter().map(|&(replica, _)| replica).collect();
-        let replica = [all_refusers, final_refusers].into_iter().find_map(|excluded| {
-            self.candidates.choose_entry(options.entry, pending.outstanding | excluded)
-        })?;
+        let candidates = match pending.last_attempt.filter(|_| !pending.outstanding.is_empty()) {
+            Some((_, sent_at)) => self.candidates.prefer_members(self.selector.get_serving_members(sent_at)),
+            None => self.candidates,
+        };
+        let replica = [all_refusers, final_refusers]
+            .into_iter()
+            .find_map(|excluded| candidates.choose_entry(options.entry, pending.outstanding | excluded))?;
         let is_first = pending.outstanding.is_empty();
         self.unsent[replica.to_index()].push(Attempt {
             tag: pending.tag,
@@ -205,7 +208,7 @@ impl Dispatcher {
         });
         let window = &mut self.windows[replica.to_index()];
         window.record_attempt();
-        if window.is_full(self.now) {
+        if self.selector.record_attempt(self.now, replica) || window.is_full(self.now) {
             self.update_candidates();
         }
         pending.outstanding.insert(replica);
@@ -298,6 +301,8 @@ impl Dispatcher {
             LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
                 self.windows[replica.to_index()].release_attempts(messages.len());
                 self.windows[replica.to_index()].record_receipts(messages.len());
+                self.hedge_budget.refill_balance(self.now, messages.len());
+                self.selector.record_receipts(self.now, replica, newest_sent_at);
                 if let Some(latency) = latency {
                     self.selector.record_latency(self.now, replica, latency);
                 }

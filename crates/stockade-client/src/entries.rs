@@ -50,6 +50,11 @@ struct Entry {
     /// Not used at all before this time.
     blocked_until: Instant,
     busy_until: Instant,
+    /// Set from a stall or a failure until the replica answers a probe: one message, which it holds alone until
+    /// this time. The end of a backoff therefore exposes one message, not a hedge delay's worth.
+    probed_until: Option<Instant>,
+    /// When the most recently sent message that the replica has acknowledged was sent.
+    newest_saved_sent_at: Instant,
 }
 
 pub(crate) struct EntrySelector {
@@ -81,6 +86,8 @@ impl EntrySelector {
             refusing_until: now,
             blocked_until: now,
             busy_until: now,
+            probed_until: None,
+            newest_saved_sent_at: now,
         };
         Self {
             members,
@@ -94,6 +101,31 @@ impl EntrySelector {
 
     pub fn set_members(&mut self, members: MemberSet) {
         self.members = members;
+    }
+
+    /// Returns whether the attempt is a probe, which changes the candidates.
+    pub fn record_attempt(&mut self, now: Instant, replica: ReplicaId) -> bool {
+        let is_probe = self.entries[replica.to_index()].probed_until.is_some_and(|until| now >= until);
+        if is_probe {
+            self.entries[replica.to_index()].probed_until = Some(now + 2 * self.get_hedge_delay(replica));
+        }
+        is_probe
+    }
+
+    /// `newest_sent_at` is that of the newest first attempt among the acknowledged messages.
+    pub fn record_receipts(&mut self, now: Instant, replica: ReplicaId, newest_sent_at: Option<Instant>) {
+        let entry = &mut self.entries[replica.to_index()];
+        entry.probed_until.take_if(|until| now < *until);
+        entry.newest_saved_sent_at =
+            newest_sent_at.into_iter().fold(entry.newest_saved_sent_at, Instant::max);
+    }
+
+    /// Returns the members that have acknowledged a message that was sent after `sent_at`.
+    pub fn get_serving_members(&self, sent_at: Instant) -> MemberSet {
+        self.members
+            .iter()
+            .filter(|member| self.entries[member.to_index()].newest_saved_sent_at > sent_at)
+            .collect()
     }
 
     pub fn record_latency(&mut self, now: Instant, replica: ReplicaId, latency: Duration) {
@@ -158,7 +190,7 @@ impl EntrySelector {
             let halving_count = ((now - stalled_until).as_secs() / BACKOFF_HALF_LIFE.as_secs()).min(16);
             let entry = &mut self.entries[replica.to_index()];
             entry.stall_backoff = (2 * stall_backoff / (1 << halving_count)).clamp(MIN_BACKOFF, MAX_BACKOFF);
-            entry.stalled_until = now + entry.stall_backoff;
+            (entry.stalled_until, entry.probed_until) = (now + entry.stall_backoff, Some(now));
         }
         is_new
     }
@@ -166,7 +198,7 @@ impl EntrySelector {
     /// Records a refusal other than busy, an invalid proof or a failed connection.
     pub fn record_failure(&mut self, now: Instant, replica: ReplicaId) {
         let entry = &mut self.entries[replica.to_index()];
-        entry.blocked_until = now + RETRY_INTERVAL;
+        (entry.blocked_until, entry.probed_until) = (now + RETRY_INTERVAL, Some(now));
         if now >= entry.refusing_until {
             entry.refusal_backoff =
                 (2 * entry.refusal_backoff).clamp(2 * RETRY_INTERVAL, MAX_REFUSAL_BACKOFF);
@@ -190,6 +222,7 @@ impl EntrySelector {
         let trusted = usable
             & select(&|entry| {
                 now >= entry.stalled_until.max(entry.suspected_until).max(entry.refusing_until)
+                    && entry.probed_until.is_none_or(|until| now >= until)
             });
         let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
         let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
@@ -217,6 +250,12 @@ pub(crate) struct Candidates {
 }
 
 impl Candidates {
+    /// Prefers the trusted members among `serving`, so that colluders that stall together do not get the hedge.
+    pub fn prefer_members(self, serving: MemberSet) -> Self {
+        let tiers = [self.adequate & serving, self.trusted & serving];
+        Self { adequate: tiers.into_iter().find(|tier| !tier.is_empty()).unwrap_or(self.adequate), ..self }
+    }
+
     pub fn choose_entry(&self, preferred: Option<ReplicaId>, excluded: MemberSet) -> Option<ReplicaId> {
         preferred.filter(|&replica| (self.trusted - excluded).contains(replica)).or_else(|| {
             let tiers = [self.adequate, self.trusted, self.usable].map(|tier| tier - excluded);
@@ -250,6 +289,33 @@ mod tests {
             assert_ne!(choose_at(now - Duration::from_millis(1)), Some(hostile));
             assert_eq!(choose_at(now), Some(hostile));
         }
+    }
+
+    #[test]
+    fn replica_gets_one_message_after_its_backoff_until_it_answers() {
+        let mut now = Instant::now();
+        let (mut selector, [hostile, ..]) = create_selector(now);
+        let is_trusted = |selector: &EntrySelector, now| {
+            selector.get_candidates(now, MemberSet::EMPTY).trusted.contains(hostile)
+        };
+        selector.record_stall(now, hostile);
+        now += MIN_BACKOFF;
+        assert!(is_trusted(&selector, now) && selector.record_attempt(now, hostile));
+        assert!(!is_trusted(&selector, now));
+        selector.record_receipts(now, hostile, None);
+        assert!(!selector.record_attempt(now, hostile) && is_trusted(&selector, now));
+    }
+
+    #[test]
+    fn hedge_goes_to_a_replica_that_has_saved_a_later_message() {
+        let sent_at = Instant::now();
+        let (mut selector, [.., honest]) = create_selector(sent_at);
+        let now = sent_at + RETRY_INTERVAL;
+        selector.record_receipts(now, honest, Some(now));
+        let candidates = selector
+            .get_candidates(now, MemberSet::EMPTY)
+            .prefer_members(selector.get_serving_members(sent_at));
+        assert!((0..20).all(|_| candidates.choose_entry(None, MemberSet::EMPTY) == Some(honest)));
     }
 
     #[test]

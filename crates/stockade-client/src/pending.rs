@@ -94,7 +94,7 @@ impl PendingTable {
     }
 }
 
-/// Limits hedges to a small share of the traffic. An overload or a view change delays every receipt, and hedging
+/// Limits hedges to a small share of the saved messages. An overload or a view change delays every receipt, and hedging
 /// them all would add load exactly when the group has none to spare.
 pub(crate) struct HedgeBudget {
     balance: f64,
@@ -102,7 +102,7 @@ pub(crate) struct HedgeBudget {
 }
 
 impl HedgeBudget {
-    const PER_SUBMISSION: f64 = 0.02;
+    const PER_RECEIPT: f64 = 0.02;
     const PER_SECOND: f64 = 400.0;
     const INITIAL_BALANCE: f64 = 2000.0;
     const MAX_BALANCE: f64 = 10_000.0;
@@ -115,10 +115,9 @@ impl HedgeBudget {
         Self { balance: Self::INITIAL_BALANCE, refilled_at: now }
     }
 
-    pub fn refill_balance(&mut self, now: Instant, submission_count: usize) {
+    pub fn refill_balance(&mut self, now: Instant, receipt_count: usize) {
         let elapsed: Duration = now - std::mem::replace(&mut self.refilled_at, now);
-        let earned =
-            elapsed.as_secs_f64() * Self::PER_SECOND + submission_count as f64 * Self::PER_SUBMISSION;
+        let earned = elapsed.as_secs_f64() * Self::PER_SECOND + receipt_count as f64 * Self::PER_RECEIPT;
         self.balance = (self.balance + earned).min(Self::MAX_BALANCE);
     }
 
