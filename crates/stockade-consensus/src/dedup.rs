@@ -2,7 +2,8 @@
 //!
 //! Invariant: whether a message is accepted depends only on the blocks delivered before it, and every change can
 //! be undone until its block is final.
-//! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets.
+//! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets. A bucket is
+//! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
 //! Memory: at most `max_live_messages` entries of 21 bytes, in tables that are at least 7/16 full. A member may
 //! add an entry only while it has fewer entries than are free, so hostile lanes cannot fill the table.
 
@@ -13,13 +14,15 @@ use stockade_types::{Digest, MAX_MEMBERS, ReplicaId};
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
 
+const TABLES_PER_BUCKET: usize = 20;
+
 /// Occupying another message's key takes a 128-bit second preimage.
 pub(crate) type Key = [u8; 16];
 
 #[derive(Debug)]
 struct Bucket {
-    /// The low 32 bits of each message's index. The map is never iterated, so its random seed has no effect.
-    indexes: foldhash::HashMap<Key, u32>,
+    /// The low 32 bits of each message's index. The maps are never iterated, so their random seeds have no effect.
+    indexes: Box<[foldhash::HashMap<Key, u32>; TABLES_PER_BUCKET]>,
     counts: [u32; MAX_MEMBERS],
     /// No block below this height has added an entry.
     first_height: u64,
@@ -46,6 +49,10 @@ pub(crate) fn to_key(id: Digest) -> Key {
     std::array::from_fn(|index| id.0[index])
 }
 
+fn get_table_index(expires_at_ms: u64) -> usize {
+    (expires_at_ms % BUCKET_MS) as usize * TABLES_PER_BUCKET / BUCKET_MS as usize
+}
+
 impl DedupTable {
     pub fn new() -> Self {
         Self { buckets: BTreeMap::new(), first_live_bucket: 0, counts: [0; MAX_MEMBERS], total_count: 0 }
@@ -61,7 +68,9 @@ impl DedupTable {
 
     /// Returns the message's index, given that it is below `end_index`.
     pub fn find_index(&self, id: Digest, expires_at_ms: u64, end_index: u64) -> Option<u64> {
-        let low_bits = *self.buckets.get(&(expires_at_ms / BUCKET_MS))?.indexes.get(&to_key(id))?;
+        let low_bits = *self.buckets.get(&(expires_at_ms / BUCKET_MS))?.indexes
+            [get_table_index(expires_at_ms)]
+        .get(&to_key(id))?;
         end_index.checked_sub((end_index as u32).wrapping_sub(low_bits).into())
     }
 
@@ -84,11 +93,15 @@ impl DedupTable {
     /// Returns whether the entry was absent. Its expiry must not be before the clock.
     pub fn insert_entry(&mut self, entry: DedupEntry, index: u64, height: u64) -> bool {
         let bucket = self.buckets.entry(entry.expires_at_ms / BUCKET_MS).or_insert_with(|| Bucket {
-            indexes: foldhash::HashMap::default(),
+            indexes: Box::default(),
             counts: [0; MAX_MEMBERS],
             first_height: height,
         });
-        let Entry::Vacant(slot) = bucket.indexes.entry(to_key(entry.id)) else { return false };
+        let Entry::Vacant(slot) =
+            bucket.indexes[get_table_index(entry.expires_at_ms)].entry(to_key(entry.id))
+        else {
+            return false;
+        };
         slot.insert(index as u32);
         bucket.first_height = bucket.first_height.min(height);
         bucket.counts[entry.owner.to_index()] += 1;
@@ -100,7 +113,7 @@ impl DedupTable {
     /// Undoes [`Self::insert_entry`], with the clock as it was then.
     pub fn remove_entry(&mut self, entry: DedupEntry) {
         let Some(bucket) = self.buckets.get_mut(&(entry.expires_at_ms / BUCKET_MS)) else { return };
-        if bucket.indexes.remove(&to_key(entry.id)).is_some() {
+        if bucket.indexes[get_table_index(entry.expires_at_ms)].remove(&to_key(entry.id)).is_some() {
             bucket.counts[entry.owner.to_index()] -= 1;
             self.counts[entry.owner.to_index()] -= 1;
             self.total_count -= 1;
