@@ -79,7 +79,6 @@ impl LedgerState {
 struct Execution {
     head: LedgerHead,
     block: FinalBlock,
-    messages: Vec<Message>,
     tree: MerkleTree,
 }
 
@@ -199,18 +198,18 @@ impl Ledger {
         let parent = self.get_executed_head();
         let lifetime = header.timestamp_ms..=header.timestamp_ms.saturating_add(parameters.max_lifetime_ms);
         self.dedup.set_time(header.timestamp_ms);
-        let (mut locations, mut messages, mut records) = (Vec::new(), Vec::new(), Vec::new());
+        let message_count = batches.iter().map(|batch| batch.messages.len()).sum();
+        let (mut locations, mut records) = (Vec::with_capacity(message_count), Vec::new());
         let mut deliver_message =
             |message: &Message, owner: ReplicaId, batch_index: usize, entry_index: usize| {
                 let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
-                let index = parent.message_count + messages.len() as u64;
+                let index = parent.message_count + locations.len() as u64;
                 if lifetime.contains(&expires_at_ms)
                     && self.dedup.has_room_for(owner, 0, parameters.max_live_messages)
                     && self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
                 {
                     let (batch_index, entry_index) = (batch_index as u32, entry_index as u32);
                     locations.push(DeliveredMessage { id, expires_at_ms, batch_index, entry_index });
-                    messages.push(message.clone());
                 }
             };
         for (batch_index, batch) in batches.iter().enumerate() {
@@ -255,7 +254,7 @@ impl Ledger {
             records,
             next_epoch: None,
         };
-        self.executions.push_back(Execution { head: LedgerHead::from_block(&block), block, messages, tree });
+        self.executions.push_back(Execution { head: LedgerHead::from_block(&block), block, tree });
     }
 
     /// Undoes the executions above `height`.
@@ -272,13 +271,9 @@ impl Ledger {
         certificate: Option<Arc<Certificate>>,
         next_epoch: Option<Epoch>,
     ) -> Option<DeliveredBlock> {
-        let Execution { block, messages, tree, .. } = self.executions.pop_front()?;
+        let Execution { block, tree, .. } = self.executions.pop_front()?;
         self.state.advance(&block);
         self.dedup.drop_expired(block.header.timestamp_ms);
-        Some(DeliveredBlock {
-            block: Arc::new(FinalBlock { certificate, next_epoch, ..block }),
-            messages,
-            tree,
-        })
+        Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }
 }

@@ -108,6 +108,13 @@ pub(crate) fn get_charged_bytes(messages: &[Message]) -> usize {
     messages.iter().map(|message| ENTRY_OVERHEAD_BYTES + message.get_encoding().len()).sum()
 }
 
+/// A Merkle tree has two digests per message.
+fn get_delivery_bytes(DeliveredBlock { block, .. }: &DeliveredBlock) -> usize {
+    let record_bytes: usize = block.records.iter().map(|(_, record)| record.len()).sum();
+    let tree_bytes = 2 * size_of::<Digest>() * block.messages.len();
+    size_of_val(&*block.messages) + size_of_val(&*block.batches) + record_bytes + tree_bytes
+}
+
 /// The API's access to the replica.
 #[derive(Clone)]
 pub struct NodeHandle(Arc<Shared>);
@@ -203,7 +210,7 @@ impl DriverHandle {
             NodeEvent::Rejections(rejections) => {
                 (rejections.iter().map(|(.., reason)| ENTRY_OVERHEAD_BYTES + reason.len()).sum(), true)
             }
-            NodeEvent::Delivered(block) => (get_charged_bytes(&block.messages), true),
+            NodeEvent::Delivered(block) => (get_delivery_bytes(block), true),
         };
         let mut queue = lock(&self.0.events);
         queue.push_entry(event, size_bytes);

@@ -243,10 +243,8 @@ impl Simulation {
         let blocks = if is_certified { std::mem::take(uncertified_blocks) } else { return Ok(()) };
         for (block_index, delivered) in blocks.iter().enumerate() {
             let mut leaf_indexes = Vec::new();
-            for (leaf_index, message) in delivered.messages.iter().enumerate() {
-                for request_index in
-                    self.clients.waiting.remove(&(host, message.get_id())).unwrap_or_default()
-                {
+            for (leaf_index, message) in delivered.block.messages.iter().enumerate() {
+                for request_index in self.clients.waiting.remove(&(host, message.id)).unwrap_or_default() {
                     let index = delivered.block.summary.first_index + leaf_index as u64;
                     self.clients.complete_request(self.events.now, request_index, index);
                     leaf_indexes.push(leaf_index);

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Digest, FORMAT_VERSION, LaneId, LaneTip, MAX_MESSAGE_BYTES, Membership, Message, MessageError, SecretKey,
-    Signature, Statement, encode,
+    Signature, Statement, UnhashedMessage, encode,
 };
 
 /// Encoded size of the header and the signature.
@@ -176,8 +176,9 @@ impl Batch {
         let mut unread_body = encoding.slice(BATCH_PREFIX_BYTES..);
         let mut messages = Vec::new();
         while header.kind == BatchKind::Messages && !unread_body.is_empty() {
-            messages.push(Message::split_from(group_id, &mut unread_body)?);
+            messages.push(UnhashedMessage::split_from(&mut unread_body)?);
         }
+        let messages = Message::from_unhashed(group_id, messages);
         let body = &encoding[BATCH_PREFIX_BYTES..];
         let charge_bytes = compute_charge(header.kind, body.len(), &messages);
         if header.offset < charge_bytes {

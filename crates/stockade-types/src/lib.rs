@@ -35,6 +35,7 @@
 mod address;
 mod batch;
 mod block;
+mod bulk_hash;
 mod certificate;
 mod complaint;
 mod crypto;

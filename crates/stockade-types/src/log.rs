@@ -7,7 +7,7 @@ use bytes::Bytes;
 
 use crate::{
     Batch, BlockHeader, BlockRef, Certificate, DeliverySummary, Digest, Epoch, EpochProof, LaneId, LaneTip,
-    MerkleTree, Message, PrepareCertificate, Proposal, ReplicaId,
+    MerkleTree, PrepareCertificate, Proposal, ReplicaId,
 };
 
 /// Covers every statement that the replica has signed. It is synced before the statement is sent.
@@ -69,12 +69,10 @@ impl FinalBlock {
     }
 }
 
-/// A final block with its data in memory, for receipts, subscribers and the service.
+/// A final block with its Merkle tree, for receipts. Payloads are read from the log.
 #[derive(Debug)]
 pub struct DeliveredBlock {
     pub block: Arc<FinalBlock>,
-    /// Parallel to `block.messages`.
-    pub messages: Vec<Message>,
     pub tree: MerkleTree,
 }
 

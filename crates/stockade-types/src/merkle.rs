@@ -3,7 +3,9 @@
 //! Leaves are the ids themselves, whose hash domain differs from the domain of inner nodes. A node without a
 //! sibling is promoted unchanged. The root of an empty tree is zero.
 
-use crate::Digest;
+use crate::{Digest, bulk_hash::hash_inputs};
+
+const NODE_DOMAIN: &str = "stockade/node";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct MerkleTree {
@@ -12,17 +14,19 @@ pub struct MerkleTree {
 }
 
 pub(crate) fn hash_children(left: &Digest, right: &Digest) -> Digest {
-    Digest::of_parts("stockade/node", [&left.0[..], &right.0[..]])
+    Digest::of_parts(NODE_DOMAIN, [&left.0[..], &right.0[..]])
 }
 
 impl MerkleTree {
     pub fn from_leaves(leaves: Vec<Digest>) -> Self {
         let mut levels = vec![leaves];
         while let Some(level) = levels.last().filter(|level| level.len() > 1) {
-            let parents = level
-                .chunks(2)
-                .map(|pair| pair.get(1).map_or(pair[0], |right| hash_children(&pair[0], right)));
-            levels.push(parents.collect());
+            let (pairs, unpaired) = level.as_chunks();
+            let inputs: Vec<_> = pairs.iter().map(|[left, right]| [&left.0[..], &right.0[..]]).collect();
+            let mut parents = hash_inputs(NODE_DOMAIN, &[], &inputs);
+            parents.reserve_exact(unpaired.len());
+            parents.extend_from_slice(unpaired);
+            levels.push(parents);
         }
         Self { levels }
     }

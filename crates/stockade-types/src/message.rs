@@ -5,7 +5,9 @@
 
 use bytes::{Buf, BufMut, Bytes};
 
-use crate::Digest;
+use crate::{Digest, bulk_hash::hash_inputs};
+
+const ID_DOMAIN: &str = "stockade/message";
 
 pub const MAX_PAYLOAD_BYTES: usize = 2 << 20;
 pub const MAX_NONCE_BYTES: usize = 32;
@@ -30,13 +32,15 @@ pub struct Message {
     encoding: Bytes,
 }
 
-impl Message {
-    pub fn new(
-        group_id: Digest,
-        nonce: &[u8],
-        expires_at_ms: u64,
-        payload: &[u8],
-    ) -> Result<Self, MessageError> {
+/// A well-formed message whose id is not computed yet. See [`Message::from_unhashed`].
+#[derive(Debug)]
+pub struct UnhashedMessage {
+    expires_at_ms: u64,
+    encoding: Bytes,
+}
+
+impl UnhashedMessage {
+    pub fn new(nonce: &[u8], expires_at_ms: u64, payload: &[u8]) -> Result<Self, MessageError> {
         check_lengths(nonce.len(), payload.len())?;
         let mut encoding = Vec::with_capacity(13 + nonce.len() + payload.len());
         encoding.put_u8(nonce.len() as u8);
@@ -44,18 +48,42 @@ impl Message {
         encoding.put_u64_le(expires_at_ms);
         encoding.put_u32_le(payload.len() as u32);
         encoding.put_slice(payload);
-        Self::split_from(group_id, &mut encoding.into())
+        Ok(Self { expires_at_ms, encoding: encoding.into() })
+    }
+
+    pub(crate) fn split_from(buffer: &mut Bytes) -> Result<Self, MessageError> {
+        let (expires_at_ms, length) = read_message_prefix(buffer)?;
+        Ok(Self { expires_at_ms, encoding: buffer.split_to(length) })
+    }
+
+    fn into_message(self, group_id: Digest) -> Message {
+        let Self { expires_at_ms, encoding } = self;
+        Message { id: Digest::of_parts(ID_DOMAIN, [&group_id.0[..], &encoding]), expires_at_ms, encoding }
+    }
+}
+
+impl Message {
+    pub fn new(
+        group_id: Digest,
+        nonce: &[u8],
+        expires_at_ms: u64,
+        payload: &[u8],
+    ) -> Result<Self, MessageError> {
+        Ok(UnhashedMessage::new(nonce, expires_at_ms, payload)?.into_message(group_id))
     }
 
     /// Removes one encoded message from the front of `buffer`.
     pub fn split_from(group_id: Digest, buffer: &mut Bytes) -> Result<Self, MessageError> {
-        let (expires_at_ms, length) = read_message_prefix(buffer)?;
-        let encoding = buffer.split_to(length);
-        Ok(Self {
-            id: Digest::of_parts("stockade/message", [&group_id.0[..], &encoding]),
-            expires_at_ms,
-            encoding,
-        })
+        Ok(UnhashedMessage::split_from(buffer)?.into_message(group_id))
+    }
+
+    /// Computes the ids of many messages together, which is up to three times as fast as one by one.
+    pub fn from_unhashed(group_id: Digest, messages: Vec<UnhashedMessage>) -> Vec<Self> {
+        let inputs: Vec<_> = messages.iter().map(|message| [&message.encoding[..], &[]]).collect();
+        let ids = hash_inputs(ID_DOMAIN, &group_id.0, &inputs);
+        (messages.into_iter().zip(ids))
+            .map(|(UnhashedMessage { expires_at_ms, encoding }, id)| Self { id, expires_at_ms, encoding })
+            .collect()
     }
 
     pub fn get_id(&self) -> Digest {

@@ -86,7 +86,7 @@ pub async fn measure_load(
     rate_per_s: f64,
     workload: &Workload,
     signals: &mut StopSignals,
-    handle_outcome: impl FnMut(&MessageOutcome) + Send + 'static,
+    handle_outcome: impl Fn(&MessageOutcome) + Send + Sync + 'static,
     mut handle_progress: impl FnMut(bool),
 ) -> anyhow::Result<LoadReport> {
     let load = ConstantLoad {

@@ -10,10 +10,10 @@ use std::{
     time::Duration,
 };
 
-use stockade_types::{MAX_PAYLOAD_BYTES, Message};
+use stockade_types::{MAX_PAYLOAD_BYTES, Message, UnhashedMessage};
 use tokio::sync::mpsc;
 
-use super::{MessageOutcome, Recorder, ScheduledMessage};
+use super::{MessageOutcome, Recorder, ScheduledMessage, spawn_thread};
 use crate::{Client, SubmitOptions, group::lock, submission::Submission};
 
 /// Messages that fall due within this time share one wake-up and, per replica, one packet.
@@ -93,7 +93,7 @@ impl Generator {
         };
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
         let runtime = runtime.expect("the process has file descriptors for a shard's runtime");
-        std::thread::spawn(move || runtime.block_on(run_shard));
+        spawn_thread("load-shard", move || _ = runtime.block_on(run_shard));
         sender
     }
 }
@@ -102,24 +102,31 @@ fn submit_batch(client: &Client, recorder: &Arc<Recorder>, tally_index: usize, b
     let (expires_at_ms, started_at) = (client.choose_expiry_ms(), recorder.progress.started_at);
     // Each message counts a reference to this, not to the recorder, whose counter all threads would contend for.
     let batch_recorder = Arc::new(recorder.clone());
-    let create_submission = |(sequence, scheduled): (u64, ScheduledMessage)| {
+    let create_message = |(_, scheduled): &(u64, ScheduledMessage)| {
         let nonce: [u8; 16] = rand::random();
         let payload = &recorder.payloads[usize::from(u16::from_le_bytes([nonce[0], nonce[1]]))..];
-        let payload = &payload[..scheduled.payload_bytes.min(MAX_PAYLOAD_BYTES)];
-        let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, payload)
-            .expect("nonce and payload are within their limits");
-        let (recorder, lateness) =
-            (batch_recorder.clone(), started_at.elapsed().saturating_sub(scheduled.offset));
+        UnhashedMessage::new(
+            &nonce,
+            expires_at_ms,
+            &payload[..scheduled.payload_bytes.min(MAX_PAYLOAD_BYTES)],
+        )
+        .expect("nonce and payload are within their limits")
+    };
+    let messages = Message::from_unhashed(client.get_group_id(), batch.iter().map(create_message).collect());
+    let elapsed = started_at.elapsed();
+    let create_submission = |((sequence, scheduled), message): ((u64, ScheduledMessage), Message)| {
+        let (recorder, lateness) = (batch_recorder.clone(), elapsed.saturating_sub(scheduled.offset));
         let handle_outcome = Box::new(move |outcome| {
             let latency = started_at.elapsed().saturating_sub(scheduled.offset);
             let outcome = MessageOutcome { sequence, scheduled, latency, lateness, outcome };
             lock(&recorder.progress.recent[tally_index]).record_outcome(&outcome);
-            lock(&recorder.handle_outcome)(&outcome);
+            (recorder.handle_outcome)(&outcome);
         });
         let options = SubmitOptions { entry: scheduled.entry, duplicate_count: scheduled.duplicate_count };
         (Submission { message, options, handle_outcome }, lateness)
     };
-    let (submissions, latenesses): (Vec<_>, Vec<_>) = batch.into_iter().map(create_submission).unzip();
+    let (submissions, latenesses): (Vec<_>, Vec<_>) =
+        batch.into_iter().zip(messages).map(create_submission).unzip();
     lock(&recorder.progress.recent[tally_index]).record_offers(&latenesses);
     client.queue_submissions(submissions)
 }

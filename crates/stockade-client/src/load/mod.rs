@@ -59,13 +59,13 @@ struct Progress {
     recent: Vec<Mutex<Tally>>,
 }
 
-type OutcomeHandler = Box<dyn FnMut(&MessageOutcome) + Send>;
+type OutcomeHandler = Box<dyn Fn(&MessageOutcome) + Send + Sync>;
 
 /// Lives as long as the generator or any pending message. Dropping it closes `_is_running`.
 struct Recorder {
     progress: Arc<Progress>,
     payloads: Vec<u8>,
-    handle_outcome: Mutex<OutcomeHandler>,
+    handle_outcome: OutcomeHandler,
     _is_running: watch::Sender<()>,
 }
 
@@ -76,12 +76,12 @@ pub struct LoadRun {
 }
 
 /// Starts offering `schedule`, whose offsets are in ascending order and relative to now, from a new thread.
-/// Payload sizes are capped at 2 MiB. `handle_outcome` runs once per message, one call at a time, and must not
-/// block.
+/// Payload sizes are capped at 2 MiB. `handle_outcome` runs once per message, on several threads at once, and must
+/// not block.
 pub fn start_load(
     client: &Client,
     schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
-    handle_outcome: impl FnMut(&MessageOutcome) + Send + 'static,
+    handle_outcome: impl Fn(&MessageOutcome) + Send + Sync + 'static,
 ) -> LoadRun {
     client.open_connections();
     let mut payloads = vec![0; MAX_PAYLOAD_BYTES + PAYLOAD_OFFSET_COUNT];
@@ -91,11 +91,15 @@ pub fn start_load(
     let totals = Mutex::new(Totals { taken, taken_at: started_at, schedule_duration: None });
     let progress = Arc::new(Progress { started_at, is_stopped: AtomicBool::new(false), totals, recent });
     let (sender, is_running) = watch::channel(());
-    let handle_outcome = Mutex::new(Box::new(handle_outcome) as OutcomeHandler);
+    let handle_outcome = Box::new(handle_outcome);
     let recorder = Recorder { progress: progress.clone(), payloads, handle_outcome, _is_running: sender };
     let generator = Generator::new(client.clone(), recorder.into());
-    std::thread::spawn(move || generator.offer_schedule(schedule));
+    spawn_thread("load-schedule", move || generator.offer_schedule(schedule));
     LoadRun { progress, is_running }
+}
+
+fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
+    std::thread::Builder::new().name(name.into()).spawn(run).expect("the process can start a thread");
 }
 
 impl LoadRun {

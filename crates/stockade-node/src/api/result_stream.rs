@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::Stream;
 use stockade_client::proto::{self, ErrorCode};
-use stockade_types::Message;
+use stockade_types::{Message, UnhashedMessage};
 use tokio::sync::mpsc;
 use tonic::Status;
 
@@ -47,7 +47,7 @@ fn submit_batch(api: &Api, session: &Arc<Session>, encoding: Bytes) -> Result<()
     for proto::Submission { payload, nonce, expires_at_ms, tag } in batch.submissions {
         let message = match nonce.zip(expires_at_ms) {
             Some((nonce, expiry_ms)) => {
-                Message::new(api.group_id, &nonce, expiry_ms, &payload).map_err(ApiError::from)
+                UnhashedMessage::new(&nonce, expiry_ms, &payload).map_err(ApiError::from)
             }
             None => Err(ApiError::invalid("a streamed submission needs nonce and expires_at_ms")),
         };
@@ -56,7 +56,11 @@ fn submit_batch(api: &Api, session: &Arc<Session>, encoding: Bytes) -> Result<()
             Err(error) => refusals.add_refusal(session, tag, &error),
         }
     }
-    api.submit_messages(session, messages);
+    let (tags, messages): (Vec<_>, _) = messages.into_iter().unzip();
+    api.submit_messages(
+        session,
+        tags.into_iter().zip(Message::from_unhashed(api.group_id, messages)).collect(),
+    );
     Ok(())
 }
 

@@ -101,7 +101,7 @@ impl DeliveryChecker {
     }
 }
 
-/// Checks that `delivered` is a block of the host's log, with the right payloads.
+/// Checks that `delivered` is a block of the host's log.
 pub(crate) fn check_delivered_block(
     host: HostId,
     disk: &Disk,
@@ -112,15 +112,6 @@ pub(crate) fn check_delivered_block(
         disk.read_final_block(height).is_some_and(|stored| stored.summary == delivered.block.summary),
         Contract,
         "host {host} delivered height {height} without appending it"
-    );
-    require!(
-        delivered.messages.iter().map(Message::get_id).eq(delivered
-            .block
-            .messages
-            .iter()
-            .map(|message| message.id)),
-        ExactlyOnce,
-        "host {host} delivered payloads at height {height} that do not match the block's message ids"
     );
     Ok(())
 }

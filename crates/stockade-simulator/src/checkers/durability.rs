@@ -64,7 +64,7 @@ pub(crate) fn check_receipts(
     let proof = BlockProof { summaries, certificate: certificate.clone() };
     let result = proof.verify_summary_chain().and_then(|summary| {
         leaf_indexes.iter().try_for_each(|&leaf_index| {
-            let message_id = blocks[0].messages[leaf_index].get_id();
+            let message_id = blocks[0].block.messages[leaf_index].id;
             let path = blocks[0].tree.get_path(leaf_index);
             Inclusion { message_id, index: summary.first_index + leaf_index as u64, path }.verify(summary)
         })

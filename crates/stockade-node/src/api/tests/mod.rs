@@ -175,7 +175,7 @@ impl MockReplica {
         });
         self.summary = Some(summary);
         self.writer.append(LogRecord::Final(block.clone()));
-        self.driver.push_event(NodeEvent::Delivered(DeliveredBlock { block, messages, tree }.into()));
+        self.driver.push_event(NodeEvent::Delivered(DeliveredBlock { block, tree }.into()));
     }
 }
 
