@@ -34,7 +34,7 @@
 //!                     replicas[peer.to_index()].handle_input(now, input);
 //!                 }
 //!                 Output::Sync { token, .. } => replicas[index].handle_input(now, Input::Synced { token }),
-//!                 Output::Deliver(block) => delivery_count += block.messages.len(),
+//!                 Output::Deliver(block) => delivery_count += block.block.messages.len(),
 //!                 _ => {}
 //!             }
 //!         }
