@@ -34,6 +34,7 @@
 
 mod address;
 mod batch;
+mod batch_verification;
 mod block;
 mod bulk_hash;
 mod certificate;

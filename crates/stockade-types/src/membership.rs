@@ -3,10 +3,12 @@
 //! Invariant: single and batch verification accept exactly the same signatures (ZIP-215), so honest replicas
 //! never disagree on a signature's validity.
 
-use ed25519_zebra::{VerificationKey, batch};
-use rand_chacha::{ChaCha20Rng, rand_core::SeedableRng};
+use ed25519_zebra::VerificationKey;
 
-use crate::{Digest, Epoch, EpochError, MAX_MEMBERS, MemberSet, ReplicaId, Signature, Statement, Thresholds};
+use crate::{
+    Digest, Epoch, EpochError, MAX_MEMBERS, MemberSet, ReplicaId, Signature, Statement, Thresholds,
+    batch_verification::{DecompressedKey, verify_batch},
+};
 
 #[derive(Debug)]
 pub struct Membership {
@@ -16,7 +18,7 @@ pub struct Membership {
     pub members: MemberSet,
     pub thresholds: Thresholds,
     /// Indexed by replica id.
-    keys: Vec<Option<VerificationKey>>,
+    keys: Vec<Option<(VerificationKey, DecompressedKey)>>,
 }
 
 /// One signature of a batch verification, with the result of [`Statement::to_signed_bytes`].
@@ -41,8 +43,10 @@ impl Membership {
         epoch.validate()?;
         let mut keys = vec![None; MAX_MEMBERS];
         for member in &epoch.members {
-            let key = VerificationKey::try_from(member.public_key.0);
-            keys[member.replica.to_index()] = Some(key.map_err(|_| EpochError::InvalidKey(member.replica))?);
+            let key = VerificationKey::try_from(member.public_key.0)
+                .ok()
+                .zip(DecompressedKey::decompress_key(member.public_key));
+            keys[member.replica.to_index()] = Some(key.ok_or(EpochError::InvalidKey(member.replica))?);
         }
         Ok(Self {
             group_id,
@@ -69,18 +73,16 @@ impl Membership {
     }
 
     pub fn verify_signature(&self, (signer, signed_bytes, signature): &SignatureCheck<'_>) -> bool {
-        self.keys[signer.to_index()].is_some_and(|key| key.verify(&signature.0.into(), signed_bytes).is_ok())
+        self.keys[signer.to_index()]
+            .as_ref()
+            .is_some_and(|(key, _)| key.verify(&signature.0.into(), signed_bytes).is_ok())
     }
 
-    /// Returns whether every check passes, at about half the cost of separate checks.
+    /// Returns whether every check passes, at under half the cost of separate checks.
     pub fn verify_signatures(&self, checks: &[SignatureCheck<'_>]) -> bool {
-        let mut verifier = batch::Verifier::new();
-        for (signer, signed_bytes, signature) in checks {
-            let Some(key) = self.keys[signer.to_index()] else { return false };
-            verifier.queue((key.into(), signature.0.into(), *signed_bytes));
-        }
-        // The coefficients are a hash of all inputs, so they are deterministic and no signer can choose them.
-        let seed = Digest::of_value("stockade/batch-verification", &(self.epoch_digest, checks));
-        verifier.verify(ChaCha20Rng::from_seed(seed.0)).is_ok()
+        let checks = checks.iter().map(|(signer, signed_bytes, signature)| {
+            Some((&self.keys[signer.to_index()].as_ref()?.1, *signed_bytes, *signature))
+        });
+        checks.collect::<Option<Vec<_>>>().is_some_and(|checks| verify_batch(&checks))
     }
 }
