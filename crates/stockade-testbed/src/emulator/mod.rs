@@ -71,6 +71,7 @@ fn bind_socket(port: u16) -> anyhow::Result<UdpSocket> {
     socket.set_nonblocking(true)?;
     setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER_BYTES)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+    setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
     Ok(socket)
 }
 

@@ -9,11 +9,13 @@ use std::{
     time::Duration,
 };
 
+use anyhow::Context;
+use bytes::Bytes;
 use nix::{
     errno::Errno,
     poll::{PollFd, PollFlags, PollTimeout, poll},
     sys::{
-        socket::{ControlMessageOwned, MsgFlags, MultiHeaders, SockaddrIn, recvmmsg, sendmmsg},
+        socket::{ControlMessage, ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg, sendmsg},
         time::{TimeSpec, TimeValLike},
     },
 };
@@ -24,8 +26,11 @@ use super::{
 };
 use crate::clock::{NS_PER_S, get_unix_ns};
 
-/// Packets per system call.
+/// Datagrams per socket and pass. One datagram holds all the packets of a sender's segmented send.
 const BATCH_LENGTH: usize = 64;
+const MAX_DATAGRAM_BYTES: usize = 1 << 16;
+/// Packets per segmented send, so that they fit one datagram.
+const MAX_SEGMENT_COUNT: usize = 44;
 /// Sleep between two passes that found no full batch.
 const TICK: Duration = Duration::from_micros(150);
 /// A second's statistics are reported this long after its end, when its packets have been read.
@@ -55,7 +60,7 @@ struct Packet {
     source: usize,
     /// Index into [`Worker::destinations`].
     destination: usize,
-    payload: Box<[u8]>,
+    payload: Bytes,
 }
 
 pub(super) struct Worker<'a> {
@@ -91,9 +96,8 @@ impl<'a> Worker<'a> {
         let mut poll_fds: Vec<_> = (self.destinations.iter())
             .map(|destination| PollFd::new(sockets[destination.endpoint].as_fd(), PollFlags::POLLIN))
             .collect();
-        let mut receive_headers = MultiHeaders::preallocate(BATCH_LENGTH, Some(nix::cmsg_space!(TimeSpec)));
-        let mut send_headers = MultiHeaders::preallocate(BATCH_LENGTH, None);
-        let mut buffers = vec![[0; MAX_UDP_PAYLOAD_BYTES]; BATCH_LENGTH];
+        let mut control_buffer = nix::cmsg_space!(TimeSpec, i32);
+        let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
         loop {
             let timeout = if self.packets.is_empty() { PollTimeout::from(50u8) } else { PollTimeout::ZERO };
             match poll(&mut poll_fds, timeout) {
@@ -104,9 +108,9 @@ impl<'a> Worker<'a> {
             let mut has_backlog = false;
             for (destination, _) in poll_fds.iter().enumerate().filter(|(_, fd)| fd.any() == Some(true)) {
                 has_backlog |=
-                    self.receive_batch(destination, &mut receive_headers, &mut buffers)? == BATCH_LENGTH;
+                    self.receive_batch(destination, &mut control_buffer, &mut buffer)? == BATCH_LENGTH;
             }
-            self.send_due_packets(&mut send_headers);
+            self.send_due_packets();
             while self.get_second(get_unix_ns() - REPORT_DELAY_NS) > self.statistics.second {
                 reports.send(self.finish_second())?;
             }
@@ -145,34 +149,44 @@ impl<'a> Worker<'a> {
     fn receive_batch(
         &mut self,
         destination: usize,
-        headers: &mut MultiHeaders<SockaddrIn>,
-        buffers: &mut [[u8; MAX_UDP_PAYLOAD_BYTES]],
+        control_buffer: &mut [u8],
+        buffer: &mut [u8],
     ) -> anyhow::Result<usize> {
         let socket = self.shared.sockets[self.destinations[destination].endpoint].as_raw_fd();
-        let mut slices: Vec<_> = buffers.iter_mut().map(|buffer| [IoSliceMut::new(buffer)]).collect();
-        let datagrams = match recvmmsg(socket, headers, &mut slices, MsgFlags::MSG_DONTWAIT, None) {
-            Err(Errno::EAGAIN) => return Ok(0),
-            result => result?,
-        };
-        let mut datagram_count = 0;
-        for datagram in datagrams {
-            datagram_count += 1;
-            let Some(ControlMessageOwned::ScmTimestampns(timestamp)) = datagram.cmsgs()?.next() else {
-                anyhow::bail!("a datagram has no receive timestamp");
-            };
+        for datagram_count in 0..BATCH_LENGTH {
+            let mut slices = [IoSliceMut::new(buffer)];
+            let datagram =
+                match recvmsg::<SockaddrIn>(socket, &mut slices, Some(control_buffer), MsgFlags::empty()) {
+                    Err(Errno::EAGAIN) => return Ok(datagram_count),
+                    result => result?,
+                };
+            let (mut sent_ns, mut segment_bytes) = (None, datagram.bytes);
+            for message in datagram.cmsgs()? {
+                match message {
+                    ControlMessageOwned::ScmTimestampns(time) => {
+                        sent_ns = Some(time.num_nanoseconds() as u64)
+                    }
+                    ControlMessageOwned::UdpGroSegments(size_bytes) => segment_bytes = size_bytes as usize,
+                    _ => {}
+                }
+            }
+            let sent_ns = sent_ns.context("a datagram has no receive timestamp")?;
             let source =
                 datagram.address.and_then(|address| self.shared.endpoint_by_listen_port.get(&address.port()));
-            if datagram.flags.contains(MsgFlags::MSG_TRUNC) {
+            if segment_bytes > MAX_UDP_PAYLOAD_BYTES {
                 self.statistics.oversized_count += 1;
             } else if let Some(&source) = source {
-                let payload = datagram.iovs().next().unwrap_or_default();
-                self.schedule_packet(source, destination, timestamp.num_nanoseconds() as u64, payload);
+                let mut packets = Bytes::copy_from_slice(datagram.iovs().next().unwrap_or_default());
+                while packets.len() > segment_bytes {
+                    self.schedule_packet(source, destination, sent_ns, packets.split_to(segment_bytes));
+                }
+                self.schedule_packet(source, destination, sent_ns, packets);
             }
         }
-        Ok(datagram_count)
+        Ok(BATCH_LENGTH)
     }
 
-    fn schedule_packet(&mut self, source: usize, destination: usize, sent_ns: u64, payload: &[u8]) {
+    fn schedule_packet(&mut self, source: usize, destination: usize, sent_ns: u64, payload: Bytes) {
         let (network, parity) = (&self.shared.config.network, self.get_second(sent_ns) as usize % 2);
         let link = &mut self.destinations[destination].links[source];
         link.traffic[parity].0 += payload.len() as u64;
@@ -201,11 +215,11 @@ impl<'a> Worker<'a> {
             has_passed_downlink: false,
             source,
             destination,
-            payload: payload.into(),
+            payload,
         }));
     }
 
-    fn send_due_packets(&mut self, headers: &mut MultiHeaders<SockaddrIn>) {
+    fn send_due_packets(&mut self) {
         let (now_ns, config) = (get_unix_ns(), &self.shared.config);
         let mut due_packets = Vec::new();
         while self.packets.peek().is_some_and(|Reverse(packet)| packet.due_ns <= now_ns) {
@@ -225,22 +239,30 @@ impl<'a> Worker<'a> {
             }
         }
         // The sort is stable, so each pair keeps its order.
-        due_packets.sort_by_key(|packet| packet.source);
-        let groups = due_packets.chunk_by(|first, second| first.source == second.source);
-        for batch in groups.flat_map(|group| group.chunks(BATCH_LENGTH)) {
-            let slices: Vec<_> = batch.iter().map(|packet| [IoSlice::new(&packet.payload)]).collect();
-            let addresses: Vec<_> = (batch.iter())
-                .map(|packet| config.endpoints[self.destinations[packet.destination].endpoint].listen_port)
-                .map(|port| Some(SockaddrIn::new(127, 0, 0, 1, port)))
-                .collect();
-            let socket = self.shared.sockets[batch[0].source].as_raw_fd();
-            let sent_count = sendmmsg(socket, headers, &slices, addresses, [], MsgFlags::empty())
-                .map_or(0, Iterator::count);
-            self.statistics.kernel_drop_count += (batch.len() - sent_count) as u64;
-            let sent_ns = get_unix_ns();
-            for packet in batch {
-                self.statistics.lateness.record_us(sent_ns.saturating_sub(packet.due_ns) / 1000);
-            }
+        due_packets.sort_by_key(|packet| (packet.destination, packet.source));
+        let mut remaining = due_packets.as_slice();
+        while !remaining.is_empty() {
+            let (segments, rest) = remaining.split_at(count_segments(remaining));
+            self.send_segments(segments);
+            remaining = rest;
+        }
+    }
+
+    /// Sends packets of one pair in one system call. The kernel splits them unless the receiver has receive offload.
+    fn send_segments(&mut self, packets: &[Packet]) {
+        let first = &packets[0];
+        let endpoint = &self.shared.config.endpoints[self.destinations[first.destination].endpoint];
+        let address = SockaddrIn::new(127, 0, 0, 1, endpoint.listen_port);
+        let slices: Vec<_> = packets.iter().map(|packet| IoSlice::new(&packet.payload)).collect();
+        let segment_bytes = first.payload.len() as u16;
+        let control = (packets.len() > 1).then_some(ControlMessage::UdpGsoSegments(&segment_bytes));
+        let socket = self.shared.sockets[first.source].as_raw_fd();
+        if sendmsg(socket, &slices, control.as_slice(), MsgFlags::empty(), Some(&address)).is_err() {
+            self.statistics.kernel_drop_count += packets.len() as u64;
+        }
+        let sent_ns = get_unix_ns();
+        for packet in packets {
+            self.statistics.lateness.record_us(sent_ns.saturating_sub(packet.due_ns) / 1000);
         }
     }
 
@@ -263,4 +285,15 @@ impl<'a> Worker<'a> {
         }
         finished
     }
+}
+
+/// Returns how many leading packets form one segmented send: one pair, and one size except for a shorter last packet.
+fn count_segments(packets: &[Packet]) -> usize {
+    let (first, segment_bytes) = (&packets[0], packets[0].payload.len());
+    let is_continued = |[previous, next]: &&[Packet; 2]| {
+        (next.source, next.destination) == (first.source, first.destination)
+            && previous.payload.len() == segment_bytes
+            && (1..=segment_bytes).contains(&next.payload.len())
+    };
+    1 + packets.array_windows().take(MAX_SEGMENT_COUNT - 1).take_while(is_continued).count()
 }

@@ -4,6 +4,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use nix::sys::socket::{setsockopt, sockopt};
 use stockade_testbed::{
     clock::get_unix_ms,
     emulator::{EmulatorConfig, EmulatorProcess, EmulatorSecond, Endpoint, LinkRule, Network},
@@ -86,6 +87,20 @@ fn delays_by_region_keeps_order_and_drops_datagrams_above_the_mtu() {
     assert!(pairs().all(|pair| (pair.source, pair.destination) == (0, 1)));
     assert_eq!(pairs().map(|pair| pair.payload_bytes).sum::<u64>(), 20 * 1472);
     assert_eq!(seconds.iter().map(|second| second.oversized_count).sum::<u64>(), 1);
+}
+
+#[test]
+fn counts_and_forwards_each_packet_of_a_segmented_send() {
+    let mut hosts = EmulatedHosts::start(2, 1, Network { rtt_ms: 10.0, ..Network::default() });
+    setsockopt(&hosts.sockets[0], sockopt::UdpGsoSegment, &1000).unwrap();
+    // Each send ends with a short packet, which the emulator must not merge with the next one.
+    let payloads: Vec<Vec<u8>> =
+        (0..3).map(|seed| (0..3500).map(|index| (index / 7 + seed) as u8).collect()).collect();
+    payloads.iter().for_each(|payload| hosts.send_packet(0, 1, payload));
+    for expected in payloads.iter().flat_map(|payload| payload.chunks(1000)) {
+        assert_eq!(hosts.receive_packet(1), (0, expected.to_vec()));
+    }
+    assert!(hosts.wait_for_statistics(12).iter().all(|second| second.oversized_count == 0));
 }
 
 #[test]
