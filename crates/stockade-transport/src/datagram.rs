@@ -31,11 +31,13 @@ pub(crate) struct Shards {
     pub parity: Vec<Bytes>,
 }
 
-/// Encodes frames, and keeps the last encoding of each channel so that a broadcast is encoded once.
+pub(crate) fn encode_plain(frame: &[u8]) -> Bytes {
+    [&[PLAIN_KIND], frame].concat().into()
+}
+
+/// Encodes protected frames, and keeps the last encoding so that a broadcast is encoded once.
 #[derive(Default)]
 pub(crate) struct DatagramEncoder {
-    plain_frame: Bytes,
-    plain_datagram: Bytes,
     protected_frame: Bytes,
     shards: Shards,
     /// A repeated send to one of these gets a new sequence number, so that it is delivered again.
@@ -44,14 +46,6 @@ pub(crate) struct DatagramEncoder {
 }
 
 impl DatagramEncoder {
-    pub fn encode_plain(&mut self, frame: Bytes) -> Bytes {
-        if self.plain_datagram.is_empty() || !is_same_buffer(&frame, &self.plain_frame) {
-            self.plain_datagram = [&[PLAIN_KIND], &frame[..]].concat().into();
-            self.plain_frame = frame;
-        }
-        self.plain_datagram.clone()
-    }
-
     /// Splits `frame` evenly. Several shards are each over half of `max_datagram_bytes`, so no two share a packet.
     pub fn encode_protected(&mut self, peer: ReplicaId, frame: Bytes, max_datagram_bytes: usize) -> &Shards {
         let shard_limit_bytes =

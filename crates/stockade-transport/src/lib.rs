@@ -62,6 +62,7 @@ mod resolver;
 mod scheduler;
 mod socket;
 mod stream;
+mod sync_budget;
 mod tls;
 mod token_bucket;
 mod transport;

@@ -17,7 +17,7 @@ use crate::{
     Event, Limits, PeerStats,
     config::MAX_UDP_PAYLOAD_BYTES,
     context::{Account, Context},
-    datagram::{DatagramDecoder, DatagramEncoder, Decoded},
+    datagram::{DatagramDecoder, DatagramEncoder, Decoded, encode_plain},
     pacing::{Pacer, PathMonitor, PathTotals},
     quic::{DATAGRAM_BUFFER_BYTES, Session, get_stream_window_bytes},
     stream::{self, FrameQueue, FrameReader, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
@@ -65,6 +65,8 @@ pub(crate) struct Link {
     pub session: Session,
     pub pacer: Pacer,
     pub monitor: PathMonitor,
+    /// For each stream, the virtual time of the scheduler at which the link's last grant ended.
+    pub served_bytes: [u64; STREAM_COUNT],
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
     data_shards: VecDeque<Bytes>,
@@ -94,6 +96,7 @@ impl Link {
         Self {
             pacer: Pacer::new(MIN_LINK_BYTES_PER_S, limits.peer_bytes_per_s, limits, now),
             monitor: PathMonitor::new(connection.min_rtt(), now),
+            served_bytes: [0; STREAM_COUNT],
             queues: Default::default(),
             opened_stream_count: 0,
             data_shards: VecDeque::new(),
@@ -139,7 +142,7 @@ impl Link {
             return true;
         }
         if channel == Channel::Datagram {
-            return self.send_datagram(encoder.encode_plain(frame));
+            return self.send_datagram(encode_plain(&frame));
         }
         account.send_quota.refund_payload(frame.len());
         let max_datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);

@@ -91,12 +91,15 @@ impl Poller {
     }
 
     /// Waits for a readable socket, a wake-up or `deadline`. With `is_immediate`, it does not wait for the tick.
-    pub fn wait(&mut self, deadline: Instant, is_immediate: bool, ready_tokens: &mut Vec<usize>) {
+    ///
+    /// Returns when the wait was due to end, which is earlier than its end if the thread then waited for a processor.
+    pub fn wait(&mut self, deadline: Instant, is_immediate: bool, ready_tokens: &mut Vec<usize>) -> Instant {
         let now = Instant::now();
         let tick_delay = self.wakeups.get_refill_delay(1.0, now).min(deadline.saturating_duration_since(now));
         if !is_immediate && !tick_delay.is_zero() {
             wait_until_readable(self.waker.0.event.as_fd(), tick_delay);
         }
+        let mut due_at = now + tick_delay;
         let is_woken = self.poll_ready(ready_tokens);
         if !is_woken && ready_tokens.is_empty() {
             let timeout = deadline.saturating_duration_since(Instant::now());
@@ -105,13 +108,16 @@ impl Poller {
                 && !self.waker.0.is_wake_requested.load(SeqCst)
                 && wait_until_readable(self.epoll.0.as_fd(), timeout);
             self.waker.0.is_blocked.store(false, SeqCst);
+            due_at = due_at.max(deadline);
             if has_input {
                 self.poll_ready(ready_tokens);
             }
         }
         self.waker.0.is_wake_requested.swap(false, SeqCst);
-        let wakeup_tokens = self.wakeups.get_tokens(Instant::now());
+        let now = Instant::now();
+        let wakeup_tokens = self.wakeups.get_tokens(now);
         self.wakeups.charge_tokens(wakeup_tokens.min(1.0));
+        due_at.min(now)
     }
 
     /// Replaces `ready_tokens` by the readable sockets, without blocking. Returns whether a waker fired.

@@ -1,7 +1,7 @@
 //! Divides the uplink among the queued streams of all members.
 //!
-//! Invariant: channels are served in priority order, and within a channel members get equal byte quanta in
-//! round-robin order. Streams split at any byte, so this equals deficit round robin with no deficit left over.
+//! Invariant: channels are served in priority order, and within a channel members get equal bytes (start-time fair
+//! queueing). A member that had nothing queued is served first, so it does not wait for those that request without end.
 //!
 //! Queueing in the local uplink delays every link, so the median delay over the links drives one more [`Pacer`].
 //! A hostile minority cannot move a median.
@@ -16,14 +16,15 @@ use crate::{
     pacing::{MIN_ROUND, Pacer, Round},
     peer::Peer,
     stream::{self, STREAM_CHANNELS, STREAM_COUNT},
+    sync_budget::SyncBudget,
     token_bucket::TokenBucket,
 };
 
 const QUANTUM_BYTES: usize = 32 * 1024;
 /// Smaller grants would produce partly filled packets.
 const MIN_GRANT_BYTES: f64 = 2048.0;
-const BUDGET_BURST: Duration = Duration::from_millis(20);
-const MIN_BURST_BYTES: f64 = 64.0 * 1024.0;
+pub(crate) const BUDGET_BURST: Duration = Duration::from_millis(20);
+pub(crate) const MIN_BURST_BYTES: f64 = 64.0 * 1024.0;
 const MIN_UPLINK_BYTES_PER_S: f64 = 2_000_000.0;
 /// With fewer links, their own pacers suffice and a median is not robust.
 const MIN_LINKS_FOR_MEDIAN: usize = 3;
@@ -35,9 +36,9 @@ pub(crate) fn create_budget(bytes_per_s: u64, now: Instant) -> TokenBucket {
 pub(crate) struct Scheduler {
     pacer: Pacer,
     round_start: Instant,
-    sync_budget: TokenBucket,
-    /// For each stream, the peer index that is served first.
-    cursors: [usize; STREAM_COUNT],
+    pub sync_budget: SyncBudget,
+    /// For each stream, the virtual time at which its last grant started.
+    virtual_bytes: [u64; STREAM_COUNT],
     backlogged_indexes: Vec<usize>,
     round_robin_indexes: Vec<usize>,
 }
@@ -47,8 +48,8 @@ impl Scheduler {
         Self {
             pacer: Pacer::new(MIN_UPLINK_BYTES_PER_S, limits.uplink_bytes_per_s, limits, now),
             round_start: now,
-            sync_budget: create_budget(limits.sync_bytes_per_s, now),
-            cursors: [0; STREAM_COUNT],
+            sync_budget: SyncBudget::new(limits, now),
+            virtual_bytes: [0; STREAM_COUNT],
             backlogged_indexes: Vec::new(),
             round_robin_indexes: Vec::new(),
         }
@@ -74,7 +75,7 @@ impl Scheduler {
                 self.pacer.get_available_bytes(is_urgent, now).min(uplink_bytes - reserved_bytes);
             let uses_sync_budget = matches!(channel, Channel::Repair | Channel::Sync);
             if uses_sync_budget {
-                budget_bytes = budget_bytes.min(self.sync_budget.get_tokens(now));
+                budget_bytes = budget_bytes.min(self.sync_budget.get_available_bytes(now));
             }
             // Members can request repairs without end, so repair leaves a quarter to the channels below it.
             let has_lower_priority_data = |index: &usize| {
@@ -93,7 +94,7 @@ impl Scheduler {
             uplink_bytes -= size_bytes as f64;
             self.pacer.charge_bytes(size_bytes, is_urgent, now);
             if uses_sync_budget {
-                self.sync_budget.charge_tokens(size_bytes as f64);
+                self.sync_budget.charge_bytes(size_bytes);
             }
         }
         self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
@@ -108,14 +109,15 @@ impl Scheduler {
         now: Instant,
     ) -> usize {
         let channel = STREAM_CHANNELS[stream_index];
-        let cursor = &mut self.cursors[stream_index];
+        let virtual_bytes = &mut self.virtual_bytes[stream_index];
         let indexes = &mut self.round_robin_indexes;
         indexes.clear();
         indexes.extend(
             self.backlogged_indexes.iter().filter(|index| get_queued_bytes(&peers[**index], channel) > 0),
         );
-        let first_position = indexes.partition_point(|index| index < cursor);
-        indexes.rotate_left(first_position);
+        indexes.sort_unstable_by_key(|index| {
+            peers[*index].link.as_ref().map(|link| link.served_bytes[stream_index])
+        });
         let mut total_bytes = 0;
         while !indexes.is_empty() {
             indexes.retain(|index| {
@@ -127,7 +129,9 @@ impl Scheduler {
                 let size_bytes = link.write_stream(stream_index, quantum_bytes, account, limits, now);
                 total_bytes += size_bytes;
                 if size_bytes > 0 {
-                    *cursor = index + 1;
+                    let served_bytes = &mut link.served_bytes[stream_index];
+                    *virtual_bytes = (*virtual_bytes).max(*served_bytes);
+                    *served_bytes = *virtual_bytes + size_bytes as u64;
                 }
                 size_bytes >= quantum_bytes
             });

@@ -57,6 +57,8 @@ pub struct Transport {
     resume_listening_at: Option<Instant>,
     next_link_check_at: Instant,
     next_flush_at: Instant,
+    /// When the current iteration of the event loop was due to start.
+    iteration_due_at: Instant,
     last_pass_bytes: usize,
     /// Since when every read pass has ended at its limit.
     backlog_since: Option<Instant>,
@@ -95,6 +97,7 @@ impl Transport {
             resume_listening_at: None,
             next_link_check_at: now,
             next_flush_at: now,
+            iteration_due_at: now,
             last_pass_bytes: 0,
             backlog_since: None,
             ready_tokens: Vec::new(),
@@ -219,7 +222,10 @@ impl Transport {
         }
         let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
         let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
-        self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
+        let now = Instant::now();
+        self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, now);
+        self.iteration_due_at =
+            self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
         let mut now = Instant::now();
         self.resume_reading(now);
         self.last_pass_bytes = 0;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stockade_consensus::BlockId;
-use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId, encode};
+use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId};
 
 use super::Replica;
 use crate::{
@@ -23,7 +23,7 @@ const REQUEST_CHARGE_BYTES: u64 = 2_000;
 fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) -> Option<Bytes> {
     let (mut body, mut count) = (vec![0; 4], 0u32);
     for element in elements {
-        body.extend(encode(&element));
+        element.serialize(&mut body).expect("writing to a Vec does not fail");
         count += 1;
         if body.len() >= MAX_RESPONSE_BYTES {
             break;

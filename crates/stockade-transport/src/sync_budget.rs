@@ -1,0 +1,101 @@
+//! The budget of the `Repair` and `Sync` channels, which shrinks while this host is short of CPU.
+//!
+//! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
+//! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
+//! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
+//! the lowest round trip and a quorum waits for the highest. Measurements: `journal/floods.md`.
+
+use std::time::{Duration, Instant};
+
+use crate::{
+    Limits,
+    scheduler::{BUDGET_BURST, MIN_BURST_BYTES, create_budget},
+    token_bucket::TokenBucket,
+};
+
+/// Ten holders at this rate still exceed a tenfold burst of a group's load.
+const MIN_BYTES_PER_S: f64 = 3_000_000.0;
+const MIN_RATE_DIVISOR: f64 = 10.0;
+/// The time in which the rate would grow from zero to the configured one.
+const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+
+pub(crate) struct SyncBudget {
+    bucket: TokenBucket,
+    bytes_per_s: f64,
+    max_bytes_per_s: f64,
+    max_loop_delay: Duration,
+    adjusted_at: Instant,
+    /// Bytes sent since `adjusted_at`.
+    sent_bytes: usize,
+}
+
+impl SyncBudget {
+    pub fn new(limits: &Limits, now: Instant) -> Self {
+        let bytes_per_s = limits.sync_bytes_per_s as f64;
+        Self {
+            bucket: create_budget(limits.sync_bytes_per_s, now),
+            bytes_per_s,
+            max_bytes_per_s: bytes_per_s,
+            max_loop_delay: limits.max_queue_delay * 2 / 5,
+            adjusted_at: now,
+            sent_bytes: 0,
+        }
+    }
+
+    pub fn get_available_bytes(&mut self, now: Instant) -> f64 {
+        self.bucket.get_tokens(now)
+    }
+
+    pub fn charge_bytes(&mut self, size_bytes: usize) {
+        self.bucket.charge_tokens(size_bytes as f64);
+        self.sent_bytes += size_bytes;
+    }
+
+    /// Halves the rate after a slow iteration of the event loop that sent responses, and raises it otherwise.
+    ///
+    /// `loop_delay` is the time from when the iteration was due until it ended.
+    pub fn record_iteration(&mut self, loop_delay: Duration, now: Instant) {
+        let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted_at, now));
+        let min_bytes_per_s = MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR);
+        let bytes_per_s = if std::mem::take(&mut self.sent_bytes) > 0 && loop_delay > self.max_loop_delay {
+            (self.bytes_per_s / 2.0).max(min_bytes_per_s)
+        } else {
+            self.bytes_per_s + self.max_bytes_per_s * elapsed.div_duration_f64(RECOVERY_DURATION)
+        };
+        self.bytes_per_s = bytes_per_s.min(self.max_bytes_per_s);
+        self.bucket.set_rate(self.bytes_per_s, BUDGET_BURST, MIN_BURST_BYTES);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Sends all that the budget allows for one second of iterations, and returns the megabytes.
+    fn send_for_one_second(budget: &mut SyncBudget, now: &mut Instant, loop_delay_ms: u64) -> usize {
+        let sizes_bytes = (0..200).map(|_| {
+            *now += Duration::from_millis(5);
+            let size_bytes = budget.get_available_bytes(*now) as usize;
+            budget.charge_bytes(size_bytes);
+            budget.record_iteration(Duration::from_millis(loop_delay_ms), *now);
+            size_bytes
+        });
+        sizes_bytes.sum::<usize>() / 1_000_000
+    }
+
+    #[test]
+    fn slow_iterations_lower_the_rate_to_its_minimum_until_they_end() {
+        let mut now = Instant::now();
+        let mut budget = SyncBudget::new(&Limits::default(), now);
+        let megabytes = [1, 5, 1, 1, 1].map(|delay_ms| send_for_one_second(&mut budget, &mut now, delay_ms));
+        assert_eq!(megabytes, [30, 3, 10, 25, 30]);
+    }
+
+    #[test]
+    fn slow_iterations_that_sent_no_response_keep_the_rate() {
+        let mut now = Instant::now();
+        let mut budget = SyncBudget::new(&Limits::default(), now);
+        (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), now));
+        assert_eq!(send_for_one_second(&mut budget, &mut now, 1), 30);
+    }
+}
