@@ -13,9 +13,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
-use stockade_types::{Digest, Parameters, PublicKey, ReplicaId};
+use stockade_types::{Digest, MAX_MEMBERS, Parameters, PublicKey, ReplicaId};
 
 use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
+
+/// Divided among the links by default, within one to two times the transport's own default for each.
+const GROUP_WINDOW_BYTES: usize = 12 << 20;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = 512 << 20;
@@ -202,7 +205,7 @@ impl NodeConfig {
         self.api.validate()?;
         self.service.validate()?;
         self.snapshots.validate()?;
-        Ok(self.to_transport_limits(&Parameters::default()).validate()?)
+        Ok(self.to_transport_limits(&Parameters::default(), MAX_MEMBERS).validate()?)
     }
 
     /// Lifts the memory and bandwidth caps far enough that only the hardware limits a saturation run.
@@ -230,8 +233,11 @@ impl NodeConfig {
         }
     }
 
-    pub fn to_transport_limits(&self, parameters: &Parameters) -> Limits {
+    pub fn to_transport_limits(&self, parameters: &Parameters, member_count: usize) -> Limits {
         let (overrides, default) = (&self.transport, Limits::default());
+        // A state sync moves one window per holder and round trip, so a small group needs larger windows.
+        let window_bytes = (GROUP_WINDOW_BYTES / member_count.saturating_sub(1).max(1))
+            .clamp(default.window_bytes, 2 * default.window_bytes);
         Limits {
             peer_bytes_per_s: self.peer_bytes_per_s,
             uplink_bytes_per_s: self.uplink_bytes_per_s,
@@ -245,7 +251,7 @@ impl NodeConfig {
                 .unwrap_or(default.throttled_packets_per_s),
             sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
             queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
-            window_bytes: overrides.window_bytes.unwrap_or(default.window_bytes),
+            window_bytes: overrides.window_bytes.unwrap_or(window_bytes),
             socket_buffer_bytes: overrides.socket_buffer_bytes.unwrap_or(default.socket_buffer_bytes),
             max_udp_payload_bytes: overrides.max_udp_payload_bytes.unwrap_or(default.max_udp_payload_bytes),
             tick: overrides.tick_us.map_or(default.tick, Duration::from_micros),
@@ -286,6 +292,18 @@ mod tests {
             NodeConfig::from_toml(&text).unwrap().resolve_paths(Path::new("/etc/replica/config.toml"));
         assert_eq!(config.key_file, Path::new("/etc/replica/replica.key"));
         assert_eq!(config.data_directory, Path::new("/srv/data"));
+    }
+
+    #[test]
+    fn windows_of_the_correct_members_carry_the_sync_rate_at_a_round_trip_of_100_ms() {
+        let config = NodeConfig::from_toml(&create_text()).unwrap();
+        for member_count in 5..=MAX_MEMBERS {
+            let limits = config.to_transport_limits(&Parameters::default(), member_count);
+            let holder_count = member_count - 1 - (member_count - 1) / 3;
+            // A stream gets three quarters of the window, and uses about four fifths of that.
+            let bytes_per_s = 10 * holder_count * limits.window_bytes * 3 / 5;
+            assert!(bytes_per_s as u64 >= limits.sync_bytes_per_s, "member_count is {member_count}");
+        }
     }
 
     #[test]

@@ -36,7 +36,7 @@ impl MemoryBudget {
     pub fn from_config(config: &NodeConfig, membership: &Membership) -> Self {
         let Thresholds { member_count, max_faulty, .. } = membership.thresholds;
         let parameters = &membership.epoch.parameters;
-        let limits = config.to_transport_limits(parameters);
+        let limits = config.to_transport_limits(parameters, member_count);
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
         let send_bytes = max_faulty * MemoryBound::from_limits(&limits).send_bytes_per_peer;
         let queue_bytes = MAX_QUEUED_SUBMISSION_BYTES + MAX_QUEUED_EVENT_BYTES + BACK_PRESSURE_BYTES;

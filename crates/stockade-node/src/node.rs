@@ -117,7 +117,8 @@ pub fn run_wrapped_service<P: Protocol>(
 
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
-    let limits = config.to_transport_limits(&epochs.get_newest().epoch.parameters);
+    let newest_epoch = &epochs.get_newest().epoch;
+    let limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
     let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
