@@ -1,0 +1,50 @@
+"""Times the client's calls against a running group with at least 10,000 messages: `python benchmark.py GROUP_FILE`."""
+
+import random
+import statistics
+import sys
+import time
+from collections.abc import Callable
+from itertools import islice
+
+from stockade_client import Client
+
+DURATION_S = 0.7
+HISTORY_LENGTH = 10_000
+
+
+def time_calls(name: str, message_count: int, call: Callable[[], object]) -> None:
+    """Repeat `call`, which handles `message_count` messages, and print its median latency and its CPU time."""
+    latencies_s: list[float] = []
+    started_cpu_s = time.process_time()
+    while sum(latencies_s) < DURATION_S:
+        called_at = time.perf_counter()
+        call()
+        latencies_s.append(time.perf_counter() - called_at)
+    total_count = message_count * len(latencies_s)
+    rate, cpu_us = total_count / sum(latencies_s), 1e6 * (time.process_time() - started_cpu_s) / total_count
+    p50_ms = 1000 * statistics.median(latencies_s)
+    print(f"{name:<28} {rate:>9.0f} messages/s  p50 {p50_ms:>8.2f} ms  CPU {cpu_us:>8.1f} us/message")
+
+
+def replay_history(client: Client) -> None:
+    with client.subscribe(0) as subscription:
+        list(islice(subscription, HISTORY_LENGTH))
+
+
+def run_benchmark(client: Client) -> None:
+    small_payload, large_payload = random.randbytes(512), random.randbytes(2 << 20)
+    saved_message = client.create_message(small_payload)
+    client.submit_message(saved_message)
+    time_calls("lookup", 1, lambda: client.lookup_message(saved_message))
+    time_calls("read of 1", 1, lambda: client.read_messages(random.randrange(HISTORY_LENGTH), 1))
+    time_calls("read of 1000", 1000, lambda: client.read_messages(random.randrange(HISTORY_LENGTH - 1000), 1000))
+    time_calls("replay", HISTORY_LENGTH, lambda: replay_history(client))
+    time_calls("submit of 512 B", 1, lambda: client.submit_message(small_payload))
+    time_calls("submit of 50000 x 512 B", 50_000, lambda: client.submit_messages([small_payload] * 50_000))
+    time_calls("submit of 2 MiB", 1, lambda: client.submit_message(large_payload))
+
+
+if __name__ == "__main__":
+    with Client(sys.argv[1]) as benchmark_client:
+        run_benchmark(benchmark_client)
