@@ -77,7 +77,7 @@ impl Message {
         Ok(UnhashedMessage::split_from(buffer)?.into_message(group_id))
     }
 
-    /// Computes the ids of many messages together, which is up to three times as fast as one by one.
+    /// Computes the ids of many messages together, which is nearly twice as fast as one by one.
     pub fn from_unhashed(group_id: Digest, messages: Vec<UnhashedMessage>) -> Vec<Self> {
         let inputs: Vec<_> = messages.iter().map(|message| [&message.encoding[..], &[]]).collect();
         let ids = hash_inputs(ID_DOMAIN, &group_id.0, &inputs);
