@@ -46,6 +46,7 @@
 
 mod cadence;
 mod erasure;
+mod forwarding_budget;
 mod group_clock;
 mod history;
 mod outbox;

@@ -15,10 +15,10 @@ const SIGNATURE_CHECK_BURST: u64 = 400;
 /// Charged bytes of pushed batches that are decoded and then not stored.
 const DISCARDED_BYTES_PER_S: u64 = 1_000_000;
 const DISCARDED_BURST_BYTES: u64 = 4_000_000;
-/// Bytes of responses with unordered or recent batches.
+/// Bytes of responses with unordered or recent batches, and of lanes that are relayed under a standing request.
 const REPAIR_BYTES_PER_S: u64 = 1_000_000;
 const REPAIR_BURST_BYTES: u64 = 4_000_000;
-/// Bytes of other members' lanes that are relayed under a standing request.
+/// Bytes of proposals that are relayed under a standing request.
 const RELAY_BYTES_PER_S: u64 = 200_000;
 /// A peer that has sent no status for this long does not count as responsive.
 const RESPONSIVE_TIMEOUT: Duration = Duration::from_millis(400);

@@ -62,6 +62,8 @@ pub struct Position {
     pub lacks_spare_votes: bool,
     /// The members whose lanes recently delayed the sender's votes.
     pub late_lanes: MemberSet,
+    /// The members whose main lane keeps delaying the sender's votes.
+    pub obstructing_lanes: MemberSet,
 }
 
 /// The cumulative state that a replica sends to each peer in datagrams.

@@ -80,7 +80,7 @@ impl Replica {
             && self.get_leader() == self.id
             && lane.get_owner() != self.id
             && !(batch.charge_bytes > PAIR_BYTES_PER_S && self.is_dispersed_lane(lane))
-            && !self.lane_watch.is_certified_lane(now, lane)
+            && self.lane_watch.get_proposable_sequence(now, lane) >= batch.header.sequence
         {
             self.backup_push.arrivals.push_back((now, lane, batch.header.sequence));
         }

@@ -9,7 +9,10 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use stockade_consensus::select_largest;
 use stockade_gossip::TokenBucket;
-use stockade_types::{Batch, Channel, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet, encode};
+use stockade_types::{
+    Batch, Channel, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_PROTECTED_FRAME_BYTES, MemberSet, ReplicaId,
+    encode,
+};
 
 use super::Replica;
 use crate::{
@@ -27,6 +30,9 @@ const DISPERSED_UPLINK_DIVISOR: u64 = 4;
 const FAILURE_BACKOFF: Duration = Duration::from_secs(10);
 /// A bulk run waits this long for the last members' credit, since those that it leaves out have to fetch.
 const CREDIT_GRACE: Duration = Duration::from_millis(50);
+/// Busy main lanes get parity while the group orders less than this, and less than this fraction of the uplink.
+const MAX_PARITY_BYTES_PER_S: u64 = 6_000_000;
+const PARITY_UPLINK_DIVISOR: u64 = 8;
 const RATE_SAMPLES_PER_S: u64 = 5;
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(1_000 / RATE_SAMPLES_PER_S);
 /// The samples over which each lane averages the group's traffic. Large messages come in clusters.
@@ -92,6 +98,19 @@ impl Replica {
         } else {
             charge_bytes
         }
+    }
+
+    /// Returns whether the group's load is so low that loss does not mean congestion, even if one lane is busy.
+    pub(super) fn is_group_load_light(&self) -> bool {
+        self.dispersal.group_bytes_per_s[0]
+            <= MAX_PARITY_BYTES_PER_S.min(self.config.uplink_bytes_per_s / PARITY_UPLINK_DIVISOR)
+    }
+
+    /// Returns whether the uplink has room for the own main lane's pushes as datagrams, which are not paced.
+    pub(super) fn is_parity_affordable(&self) -> bool {
+        self.is_group_load_light()
+            && (self.now.instant >= self.dispersal.hot_until
+                || self.is_dispersal_preferred(LaneId::main_of(self.id), 0))
     }
 
     fn get_transmission_time(&self, size_bytes: u64) -> Duration {
@@ -173,9 +192,22 @@ impl Replica {
         let channel = if lane.is_bulk() { Channel::Bulk } else { Channel::Batch };
         for (relay, bytes) in relays.iter().zip(shards) {
             let shard = Shard { lane, end_offset: last.offset, manifest: Some(manifest.clone()), bytes };
-            self.send_frame(relay, channel, Frame::Shard(shard).encode());
+            let frame = Frame::Shard(shard).encode();
+            // A member that lacks the manifest can restore nothing, so it gets the stream's copy as well.
+            if self.needs_shard_parity(lane, relay, &frame) {
+                self.send_frame(relay, Channel::Protected, frame.clone());
+            }
+            self.send_frame(relay, channel, frame);
         }
         Some(())
+    }
+
+    /// Returns whether a shard is sent as protected datagrams. On a stream, a loss also delays the following runs.
+    pub(super) fn needs_shard_parity(&self, lane: LaneId, receiver: ReplicaId, frame: &[u8]) -> bool {
+        !lane.is_bulk()
+            && frame.len() <= MAX_PROTECTED_FRAME_BYTES
+            && self.get_peer(receiver).needs_redundancy(self.now.instant)
+            && self.is_group_load_light()
     }
 
     /// Returns the responsive members whose standing request for `lane` covers `offset`.

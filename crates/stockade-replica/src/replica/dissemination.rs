@@ -87,13 +87,14 @@ impl Replica {
         }
         self.push_due_at = Instant(u64::MAX);
         let (leader_round_trip, interval) = (self.get_leader_round_trip(), self.get_block_interval());
+        let is_parity_affordable = self.is_parity_affordable();
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
         // The leader is served first, because its copy is on the critical path.
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
-            let needs_parity = is_light && peer.needs_redundancy(now);
+            let needs_parity = (is_light || is_parity_affordable) && peer.needs_redundancy(now);
             // A voter needs a batch only when the proposal reaches it, so the batch can share a packet with a vote.
             let detour = leader_round_trip + Duration::from_millis(peer.position.leader_round_trip_ms.into());
             let slack = (detour.saturating_sub(peer.round_trip) / 2).saturating_sub(SHARED_PACKET_MARGIN);
@@ -126,7 +127,10 @@ impl Replica {
                             batch.header.sequence <= published_sequence
                         } else {
                             !self.lane_watch.forgers.contains(owner)
-                                && peer.relay_budget.try_consume(now, batch.charge_bytes + RELAY_CHARGE_BYTES)
+                                && peer.repair_budget.get_available(now) > RESERVED_REPAIR_BYTES
+                                && peer
+                                    .repair_budget
+                                    .try_consume(now, batch.charge_bytes + RELAY_CHARGE_BYTES)
                         };
                     if !is_allowed {
                         break;
@@ -207,9 +211,6 @@ impl Replica {
         }
         self.complaints.supplies[peer.to_index()].direct_count +=
             u64::from(header.lane == LaneId::main_of(peer));
-        if peer == header.lane.get_owner() {
-            self.handle_direct_batch(header);
-        }
         let is_from_leader = is_backup && peer == self.get_leader();
         if is_from_leader {
             self.make_adverts_prompt();
@@ -225,9 +226,14 @@ impl Replica {
         is_from_leader: bool,
     ) -> Verdict {
         let header = Batch::decode_header(&encoding).map_err(|_| Reason::MalformedFrame)?;
-        let (lane, owner) = (self.get_lane(header.lane), header.lane.get_owner());
+        let owner = header.lane.get_owner();
+        let is_current = self.lane_watch.incarnations[owner.to_index()] == Some(header.incarnation);
+        if peer == owner && is_current {
+            self.handle_direct_batch(header);
+        }
+        let lane = self.get_lane(header.lane);
         if header.sequence <= lane.get_final_tip().sequence
-            || self.lane_watch.incarnations[owner.to_index()] != Some(header.incarnation)
+            || !is_current
             || lane.get_batches_at(header.sequence).any(|stored| stored.encoding == encoding)
         {
             return Ok(());
@@ -326,6 +332,7 @@ impl Replica {
             return false;
         }
         self.record_batch_statement(&batch);
+        self.update_optimistic_sequence(lane);
         self.delay_nearby_batch(&batch);
         self.record_batch_arrival(&batch);
         self.durability.unsynced_lanes.insert(lane);
@@ -335,3 +342,5 @@ impl Replica {
 
 /// Added to the charge of each relayed batch, for its signature check and its packet.
 const RELAY_CHARGE_BYTES: u64 = 512;
+/// The part of a peer's repair quota that relayed batches leave to its requests.
+const RESERVED_REPAIR_BYTES: u64 = 3_000_000;

@@ -245,9 +245,9 @@ impl Replica {
                 named_lanes.push(lane);
             }
         }
-        for (lane, target) in self.lane_watch.get_fetch_targets(now) {
+        for (lane, target, urgency) in self.lane_watch.get_fetch_targets(now) {
             if lane.is_bulk() || !named_lanes.contains(&lane) {
-                let urgency = if named_lanes.contains(&lane) { Urgency::Blocking } else { Urgency::Early };
+                let urgency = if named_lanes.contains(&lane) { Urgency::Blocking } else { urgency };
                 self.collect_sequence_needs(lane, target, urgency, needs);
             }
         }
@@ -260,7 +260,7 @@ impl Replica {
     fn collect_sequence_needs(&self, lane: LaneId, target: u64, urgency: Urgency, needs: &mut Vec<Need>) {
         let (range_length, batch_bytes) =
             if lane.is_bulk() { (FRAGMENTS_PER_REQUEST, MAX_BATCH_BODY_BYTES as u64) } else { (16, 4_000) };
-        let (stored, holders) = (self.get_lane(lane), self.get_lane_holders(lane, target));
+        let stored = self.get_lane(lane);
         // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
         let lowest = (stored.get_head().sequence + 1).min(target);
         // Likewise, a stored batch that directly follows the chain without extending it is on a fork.
@@ -270,6 +270,8 @@ impl Replica {
             let range =
                 (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);
             if let (Some(first), Some(last)) = (range.clone().find(is_absent), range.rev().find(is_absent)) {
+                // Only whole messages are advertised, so every holder of a fragment advertises the target.
+                let holders = self.get_lane_holders(lane, if lane.is_bulk() { target } else { last });
                 let spec = self.create_spec(holders, urgency, (last - first + 1) * batch_bytes);
                 needs.push((
                     Artifact::Batches { lane, first, last, digest: None },

@@ -1,7 +1,7 @@
 //! The relay's part of dispersal: forwards the own shard of a run, and restores the run from the others' shards.
 //!
 //! Invariant: each offset of a lane is forwarded at most once, within the credit granted to its owner, and is charged
-//! to the owner's relay budget. A shard that contradicts the manifest is blamed on nobody, since either the owner or
+//! to the owner's forwarding budget. A shard that contradicts the manifest is blamed on nobody, since either the owner or
 //! the relay may have lied. Restored batches are what the owner's link committed to, and count as its pushes.
 //! Memory: a lane's incomplete runs count toward its window; [`MAX_EARLY_BYTES`] per relay.
 
@@ -12,12 +12,12 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_gossip::TokenBucket;
 use stockade_types::{Batch, Channel, Instant, LaneId, MemberSet, Reason, ReplicaId};
 
 use super::{Replica, ingress::Verdict};
 use crate::{
     erasure::{MAX_RUN_BYTES, Manifest, get_data_shard_count},
+    forwarding_budget::ForwardingBudget,
     wire::{Frame, Shard},
 };
 
@@ -26,32 +26,7 @@ const RUN_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds one relay's shards that overtook their manifest, each with [`EARLY_SHARD_CHARGE_BYTES`] added.
 const MAX_EARLY_BYTES: usize = 384 << 10;
 const EARLY_SHARD_CHARGE_BYTES: usize = 4 << 10;
-/// Runs per second of all owners together, and of each owner beyond that. A run costs a frame per member.
-const SHARED_RUNS_PER_S: u64 = 200;
-const GUARANTEED_RUNS_PER_S: u64 = 3;
-/// Covers the shards of two of the largest messages.
-const BURST_BYTES: u64 = 8 << 20;
-
-#[derive(Debug)]
-struct RelayBudget {
-    bytes: TokenBucket,
-    runs: TokenBucket,
-}
-
-impl RelayBudget {
-    fn new(bytes_per_s: u64, runs_per_s: u64) -> Self {
-        Self {
-            bytes: TokenBucket::new(bytes_per_s, BURST_BYTES.max(bytes_per_s.saturating_mul(2))),
-            runs: TokenBucket::new(runs_per_s, (runs_per_s / 2).max(10)),
-        }
-    }
-
-    fn try_consume(&mut self, now: Instant, size_bytes: u64) -> bool {
-        self.runs.get_available(now) > 0
-            && self.bytes.try_consume(now, size_bytes)
-            && self.runs.try_consume(now, 1)
-    }
-}
+const MAX_REORDERED_RUNS: usize = 8;
 
 #[derive(Debug)]
 struct Run {
@@ -62,18 +37,38 @@ struct Run {
     shards: Vec<(usize, Bytes)>,
 }
 
+/// The offsets of one lane that were forwarded, each qualified by its incarnation. Datagrams may reorder runs.
+#[derive(Debug, Default)]
+struct ForwardedRuns {
+    /// Nothing below this offset is forwarded.
+    floor: (u64, u64),
+    /// The start and the end of the last [`MAX_REORDERED_RUNS`] runs.
+    ranges: VecDeque<[(u64, u64); 2]>,
+    forwarded_at: Option<Instant>,
+}
+
+impl ForwardedRuns {
+    fn is_new_range(&self, [start, end]: [(u64, u64); 2]) -> bool {
+        start >= self.floor && self.ranges.iter().all(|range| range[1] <= start || end <= range[0])
+    }
+
+    fn insert_range(&mut self, now: Instant, range: [(u64, u64); 2]) {
+        if self.ranges.len() >= MAX_REORDERED_RUNS {
+            self.floor = self.ranges.pop_front().map_or(self.floor, |oldest| oldest[1].max(self.floor));
+        }
+        self.ranges.push_back(range);
+        self.forwarded_at = Some(now);
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Reassembly {
     /// By lane and end offset.
     runs: BTreeMap<(LaneId, u64), Run>,
-    /// Per lane: the incarnation and end offset of the newest manifest, and when it arrived.
-    newest_runs: BTreeMap<LaneId, ((u64, u64), Instant)>,
+    forwarded_runs: BTreeMap<LaneId, ForwardedRuns>,
     /// By relay, oldest first.
     early_shards: BTreeMap<ReplicaId, VecDeque<(Instant, Shard)>>,
-    /// Half of the uplink, for any owner.
-    shared_budget: Option<RelayBudget>,
-    /// A quarter of the uplink in equal parts, which other owners cannot spend.
-    guaranteed_budgets: BTreeMap<ReplicaId, RelayBudget>,
+    budget: Option<ForwardingBudget>,
 }
 
 impl Replica {
@@ -82,7 +77,8 @@ impl Replica {
         if lane.get_owner() == self.id {
             return self.is_dispersal_preferred(lane, 0);
         }
-        self.reassembly.newest_runs.get(&lane).is_some_and(|newest| self.now.instant - newest.1 < RUN_TIMEOUT)
+        let forwarded_at = self.reassembly.forwarded_runs.get(&lane).and_then(|runs| runs.forwarded_at);
+        forwarded_at.is_some_and(|forwarded_at| self.now.instant - forwarded_at < RUN_TIMEOUT)
     }
 
     pub(super) fn handle_shard(&mut self, peer: ReplicaId, mut shard: Shard) -> Verdict {
@@ -117,16 +113,26 @@ impl Replica {
             return Err(Reason::MalformedFrame);
         }
         let index = manifest.verify_shard(self.id, &shard.bytes).ok_or(Reason::WrongDigest)?;
-        let newest = self.reassembly.newest_runs.get(&lane).map_or((0, 0), |newest| newest.0);
+        let range = [manifest.start_offset, end_offset].map(|offset| (manifest.incarnation, offset));
         // A restarted owner may repeat a run, and its view of the members may be an epoch apart.
         if self.lane_watch.incarnations[owner.to_index()] != Some(manifest.incarnation)
-            || (manifest.incarnation, manifest.start_offset) < newest
+            || self.reassembly.forwarded_runs.get(&lane).is_some_and(|runs| !runs.is_new_range(range))
             || end_offset <= self.get_lane(lane).get_final_tip().offset
-            || !self.charge_relay_budget(owner, (shard.bytes.len() * manifest.relays.len()) as u64)
+            || self.get_peer(owner).is_hostile
+            || !self.get_forwarding_budget().try_charge_run(
+                now,
+                owner,
+                (shard.bytes.len() * manifest.relays.len()) as u64,
+            )
         {
             return Ok(());
         }
-        self.reassembly.newest_runs.insert(lane, ((manifest.incarnation, end_offset), now));
+        self.reassembly.forwarded_runs.entry(lane).or_default().insert_range(now, range);
+        let runs = self.reassembly.runs.range((lane, 0)..=(lane, u64::MAX));
+        let incomplete_bytes = runs.map(|(_, run)| u64::from(run.manifest.run_bytes)).sum::<u64>();
+        // Datagrams are not paced and delay votes, so runs that restore nothing must not get many.
+        let may_use_datagrams =
+            incomplete_bytes + u64::from(manifest.run_bytes) <= self.get_optimistic_window(lane);
         // The leader gets a main lane directly.
         let skipped = if lane.is_bulk() { owner } else { self.get_leader() };
         let requesters = self.select_members(|peer| {
@@ -135,12 +141,15 @@ impl Replica {
         });
         let frame = Frame::Shard(shard.clone()).encode();
         for receiver in (manifest.relays & requesters).without(owner).without(skipped).iter() {
-            self.send_frame(receiver, Channel::Bulk, frame.clone());
+            let has_parity = may_use_datagrams && self.needs_shard_parity(lane, receiver, &frame);
+            self.send_frame(
+                receiver,
+                if has_parity { Channel::Protected } else { Channel::Bulk },
+                frame.clone(),
+            );
         }
 
-        let runs = self.reassembly.runs.range((lane, 0)..=(lane, u64::MAX));
-        let used_bytes = runs.map(|(_, run)| u64::from(run.manifest.run_bytes)).sum::<u64>()
-            + self.get_lane(lane).get_stored_bytes();
+        let used_bytes = incomplete_bytes + self.get_lane(lane).get_stored_bytes();
         if used_bytes > self.membership.epoch.parameters.get_window_bytes(lane) + MAX_RUN_BYTES {
             return Ok(());
         }
@@ -159,16 +168,10 @@ impl Replica {
         Ok(())
     }
 
-    fn charge_relay_budget(&mut self, owner: ReplicaId, size_bytes: u64) -> bool {
-        let (now, uplink_bytes_per_s) = (self.now.instant, self.config.uplink_bytes_per_s);
-        let guaranteed_bytes_per_s = uplink_bytes_per_s / 4 / self.membership.thresholds.member_count as u64;
-        let is_hostile = self.get_peer(owner).is_hostile;
-        let Reassembly { shared_budget, guaranteed_budgets, .. } = &mut self.reassembly;
-        let shared =
-            shared_budget.get_or_insert_with(|| RelayBudget::new(uplink_bytes_per_s / 2, SHARED_RUNS_PER_S));
-        let guaranteed = (guaranteed_budgets.entry(owner))
-            .or_insert_with(|| RelayBudget::new(guaranteed_bytes_per_s, GUARANTEED_RUNS_PER_S));
-        !is_hostile && (shared.try_consume(now, size_bytes) || guaranteed.try_consume(now, size_bytes))
+    fn get_forwarding_budget(&mut self) -> &mut ForwardingBudget {
+        let (uplink_bytes_per_s, member_count) =
+            (self.config.uplink_bytes_per_s, self.membership.thresholds.member_count);
+        self.reassembly.budget.get_or_insert_with(|| ForwardingBudget::new(uplink_bytes_per_s, member_count))
     }
 
     /// Adds a forwarded shard to its run, and stores the run's batches once enough shards have arrived.
@@ -181,7 +184,7 @@ impl Replica {
         if run.shards.len() < get_data_shard_count(run.manifest.relays.len()) {
             return;
         }
-        let batches = run.manifest.decode_batches(&run.shards);
+        let (batches, run_bytes) = (run.manifest.decode_batches(&run.shards), run.manifest.run_bytes);
         self.reassembly.runs.remove(&(lane, end_offset));
         let owner = lane.get_owner();
         let is_in_run = |encoding: &Bytes| {
@@ -197,7 +200,11 @@ impl Replica {
                     .try_for_each(|encoding| self.handle_credited_batch(owner, encoding, false))
             });
         if let Err(reason) = verdict {
-            self.blame_member(owner, reason);
+            return self.blame_member(owner, reason);
+        }
+        self.get_forwarding_budget().record_restored_run(owner, run_bytes.into());
+        if !lane.is_bulk() {
+            self.lane_watch.record_restored_run(self.now.instant, owner);
         }
     }
 

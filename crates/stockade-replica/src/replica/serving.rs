@@ -36,8 +36,8 @@ fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) ->
 impl Replica {
     pub(super) fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
         let now = self.now.instant;
-        // No vote waits for a bulk lane, which is proposed only once a quorum holds it.
-        if matches!(artifact, Artifact::Batches { lane, .. } if !lane.is_bulk())
+        // No vote waits for a lane on the certified path, which is proposed only once a quorum holds it.
+        if matches!(artifact, Artifact::Batches { lane, .. } if !self.lane_watch.is_certified_lane(now, lane))
             && !self.occasional_requests.try_consume(now, 1)
         {
             self.make_adverts_prompt();

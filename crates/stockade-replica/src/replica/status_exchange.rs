@@ -26,13 +26,14 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 77 + 13 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 93 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
 impl Replica {
     pub(super) fn get_position(&self) -> Position {
         let is_live = self.is_in_newest_epoch();
+        let report_lanes = |lanes| if self.is_recovering_from_outage() { MemberSet::EMPTY } else { lanes };
         Position {
             epoch: self.membership.epoch.number,
             view: if is_live { self.voter.get_view() } else { 0 },
@@ -48,11 +49,8 @@ impl Replica {
             leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
             noise_ms: self.timing.own_noise.as_millis().min(u8::MAX.into()) as u8,
             lacks_spare_votes: self.spare_votes.is_lacking(self.now.instant),
-            late_lanes: if self.is_recovering_from_outage() {
-                MemberSet::EMPTY
-            } else {
-                self.lane_watch.late_lanes
-            },
+            late_lanes: report_lanes(self.lane_watch.late_lanes),
+            obstructing_lanes: report_lanes(self.lane_watch.obstructing_lanes),
         }
     }
 
@@ -96,7 +94,11 @@ impl Replica {
             } else if peer.needs_repeats(now) && link.sent_versions[2] < urgent_version {
                 LOSSY_REPEAT_INTERVALS[usize::from(link.sent_versions[1] >= urgent_version)]
             } else if link.sent_versions[0] < version {
-                self.get_advert_delay()
+                // Prompt adverts cost a packet each, and help only the leader's pushes and voters that lack batches.
+                let is_waiting = peer_id == self.get_leader()
+                    || peer.is_lossy(now)
+                    || self.lane_watch.has_optimistic_lane(now, peer.position.late_lanes);
+                if is_waiting { self.get_advert_delay() } else { self.get_paced_interval() }
             } else {
                 heartbeat
             };
@@ -178,7 +180,7 @@ impl Replica {
                 .is_some_and(|incarnation| incarnation <= position.epoch)
             {
                 link.adverts.insert_advert(advert);
-                self.lane_watch.record_advert(&self.lanes[lane.to_index()], advert);
+                self.lane_watch.record_advert(peer_id, &self.lanes[lane.to_index()], advert);
             }
         }
         if serial > link.status_serial {

@@ -35,6 +35,7 @@ impl Collusion {
         let Some(status) = outgoing.get_status_mut() else { return !is_dissent(&outgoing.frame) };
         let position = &mut status.position;
         position.late_lanes = position.late_lanes - context.colluders;
+        position.obstructing_lanes = position.obstructing_lanes - context.colluders;
         if !votes || context.is_leader_hostile() {
             (position.suspected_until, position.suspicion_kind) = Default::default();
             position.next_view = position.next_view.min(position.view);

@@ -109,3 +109,40 @@ fn leader_supplies_the_batches_of_lanes_that_skip_all_voters() {
     // The first offence turns the leader's pushes on.
     assert!(outcome.seconds[2..].iter().all(|second| second.p99_ms < 340.0), "{:?}", outcome.seconds);
 }
+
+#[test]
+fn burst_that_only_the_leader_gets_delays_no_other_lane() {
+    let outcome = simulate_attack(
+        "duration_s = 2",
+        "{ name = 'partial_adverts', start_s = 0.5, votes = false, parameters = { burst_bytes = 600000, messages_per_s = 0 } }",
+    );
+    assert_eq!(count_slow_seconds(&outcome), 0, "{:?}", outcome.seconds);
+}
+
+#[test]
+fn lanes_that_delay_every_vote_a_little_take_the_certified_path() {
+    let outcome = simulate_attack(
+        "duration_s = 3",
+        "{ name = 'partial_adverts', votes = false, parameters = { delay_ms = 75, hides_adverts = true } }",
+    );
+    assert!(outcome.seconds[2].p50_ms < 250.0, "{:?}", outcome.seconds);
+}
+
+/// The other members restore each batch after two hops, so their relays are one hop too late for the three victims.
+#[test]
+fn lanes_that_obstruct_f_needed_voters_take_the_certified_path() {
+    let scenario = "replicas = 10\nduration_s = 3\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nhostile.strategies = [\
+        { name = 'hostile_dispersal', targets = 'busiest:c-1', votes = false }, \
+        { name = 'partial_adverts', targets = 'busiest:c-1', parameters = { hides_adverts = true, messages_per_s = 15, payload_bytes = 9000 } }]";
+    let outcome = simulate_run(&Scenario::from_toml(scenario, &[]).unwrap(), RunKind::Attack).unwrap();
+    assert!(outcome.missing_strategies.is_empty() && outcome.seconds[2].p99_ms < 290.0, "{outcome:?}");
+}
+
+#[test]
+fn dispersed_lane_survives_loss_and_colluders_that_spend_the_forwarding_budget() {
+    let base = "replicas = 10\nduration_s = 3\nnetwork = { rtt_ms = 100, loss_percent = 1, bandwidth_mbit_per_s = 120 }\n\
+        load = { rate_per_s = 150, entry_skew = 9, sizes = [{ bytes = 9000, weight = 1 }] }\n\
+        hostile.strategies = [{ name = 'hostile_dispersal', parameters = { mode = 'drain', runs_per_s = 100 } }]";
+    let outcome = simulate_run(&Scenario::from_toml(base, &[]).unwrap(), RunKind::Attack).unwrap();
+    assert!(outcome.p99_ms < MAX_P99_MS && outcome.max_sent_bytes_per_s < 10e6, "{outcome:?}");
+}

@@ -24,6 +24,7 @@ impl Strategy for FalseReports {
         let position = &mut status.position;
         self.status_count += 1;
         (position.late_lanes, position.quorum_round_trip_ms) = (context.targets, u16::MAX);
+        position.obstructing_lanes = context.targets;
         position.height += 1_000;
         if !context.is_leader_hostile() {
             let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);

@@ -7,6 +7,7 @@ mod equivocation;
 mod false_reports;
 mod filler;
 mod handshake_flood;
+mod hostile_dispersal;
 mod hostile_entry;
 mod invalid_signatures;
 mod partial_adverts;
@@ -76,6 +77,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("false_reports", parse_parameters::<false_reports::FalseReports>),
     ("filler", parse_parameters::<filler::Filler>),
     ("handshake_flood", parse_parameters::<handshake_flood::HandshakeFlood>),
+    ("hostile_dispersal", parse_parameters::<hostile_dispersal::HostileDispersal>),
     ("hostile_entry", parse_parameters::<hostile_entry::HostileEntry>),
     ("invalid_signatures", parse_parameters::<invalid_signatures::InvalidSignatures>),
     ("partial_adverts", parse_parameters::<partial_adverts::PartialAdverts>),

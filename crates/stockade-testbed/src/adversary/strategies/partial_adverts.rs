@@ -10,6 +10,8 @@ use stockade_types::{LaneId, MemberSet, ReplicaId};
 use super::{Achievement, Strategy, get_batch_owner};
 use crate::adversary::context::{Context, Outgoing, Pacer};
 
+const BURST_PAYLOAD_BYTES: usize = 15_000;
+
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Exception {
@@ -35,6 +37,10 @@ pub(super) struct PartialAdverts {
     messages_per_s: Option<u32>,
     /// Defaults to 512.
     payload_bytes: Option<u32>,
+    /// Submitted at once whenever the member's turn or burst begins.
+    burst_bytes: u32,
+    #[serde(skip)]
+    had_targets: bool,
     #[serde(skip)]
     pacer: Pacer,
     #[serde(skip)]
@@ -58,6 +64,12 @@ impl PartialAdverts {
 
 impl Strategy for PartialAdverts {
     fn make_progress(&mut self, context: &mut Context) {
+        let has_targets = !context.targets.is_empty();
+        if !std::mem::replace(&mut self.had_targets, has_targets) && has_targets {
+            for _ in 0..self.burst_bytes as usize / BURST_PAYLOAD_BYTES {
+                context.submit_filler(&[0; BURST_PAYLOAD_BYTES]);
+            }
+        }
         let due_count =
             self.pacer.take_due_count(context.now.instant, self.messages_per_s.unwrap_or(40).into());
         for _ in 0..due_count {

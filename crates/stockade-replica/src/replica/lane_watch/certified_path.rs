@@ -1,0 +1,206 @@
+//! Decides which tips the leader proposes at once, and which only after the members have advertised them.
+//!
+//! Rationale: every voter that lacks a proposed batch delays the block. A tip is therefore proposed at once only if
+//! the owner sent it to the leader, and only within the lane's *optimistic window*: a bound on the bytes that no quorum
+//! has advertised. The window follows the lane's rate, so a sudden burst to the leader alone waits by itself.
+
+use std::time::Duration;
+
+use stockade_consensus::{Lane, select_largest};
+use stockade_types::{Instant, LaneId, MemberSet};
+
+use super::{LaneWatch, Unproposed};
+use crate::{peer::Peer, replica::Replica};
+
+/// What a member that the owner skipped can be expected to fetch.
+const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
+/// The further wait for voters without which no quorum is timely. Each stalling holder costs them one.
+const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
+/// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
+const MIN_OPTIMISTIC_WINDOW_BYTES: u64 = 64 << 10;
+const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
+/// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
+const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
+
+impl LaneWatch {
+    /// Returns whether the rules let the leader wait for adverts of `lane`.
+    pub fn is_certified_lane(&self, now: Instant, lane: LaneId) -> bool {
+        let owner = lane.get_owner();
+        lane.is_bulk()
+            || self.forgers.contains(owner)
+            || self.members[owner.to_index()].has_needed_victim
+            || now < self.members[owner.to_index()].bursting_until
+            || now < self.members[owner.to_index()].certified_path.until
+    }
+
+    /// Returns whether any of the main lanes of `owners` is proposed without adverts.
+    pub fn has_optimistic_lane(&self, now: Instant, owners: MemberSet) -> bool {
+        owners.iter().any(|owner| !self.is_certified_lane(now, LaneId::main_of(owner)))
+    }
+
+    /// Returns the highest sequence of `lane` that a leader may propose.
+    pub fn get_proposable_sequence(&self, now: Instant, lane: LaneId) -> u64 {
+        let certified_sequence = self.unproposed.get(&lane).map_or(0, |state| state.certified_sequence);
+        if self.is_certified_lane(now, lane) {
+            certified_sequence
+        } else {
+            certified_sequence.max(self.members[lane.get_owner().to_index()].optimistic_sequence)
+        }
+    }
+}
+
+/// Returns the highest sequence of the replica's chain of `lane` that `peer` has advertised, or 0.
+fn get_matched_sequence(peer: &Peer, lane: &Lane) -> u64 {
+    let final_tip = lane.get_final_tip();
+    let is_match = |sequence: &u64| {
+        lane.get_chain_batch(*sequence).is_some_and(|batch| peer.has_advertised(&batch.to_tip()))
+    };
+    let recent = peer
+        .link
+        .iter()
+        .flat_map(|link| link.adverts.get_recent_sequences(final_tip.lane.0, final_tip.sequence));
+    Some(peer.get_advertised_sequence(&final_tip))
+        .filter(is_match)
+        .or_else(|| recent.filter(is_match).max())
+        .unwrap_or(0)
+}
+
+impl Replica {
+    /// Returns the bytes of a main lane that may be proposed beyond the batches that a quorum advertises.
+    pub(in crate::replica) fn get_optimistic_window(&self, lane: LaneId) -> u64 {
+        // An advert arrives within two hops, and waits for a sync and for a datagram.
+        let advert_delay = self.timing.round_trip + 2 * self.get_block_interval() + self.timing.noise;
+        let bytes_per_s = self.lane_watch.members[lane.get_owner().to_index()].advertised_bytes_per_s;
+        MIN_OPTIMISTIC_WINDOW_BYTES + bytes_per_s * advert_delay.as_millis() as u64 / 1_000
+    }
+
+    /// Returns the offset up to which this replica holds a lane and a quorum advertises it.
+    fn find_quorum_offset(&self, lane: LaneId) -> u64 {
+        let lane = self.get_lane(lane);
+        let final_tip = lane.get_final_tip();
+        let advertised = (self.get_other_members().iter())
+            .map(|member| self.get_peer(member).get_advertised_sequence(&final_tip));
+        let sequence = select_largest(advertised, self.membership.thresholds.quorum - 1).unwrap_or(0);
+        lane.get_chain_batch(sequence.min(lane.get_head().sequence))
+            .map_or(final_tip.offset, |batch| batch.header.offset)
+    }
+
+    /// Returns whether the batches of a main lane that no quorum advertises exceed its optimistic window.
+    fn is_bursting_lane(&self, lane: LaneId) -> bool {
+        let start_offset =
+            self.get_lane(lane).get_head().offset.saturating_sub(self.get_optimistic_window(lane));
+        self.get_lane(lane).get_final_tip().offset < start_offset
+            && self.find_quorum_offset(lane) < start_offset
+    }
+
+    /// Returns the highest sequence of `lane` that this replica, as the leader, proposes without adverts.
+    fn find_optimistic_sequence(&self, lane: LaneId) -> u64 {
+        // A burst that a quorum has only just advertised still gets the wait for the other members.
+        let proposed_offset = self.pipeline.end.lane_tips[lane.to_index()].offset;
+        if self.lane_watch.is_certified_lane(self.now.instant, lane)
+            || self.get_lane(lane).get_head().offset > proposed_offset + 4 * self.get_optimistic_window(lane)
+            || self.is_bursting_lane(lane)
+        {
+            0
+        } else if lane.get_owner() == self.id {
+            u64::MAX
+        } else {
+            self.lane_watch.members[lane.get_owner().to_index()].direct_sequence
+        }
+    }
+
+    pub(super) fn is_head_optimistic(&self, lane: LaneId) -> bool {
+        self.find_optimistic_sequence(lane) >= self.get_lane(lane).get_head().sequence
+    }
+
+    /// Called for each stored batch of `lane`, and on each tick. A new leader's first block has no bound.
+    pub(in crate::replica) fn update_optimistic_sequence(&mut self, lane: LaneId) {
+        if !lane.is_bulk() {
+            self.lane_watch.members[lane.get_owner().to_index()].optimistic_sequence =
+                if self.get_leader() == self.id { self.find_optimistic_sequence(lane) } else { u64::MAX };
+        }
+    }
+
+    pub(super) fn update_optimistic_windows(&mut self) {
+        let elapsed = self.now.instant - self.lane_watch.rates_sampled_at;
+        if elapsed >= RATE_SAMPLE_INTERVAL {
+            self.lane_watch.rates_sampled_at = self.now.instant;
+            for owner in self.membership.members.iter() {
+                let offset = self.find_quorum_offset(LaneId::main_of(owner));
+                let member = &mut self.lane_watch.members[owner.to_index()];
+                let added_bytes =
+                    offset.saturating_sub(std::mem::replace(&mut member.sampled_offset, offset));
+                let (rate, sample) = (
+                    member.advertised_bytes_per_s,
+                    added_bytes.saturating_mul(1_000) / elapsed.as_millis() as u64,
+                );
+                member.advertised_bytes_per_s = (rate + sample.min(3 * rate + RATE_STEP_BYTES_PER_S)) / 2;
+            }
+        }
+        // The owner sees the same adverts as the leader, so it knows when its lane has to wait.
+        if self.get_leader() != self.id && self.is_bursting_lane(LaneId::main_of(self.id)) {
+            self.lane_watch.members[self.id.to_index()].bursting_until =
+                self.now.instant + 3 * self.timing.round_trip;
+        }
+        self.membership
+            .members
+            .iter()
+            .for_each(|owner| self.update_optimistic_sequence(LaneId::main_of(owner)));
+    }
+
+    /// A sequence is certified once every responsive member holds it, or a quorum has held it for a bounded wait.
+    pub(super) fn update_certified_sequence(&mut self, lane_id: LaneId, state: &mut Unproposed) {
+        let (now, lane) = (self.now.instant, self.get_lane(lane_id));
+        let responsive = self.select_members(|peer| peer.is_responsive(now));
+        let matched: Vec<u64> =
+            responsive.iter().map(|member| get_matched_sequence(self.get_peer(member), lane)).collect();
+        let quorum_sequence =
+            select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
+        let unanimous_sequence = matched.iter().copied().min().unwrap_or(0).min(quorum_sequence);
+        let wait = if lane_id.is_bulk() {
+            // A member that the owner skipped fetches the message in several round trips.
+            let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
+            (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * self.timing.round_trip
+                + Duration::from_millis(100)
+        } else {
+            let waiting = state.quorum.and_then(|(sequence, _)| lane.get_chain_batch(sequence));
+            let proposed_offset = self.pipeline.end.lane_tips[lane_id.to_index()].offset;
+            let waiting_bytes =
+                waiting.map_or(0, |batch| batch.header.offset.saturating_sub(proposed_offset));
+            let half_trip_count = if self.lane_watch.is_certified_lane(now, lane_id) { 4 } else { 1 };
+            (half_trip_count + (2 * waiting_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32)
+                * self.timing.round_trip
+                / 2
+        };
+        // Colluders may advertise without voting. Then the block would wait for the members that are still fetching.
+        let timely_voters = self.get_timely_voters();
+        let is_needed_voter_fetching = state.quorum.is_some_and(|(sequence, _)| {
+            let holders = responsive.iter().zip(&matched).filter(|(_, matched)| **matched >= sequence);
+            let missing_voters = timely_voters - holders.map(|(member, _)| member).collect::<MemberSet>();
+            !missing_voters.is_empty()
+                && (timely_voters - missing_voters).len() + 1 < self.membership.thresholds.quorum
+        });
+        let wait = wait
+            + if is_needed_voter_fetching { NEEDED_VOTER_ROUND_TRIPS } else { 0 } * self.timing.round_trip;
+        let aged =
+            state.quorum.take_if(|(_, since)| now - *since >= wait).map_or(0, |(sequence, _)| sequence);
+        state.certified_sequence = state.certified_sequence.max(unanimous_sequence).max(aged);
+        if quorum_sequence > state.certified_sequence {
+            state.quorum.get_or_insert((quorum_sequence, now));
+        }
+        // Adverts that contradict the own chain mean a fork, and the other version completes a proof.
+        let contradicted = responsive.iter().zip(&matched).map(|(member, &matched_sequence)| {
+            let advertised = self.get_peer(member).get_advertised_sequence(&lane.get_final_tip());
+            if matched_sequence == 0 && advertised > lane.get_final_tip().sequence {
+                advertised.min(lane.get_head().sequence)
+            } else {
+                0
+            }
+        });
+        let forked_sequence =
+            select_largest(contradicted, self.membership.thresholds.one_honest).unwrap_or(0);
+        if forked_sequence > 0 && !self.complaints.convicted.contains(lane_id.get_owner()) {
+            self.lane_watch.add_fork_target(now, lane_id, forked_sequence);
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Finds the batches that `f + 1` members advertise and this replica lacks, and decides when to fetch them.
+//!
+//! Rationale: a lane on the certified path is proposed only after a quorum advertises it. Until then its fetch can
+//! wait, and members that wait for different times fetch from each other instead of all from its one holder.
+
+use std::time::Duration;
+
+use stockade_consensus::{Lane, select_largest};
+use stockade_gossip::{Advert, Urgency};
+use stockade_types::{Instant, LaneId, ReplicaId};
+
+use super::LaneWatch;
+use crate::replica::Replica;
+
+/// Upper bound on the further wait for a lane that is on the certified path and skips this replica.
+const MAX_DEFERRAL_MS: u64 = 1_000;
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct FetchTarget {
+    sequence: u64,
+    due_at: Instant,
+    /// [`Urgency::Blocking`] once a quorum advertises the sequence, since a proposal of it follows.
+    urgency: Urgency,
+}
+
+impl LaneWatch {
+    pub fn record_advert(&mut self, member: ReplicaId, lane: &Lane, advert: Advert) {
+        if advert.sequence.wrapping_sub(lane.get_head().sequence as u32) as i32 > 0 {
+            self.advertised_ahead.entry(LaneId(advert.slot)).or_default().insert(member);
+        }
+    }
+
+    pub fn get_fetch_targets(&self, now: Instant) -> impl Iterator<Item = (LaneId, u64, Urgency)> {
+        (self.fetch_targets.iter())
+            .filter(move |(_, target)| now >= target.due_at)
+            .map(|(&lane, target)| (lane, target.sequence, target.urgency))
+    }
+
+    /// Fetches the other version of a batch that the adverts contradict.
+    pub(super) fn add_fork_target(&mut self, now: Instant, lane: LaneId, sequence: u64) {
+        self.fetch_targets.entry(lane).or_insert(FetchTarget {
+            sequence,
+            due_at: now,
+            urgency: Urgency::Early,
+        });
+    }
+}
+
+impl Replica {
+    pub(super) fn update_fetch_targets(&mut self) {
+        let (now, lanes, thresholds) = (self.now.instant, &self.lanes, self.membership.thresholds);
+        self.lane_watch
+            .fetch_targets
+            .retain(|lane, target| target.sequence > lanes[lane.to_index()].get_head().sequence);
+        // `f` members must not be able to cause a scan of all advert tables.
+        let advertised = self
+            .lane_watch
+            .advertised_ahead
+            .iter()
+            .filter(|(_, members)| members.len() >= thresholds.one_honest);
+        for lane_id in advertised.map(|(&lane, _)| lane).collect::<Vec<_>>() {
+            let (lane, members) = (self.get_lane(lane_id), self.get_other_members());
+            let (head_sequence, final_tip) = (lane.get_head().sequence, lane.get_final_tip());
+            let select_sequence = |rank| {
+                let advertised =
+                    members.iter().map(|member| self.get_peer(member).get_advertised_sequence(&final_tip));
+                select_largest(advertised, rank).filter(|&sequence| sequence > head_sequence)
+            };
+            let Some(sequence) = select_sequence(thresholds.one_honest) else {
+                let ahead =
+                    self.select_members(|peer| peer.get_advertised_sequence(&final_tip) > head_sequence);
+                self.lane_watch.advertised_ahead.insert(lane_id, ahead);
+                continue;
+            };
+            let is_skipping = !lane_id.is_bulk()
+                && self.lane_watch.late_lanes.contains(lane_id.get_owner())
+                && self.lane_watch.is_certified_lane(now, lane_id);
+            // The leader counts itself toward the quorum.
+            let quorum_sequence = is_skipping.then(|| select_sequence(thresholds.quorum - 1)).flatten();
+            let delay = if lane_id.is_bulk() {
+                // The owner's copies of a large message finish at different times, so the own one may still be coming.
+                self.timing.round_trip + Duration::from_millis(100)
+            } else if is_skipping {
+                let seed = self.config.seed[lane_id.get_owner().to_index() % self.config.seed.len()];
+                Duration::from_millis(MAX_DEFERRAL_MS * u64::from(seed) / 256)
+            } else {
+                Duration::ZERO
+            };
+            let due_at = now + self.get_reorder_grace();
+            let target = (self.lane_watch.fetch_targets.entry(lane_id)).or_insert(FetchTarget {
+                sequence,
+                due_at: due_at + delay,
+                urgency: Urgency::Early,
+            });
+            if let Some(sequence) = quorum_sequence.filter(|_| target.urgency == Urgency::Early) {
+                *target =
+                    FetchTarget { sequence, due_at: due_at.min(target.due_at), urgency: Urgency::Blocking };
+            } else if is_skipping && now < target.due_at && target.urgency == Urgency::Early {
+                target.sequence = sequence;
+            }
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! Chooses the members from which a lane is also requested after its owner has skipped this replica.
+
+use std::time::Duration;
+
+use stockade_consensus::select_largest;
+use stockade_types::{BatchHeader, Instant, LaneId, MemberSet, ReplicaId};
+
+use super::{Backoff, LATE_REPORT_DURATION, LaneWatch};
+use crate::replica::Replica;
+
+/// How long a lane whose owner skipped this replica is also requested from relays.
+const RELAY_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(5), factor: 6, maximum: Duration::from_secs(600) };
+/// One relay may be hostile or be skipped itself.
+const RELAY_COUNT: usize = 2;
+/// More lanes would exceed the signature checks that one member may cause.
+const MAX_LANES_PER_RELAY: usize = 3;
+
+impl LaneWatch {
+    /// The owner has skipped this replica for a whole watch interval, so any relays are still needed.
+    pub fn record_skipped_lane(&mut self, now: Instant, owner: ReplicaId) {
+        let member = &mut self.members[owner.to_index()];
+        member.late_until = now + LATE_REPORT_DURATION;
+        if now < member.relay.until {
+            member.relay.until = member.relay.until.max(now + RELAY_BACKOFF.initial);
+        }
+    }
+
+    pub fn get_relayed_lanes(&self, relay: ReplicaId) -> impl Iterator<Item = LaneId> {
+        self.relayed_members
+            .iter()
+            .filter(move |owner| self.members[owner.to_index()].relays.contains(relay))
+            .map(LaneId::main_of)
+    }
+}
+
+impl Replica {
+    /// Called after a response with batches of `lane`. If one was new, the standing requests have failed.
+    pub(in crate::replica) fn handle_fetched_lane(&mut self, lane: LaneId, is_any_new: bool) {
+        if is_any_new {
+            self.replace_relays(lane, true);
+        }
+    }
+
+    /// Called after a relay delivered a new batch. A relay that is itself skipped delivers after the proposal.
+    pub(in crate::replica) fn check_relay_delay(&mut self, lane: LaneId) {
+        let allowed = self.timing.round_trip / 4 + 2 * self.timing.noise;
+        let mut overdue =
+            self.pipeline.blocks.iter().take_while(|block| self.now.instant - block.added_at > allowed);
+        if overdue
+            .any(|block| block.entries.iter().any(|entry| entry.tip.lane == lane && entry.batches.is_err()))
+        {
+            self.replace_relays(lane, false);
+        }
+    }
+
+    fn replace_relays(&mut self, lane: LaneId, have_stalled: bool) {
+        let (now, owner) = (self.now.instant, lane.get_owner());
+        let has_just_caught_up = now < self.fetching.history_until + Duration::from_secs(1);
+        let mut member = self.lane_watch.members[owner.to_index()];
+        let is_relayed = now < member.relay.until;
+        let is_settled =
+            now - member.relays_chosen_at >= 4 * self.timing.round_trip + Duration::from_millis(200);
+        if lane.is_bulk() || owner == self.id || has_just_caught_up || (is_relayed && !is_settled) {
+            return;
+        }
+        if is_relayed && have_stalled {
+            member.relays.iter().for_each(|relay| self.fetcher.record_stall(now, relay));
+        }
+        if !is_relayed {
+            member.relay_trigger = Some((self.get_lane(lane).get_head().sequence, member.relay));
+        }
+        member.relay.impose_penalty(now, &RELAY_BACKOFF);
+        self.lane_watch.members[owner.to_index()].relays = MemberSet::EMPTY;
+        // The members that the owner serves itself are the ones that advertise its newest batches.
+        let head = self.get_lane(lane).get_head();
+        let get_sequence = |peer: ReplicaId| self.get_peer(peer).get_advertised_sequence(&head);
+        let responsive = self.select_members(|peer| peer.is_responsive(now)).without(owner);
+        let rank = self.membership.thresholds.one_honest / 2 + 1;
+        let newest_sequence =
+            select_largest(responsive.iter().map(get_sequence), rank).unwrap_or(0).max(head.sequence);
+        let [early, others] = [newest_sequence, head.sequence].map(|sequence| {
+            let holders =
+                responsive.without(self.get_leader()).iter().filter(|&peer| get_sequence(peer) >= sequence);
+            holders
+                .filter(|&peer| self.lane_watch.get_relayed_lanes(peer).count() < MAX_LANES_PER_RELAY)
+                .collect::<MemberSet>()
+        });
+        // Early adverts may be lies, so one relay is the best-ranked of all holders.
+        let first =
+            self.fetcher.choose_holders(now, early, RELAY_COUNT - usize::from(have_stalled && is_relayed));
+        member.relays = first | self.fetcher.choose_holders(now, others - first, RELAY_COUNT - first.len());
+        member.relays_chosen_at = now;
+        self.lane_watch.members[owner.to_index()] = member;
+        self.lane_watch.relayed_members.insert(owner);
+    }
+
+    /// Called for each batch that arrives from its owner. Ends the lane's relays if the owner was only slow.
+    ///
+    /// Relays triple a lane's traffic, so on a replica that is short of CPU they would make every other lane late too.
+    pub(in crate::replica) fn handle_direct_batch(&mut self, header: BatchHeader) {
+        let member = &mut self.lane_watch.members[header.lane.get_owner().to_index()];
+        if header.lane.is_bulk() {
+            return;
+        }
+        member.direct_sequence = member.direct_sequence.max(header.sequence);
+        if let Some((_, previous)) = member.relay_trigger.take_if(|trigger| trigger.0 == header.sequence) {
+            member.relay = previous;
+        }
+    }
+}
