@@ -10,9 +10,11 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_consensus::get_min_timestamp_step;
 use stockade_types::Instant;
 
-/// The offset estimate is a minimum that rises by this much per block, so that it follows the drift of the clocks.
+/// The offset estimate is a minimum that rises by this much per punctual block, so that it follows drifting clocks.
 /// Following a leader that delays its proposals would make the batches miss their blocks as well.
-const OFFSET_RISE_US: i128 = 10;
+const OFFSET_RISE_US: i128 = 50;
+/// The estimate starts anew when the round trip to the leader has grown by this much.
+const ROUTE_CHANGE: Duration = Duration::from_millis(10);
 
 /// The margin covers two syncs and the jitter of the path. The ratio of its steps makes 1 batch in 200 miss its block.
 const INITIAL_MARGIN: Duration = Duration::from_millis(9);
@@ -27,6 +29,8 @@ pub(crate) struct Cadence {
     timestamp_ms: u64,
     /// The smallest recent difference between a proposal's arrival and its timestamp.
     offset_us: i128,
+    /// The lowest round trip to the leader since the estimate started.
+    round_trip: Duration,
     /// Until when the leader is expected to propose once per block interval.
     regular_until: Instant,
 }
@@ -38,6 +42,7 @@ impl Default for Cadence {
             expectations: VecDeque::new(),
             timestamp_ms: 0,
             offset_us: 0,
+            round_trip: Duration::ZERO,
             regular_until: Instant::default(),
         }
     }
@@ -53,7 +58,7 @@ impl Cadence {
     /// Adapts the margin, given that the proposals so far name the own lane up to `sequence`.
     ///
     /// A larger margin does not help against a proposal that is late, so only its timestamp counts.
-    pub fn observe_proposed_sequence(&mut self, now: Instant, sequence: u64, interval: Duration) {
+    pub fn observe_proposed_sequence(&mut self, sequence: u64, interval: Duration) {
         let due_us = i128::from(self.timestamp_ms) * 1_000 + self.offset_us;
         while let Some((_, expected_at)) =
             self.expectations.pop_front_if(|expectation| expectation.0 <= sequence)
@@ -62,25 +67,38 @@ impl Cadence {
                 self.margin = (self.margin + MARGIN_INCREASE).min(interval * 2 / 3);
                 // The batches in flight were sealed with the old margin.
                 self.expectations.clear();
-            } else if now - expected_at < interval / 2 {
-                // While proposals are late, the rising offset has the same effect.
+            } else {
                 self.margin = self.margin.saturating_sub(MARGIN_DECREASE);
             }
         }
     }
 
-    pub fn observe_proposal(&mut self, now: Instant, timestamp_ms: u64, interval: Duration) {
+    /// `round_trip` is that to the leader, without queueing.
+    pub fn observe_proposal(
+        &mut self,
+        now: Instant,
+        timestamp_ms: u64,
+        round_trip: Duration,
+        interval: Duration,
+    ) {
         let step_ms = timestamp_ms.wrapping_sub(self.timestamp_ms);
-        let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
-        let interval_ms = interval.as_millis() as u64;
-        if step_ms == get_min_timestamp_step(interval_ms) {
-            // Block time is losing a lead, while the leader keeps its cadence.
-            self.offset_us += i128::from(interval_ms - step_ms) * 1_000;
+        if step_ms == 0 {
+            // A lossy link carries two copies.
+            return;
         }
-        let is_continuous =
-            now < self.regular_until && offset_us - self.offset_us < 4 * interval.as_micros() as i128;
-        self.offset_us =
-            if is_continuous { offset_us.min(self.offset_us + OFFSET_RISE_US) } else { offset_us };
+        let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
+        let (lateness_us, interval_us) = (offset_us - self.offset_us, interval.as_micros() as i128);
+        // At the least step, block time is losing a lead, so it does not show when the leader proposed.
+        let is_continuous = now < self.regular_until
+            && lateness_us < 4 * interval_us
+            && round_trip < self.round_trip + ROUTE_CHANGE
+            && step_ms > get_min_timestamp_step(interval.as_millis() as u64);
+        if !is_continuous {
+            (self.offset_us, self.round_trip) = (offset_us, round_trip);
+        } else if lateness_us < interval_us / 4 {
+            self.offset_us += lateness_us.min(OFFSET_RISE_US);
+            self.round_trip = self.round_trip.min(round_trip);
+        }
         self.timestamp_ms = timestamp_ms;
         self.regular_until =
             if Duration::from_millis(step_ms) < interval + interval / 4 { now + 3 * interval } else { now };
@@ -98,5 +116,36 @@ impl Cadence {
             - (round_trip + self.margin).as_micros() as i128;
         let wait_us = (slot_us - i128::from(earliest.0)).rem_euclid(interval.as_micros() as i128);
         (now < self.regular_until).then(|| earliest + Duration::from_micros(wait_us as u64))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(40);
+    const ROUND_TRIP: Duration = Duration::from_millis(100);
+
+    /// Returns the slot's position within the interval after 500 blocks, of which the last 400 are 35 ms late.
+    fn get_slot_phase_ms(final_round_trip: Duration) -> u64 {
+        let (mut cadence, mut now) = (Cadence::default(), Instant(0));
+        for index in 0..500 {
+            let (delay_ms, round_trip) = if index < 100 { (0, ROUND_TRIP) } else { (35, final_round_trip) };
+            let timestamp_ms = 1_000 + 40 * index;
+            cadence.expect_proposal(Instant((timestamp_ms - 59) * 1_000), index, ROUND_TRIP);
+            now = Instant((timestamp_ms + 50 + delay_ms) * 1_000);
+            cadence.observe_proposal(now, timestamp_ms, round_trip, INTERVAL);
+            if final_round_trip == ROUND_TRIP {
+                cadence.observe_proposed_sequence(index, INTERVAL);
+            }
+        }
+        (cadence.find_slot(now, now, final_round_trip, INTERVAL).unwrap() + cadence.margin).0 / 1_000 % 40
+    }
+
+    /// A batch must leave one one-way delay before the timestamp, which is a multiple of the interval.
+    #[test]
+    fn follows_a_longer_route_but_not_a_leader_that_delays_its_proposals() {
+        assert_eq!(get_slot_phase_ms(ROUND_TRIP), 80 - 50);
+        assert_eq!(get_slot_phase_ms(Duration::from_millis(170)), 120 - 85);
     }
 }

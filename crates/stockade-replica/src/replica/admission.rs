@@ -129,7 +129,7 @@ impl Replica {
         let (now, leader, sealed_at) = (self.now.instant, self.get_leader(), self.own_lanes.sealed_at);
         let interval = self.get_paced_interval();
         if leader == self.id {
-            return self.proposer.interval_start + interval;
+            return self.choose_leader_seal_time();
         }
         let round_trip = self.get_peer(leader).round_trip;
         let slot =

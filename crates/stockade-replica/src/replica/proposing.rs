@@ -15,14 +15,14 @@ use crate::{Role, wire::Frame};
 pub(super) const MAX_PIPELINE_DEPTH: usize = 32;
 /// An idle leader proposes an empty block this often, so that block time advances and messages expire.
 pub(super) const IDLE_BLOCK_INTERVAL: Duration = Duration::from_secs(1);
-/// The lead of block time over the clock that the leader does not try to lose.
-const MAX_KEPT_LEAD_MS: u64 = 250;
+/// Covers a late wake-up for sealing.
+const SEAL_MARGIN: Duration = Duration::from_millis(4);
 
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
     scheduler: CutScheduler,
     /// The start of the block interval in which the last block was proposed.
-    pub interval_start: Instant,
+    interval_start: Instant,
     /// Batches that are not proposed before the given time; at most one entry per unordered batch.
     delayed_batches: Vec<(Instant, LaneId, u64)>,
 }
@@ -44,7 +44,7 @@ impl Replica {
     /// A voter that lost a batch votes on the other members' adverts, which take two one-way delays to reach it. On
     /// lossy links the leader therefore delays the batches of its own lane, and of nearby owners, by the difference.
     /// A dispersed batch takes two one-way delays too.
-    pub(super) fn get_nearby_delay(&self, lane: LaneId) -> Duration {
+    fn get_nearby_delay(&self, lane: LaneId) -> Duration {
         let (now, owner) = (self.now.instant, lane.get_owner());
         let is_delayed = self.get_leader() == self.id
             && (self.is_dispersed_lane(lane)
@@ -67,6 +67,18 @@ impl Replica {
         }
     }
 
+    /// Returns when the leader seals its own next batch, so that the batch's delay ends just before a block.
+    pub(super) fn choose_leader_seal_time(&self) -> Instant {
+        let (interval, delay) = (self.get_paced_interval(), self.get_nearby_delay(LaneId::main_of(self.id)));
+        let next_block_at = self.proposer.interval_start + interval;
+        if delay.is_zero() {
+            return next_block_at;
+        }
+        let lead_us = (delay + SEAL_MARGIN).as_micros() % interval.as_micros();
+        let seal_at = Instant(next_block_at.0.saturating_sub(lead_us as u64));
+        if seal_at > self.now.instant { seal_at } else { seal_at + interval }
+    }
+
     fn collect_candidates(&self) -> Vec<LaneCandidates> {
         let lanes = self.get_other_members().with(self.id).iter().flat_map(LaneId::both_of);
         let candidates = lanes.filter_map(|lane| {
@@ -85,16 +97,6 @@ impl Replica {
                 .then(|| LaneCandidates { previous: self.pipeline.end.lane_tips[lane.to_index()], tips })
         });
         candidates.collect()
-    }
-
-    /// Block time advances by at least the interval, which hides late wake-ups, unless it has a lead to lose.
-    fn choose_timestamp(&self) -> u64 {
-        let (end, parameters) = (&self.pipeline.end, &self.membership.epoch.parameters);
-        let time_ms = self.group_clock.get_proposal_time_ms(self.now);
-        match end.timestamp_ms.saturating_add(parameters.block_interval_ms) {
-            regular_ms if regular_ms.saturating_sub(time_ms) <= MAX_KEPT_LEAD_MS => regular_ms.max(time_ms),
-            _ => end.get_earliest_timestamp(parameters),
-        }
     }
 
     pub(super) fn propose_block(&mut self) {
@@ -122,7 +124,12 @@ impl Replica {
         let next_epoch = self.governance.get_pending_epoch().map(|epoch| epoch.compute_digest());
         let candidates = self.collect_candidates();
         let parameters = &self.membership.epoch.parameters;
-        let timestamp_ms = self.choose_timestamp();
+        // A late wake-up shifts neither the cadence nor the timestamp that shows it, unless the leader was idle.
+        let is_punctual = now < interval_start + interval + interval / 4;
+        let next_start = if is_punctual { now.min(interval_start + interval) } else { now };
+        let time_ms = self.group_clock.get_proposal_time_ms(self.now);
+        let timestamp_ms = (time_ms.saturating_sub((now - next_start).as_millis() as u64))
+            .max(self.pipeline.end.get_earliest_timestamp(parameters));
         let backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
         let (mut cut, backlog_bytes) =
             self.proposer.scheduler.choose_cut(&candidates, backlog_bytes, &self.membership);
@@ -135,12 +142,7 @@ impl Replica {
         {
             return;
         }
-        // A late wake-up does not shift the cadence, unless the leader was idle.
-        self.proposer.interval_start = if now < interval_start + interval + interval / 4 {
-            now.min(interval_start + interval)
-        } else {
-            now
-        };
+        self.proposer.interval_start = next_start;
         self.sign_proposal(BlockHeader {
             format_version: FORMAT_VERSION,
             group_id: self.membership.group_id,

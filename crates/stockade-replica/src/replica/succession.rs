@@ -60,6 +60,10 @@ impl Replica {
             && !self.is_unfit_to_lead(leader);
         let is_disputed = has_failed && self.is_merely_disputed(view);
         self.suspicion.failed_view_count += 1;
+        if is_slow {
+            // The margin that it caused would delay the batches for a minute.
+            self.own_lanes.cadence = Default::default();
+        }
         let state = &mut self.succession;
         state.replaced_leaders.retain(|entry| entry.0 != leader);
         state.replaced_leaders.push_back((leader, now));

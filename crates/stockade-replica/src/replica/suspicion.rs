@@ -263,7 +263,7 @@ impl Replica {
         self.select_members(|peer| {
             peer.is_responsive(self.now.instant)
                 && peer.position.suspicion_kind == kind
-                && peer.position.epoch == self.membership.epoch.number
+                && (peer.position.epoch, peer.position.view) == (self.membership.epoch.number, view)
                 && peer.position.suspected_until > view
         })
     }

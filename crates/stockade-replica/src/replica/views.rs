@@ -8,13 +8,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_consensus::{BlockId, NewView, PathError, Report, ReportCollector, select_largest};
-use stockade_types::{PrepareCertificate, Proposal, Reason, ReplicaId};
+use stockade_types::{
+    Channel, Instant, MAX_PROTECTED_FRAME_BYTES, PrepareCertificate, Proposal, Reason, ReplicaId,
+};
 
 use super::{Replica, durability::Effect, ingress::Verdict, suspicion::Cause};
 use crate::{
     Role,
     pipeline::CommitVote,
-    wire::{Control, SuspicionKind},
+    wire::{Control, Frame, SuspicionKind},
 };
 
 /// A member that lacks more blocks than this fetches the older ones.
@@ -28,6 +30,8 @@ pub(super) struct ViewState {
     pub has_news: bool,
     /// The height from which the current view continues.
     pub base_height: u64,
+    /// Until when the replica waits for a quorum on the highest view that an honest member voted for.
+    entry_deadline: Option<Instant>,
     collector: ReportCollector,
     /// The replica's synced report for the current view.
     report: Option<Report>,
@@ -68,8 +72,12 @@ impl Replica {
         // A proof convinces every member, so it needs no round of suspicions.
         let is_proved = self.complaints.convicted.contains(self.get_leader())
             && self.voter.get_next_view() == self.voter.get_view();
-        let next_view = select_largest(suspicions, thresholds.quorum)
-            .max(select_largest(next_views(), thresholds.one_honest))
+        // Among a quorum's choices, the `f + 1`-th highest lies between honest ones, so colluders cannot name a leader.
+        let suspicions: Vec<_> = suspicions.filter(|&view| view > self.voter.get_view()).collect();
+        let is_suspected = suspicions.len() >= thresholds.quorum;
+        let joined_view = select_largest(next_views(), thresholds.one_honest);
+        let next_view = (select_largest(suspicions, thresholds.one_honest).filter(|_| is_suspected))
+            .max(joined_view)
             .max(is_proved.then_some(self.suspicion.suspected_until));
         if let Some(next_view) =
             next_view.filter(|&view| self.role == Role::Voter && view > self.voter.get_next_view())
@@ -77,7 +85,17 @@ impl Replica {
             self.voter.vote_to_leave(next_view);
             self.run_after_sync(Effect::Leave(next_view));
         }
-        self.enter_view(select_largest(next_views(), thresholds.quorum).unwrap_or(0));
+        let allowed_view = select_largest(next_views(), thresholds.quorum).unwrap_or(0);
+        if allowed_view > self.voter.get_view() && joined_view > Some(allowed_view) {
+            // Colluders can complete a quorum for a lower view than the one for which more votes are on their way.
+            let timeout = self.timing.round_trip + 4 * self.timing.noise;
+            let deadline = *self.views.entry_deadline.get_or_insert(self.now.instant + timeout);
+            if !self.is_due(deadline) {
+                self.views.has_news = true;
+                return;
+            }
+        }
+        self.enter_view(allowed_view);
     }
 
     pub(super) fn publish_leave(&mut self, next_view: u64) {
@@ -104,6 +122,7 @@ impl Replica {
         self.pipeline.blocks.iter_mut().for_each(|block| block.commit_vote = CommitVote::Unsigned);
         self.views.base_height =
             self.voter.get_anchor(self.get_final_block()).map_or(0, |anchor| anchor.height);
+        self.views.entry_deadline = None;
         (self.views.report, self.views.new_view, self.views.has_news) = (None, None, true);
         self.peers.iter_mut().filter_map(|peer| peer.link.as_mut()).for_each(|link| link.repeated_at = None);
         self.suspicion.start_view(self.now.instant);
@@ -137,7 +156,7 @@ impl Replica {
             && self.take_repeat_turn(leader)
         {
             self.send_ancestors(leader, report.prepared.as_deref());
-            self.send_control(leader, Control::Report(report));
+            self.send_view_frame(leader, Control::Report(report));
         }
         if let Some(new_view) = self.views.new_view.clone() {
             let unstarted = self.select_members(|peer| {
@@ -147,10 +166,24 @@ impl Replica {
             for peer in unstarted.iter() {
                 if self.take_repeat_turn(peer) {
                     self.send_ancestors(peer, new_view.prepared.as_deref());
-                    self.send_control(peer, Control::NewView(new_view.clone()));
+                    self.send_view_frame(peer, Control::NewView(new_view.clone()));
                 }
             }
         }
+    }
+
+    /// With `f` members silent the view needs every such frame, so a lossy link also gets a copy with parity.
+    fn send_view_frame(&mut self, peer_id: ReplicaId, body: Control) {
+        let (now, peer) = (self.now.instant, &mut self.peers[peer_id.to_index()]);
+        if peer.needs_redundancy(now)
+            && let Some(credit) = peer.link.as_mut().and_then(|link| link.credit.spend_credit(now))
+        {
+            let frame = Frame::Control { credit, body: body.clone() }.encode();
+            let channel =
+                if frame.len() <= MAX_PROTECTED_FRAME_BYTES { Channel::Protected } else { Channel::Control };
+            self.send_frame(peer_id, channel, frame);
+        }
+        self.send_control(peer_id, body);
     }
 
     /// Saves a member that the old leader skipped or showed a fork the round trip of a fetch.
@@ -170,7 +203,7 @@ impl Replica {
         let unfinalized = chain.take_while(|proposal| proposal.header.height > peer.position.height);
         let proposals: Vec<_> = unfinalized.take(MAX_ANCESTORS).cloned().collect();
         if !proposals.is_empty() {
-            self.send_control(peer_id, Control::Ancestors(proposals));
+            self.send_view_frame(peer_id, Control::Ancestors(proposals));
         }
     }
 
@@ -180,6 +213,9 @@ impl Replica {
             && proposals.iter().all(|proposal| proposal.header.cut.len() <= max_cut_length)
         {
             self.views.offered_ancestors.insert(peer, proposals);
+        }
+        if let Some(anchor) = self.fetching.missing_block.and(self.voter.get_anchor(self.get_final_block())) {
+            self.adopt_ancestors(anchor);
         }
     }
 

@@ -53,8 +53,9 @@ impl Replica {
             return Ok(());
         }
         if peer == self.get_leader() && height > self.pipeline.end.height {
-            let interval = self.get_block_interval();
-            self.own_lanes.cadence.observe_proposal(self.now.instant, proposal.header.timestamp_ms, interval);
+            let (round_trip, interval) = (self.get_peer(peer).base_round_trip, self.get_block_interval());
+            let timestamp_ms = proposal.header.timestamp_ms;
+            self.own_lanes.cadence.observe_proposal(self.now.instant, timestamp_ms, round_trip, interval);
         }
         if peer != self.get_leader() {
             self.record_relayed_proposal(peer, height);
@@ -191,7 +192,7 @@ impl Replica {
             self.measure_turnaround();
             let own_tip = self.pipeline.end.lane_tips[LaneId::main_of(self.id).to_index()];
             let interval = self.get_block_interval();
-            self.own_lanes.cadence.observe_proposed_sequence(self.now.instant, own_tip.sequence, interval);
+            self.own_lanes.cadence.observe_proposed_sequence(own_tip.sequence, interval);
         }
         self.pipeline.execute_held_blocks(&mut self.ledger, &self.membership);
     }

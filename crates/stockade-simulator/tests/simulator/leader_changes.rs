@@ -152,3 +152,27 @@ fn returns_to_a_disputed_leader_when_its_successor_fails() -> TestResult {
     assert_eq!(get_leader(&simulation), 0);
     Ok(())
 }
+
+/// The colluders' suspicions and leave votes arrive first, and complete a quorum before all honest ones are there.
+#[test]
+fn ignores_the_successor_that_colluders_name() -> TestResult {
+    let mut config = create_idle_config(10);
+    config.network.round_trip = Duration::from_millis(10)..=Duration::from_millis(100);
+    let name_next_entry = create_editor(|context, _, mut frame| {
+        if let Some(status) = get_status_mut(&mut frame).filter(|_| context.now.instant.0 > 4_000_000) {
+            (status.position.suspected_until, status.position.next_view) = (1, 1);
+        }
+        vec![frame]
+    });
+    config.adversaries.extend([1, 2].map(|host| (host, name_next_entry.clone())));
+    let mut simulation = start_group(config)?;
+    simulation.run_for(Duration::from_secs(5).saturating_sub(simulation.get_elapsed()))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.apply_fault(Fault::Pause(0))?;
+    wait_for_next_view(&mut simulation)?;
+    assert_eq!(get_final_header(&simulation).view, 3);
+    assert!(!frames.has_frame(|sender, frame| {
+        sender > 2 && get_status_mut(&mut frame.clone()).is_some_and(|status| status.position.view == 1)
+    }));
+    Ok(())
+}
