@@ -50,6 +50,9 @@ The simulator did not show the races: with 4 of 13 silent and a round trip of 10
 epoch change took 416 to 429 ms before and 415 to 429 ms after (8 seeds), and 411 to 444 ms with 1% loss. At 40 members with 13
 silent it took 420 to 427 ms (5 seeds, before). There, a member's own vote is ready long before the others' arrive.
 
+The closing block was empty at that time. It now carries a cut; [leader changes](leader-changes.md) has the gain, and the
+options for removing the rest of the pause.
+
 ## Replay protection for approvals
 
 | Option | Outcome |

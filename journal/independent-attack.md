@@ -55,12 +55,11 @@ become final and rejoined, which ended the view or reset its number. Removing th
 
 ## Left open
 
-These come from reading and were not reproduced. Each fix would change tuned timing.
+These came from reading. They were later reproduced and fixed; see [leader changes](leader-changes.md).
 
-- One honest member that excuses slow commits keeps a slow leader in place, and block time can stay 15 s ahead. Both are
-  in the threat model.
-- Each leader that fails soon after another quadruples the slack, up to 2,560 ms. Colluders at every `f`-th entry of the
-  leader order can earn that slack and use it until it decays.
+- One honest member that excused slow commits kept a slow leader in place, and block time could stay 15 s ahead.
+- Each leader that failed soon after another quadrupled the slack, up to 2,560 ms. Colluders at every `f`-th entry of the
+  leader order could earn that slack and use it until it decayed. They still get a turn each.
 
 ## Fuzzing
 
