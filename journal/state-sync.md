@@ -98,6 +98,30 @@ at a lag of 16, where requests by digest took over, and those have a quota of 1 
 history requests changed nothing (17 to 19 blocks), presumably because the refused requests by digest put every holder
 into backoff. Requesting only history until the lag is at most 2 ends the lag in under 2 s.
 
+## The window of small groups
+
+The runs above read 73 to 78% whether holders were honest or hostile, and blamed the pacer. Sampling the replica's `message_count`
+every 50 ms showed a steady 24 MB/s from four honest holders instead: 6 MB/s each, against 7.9 MB/s for three quarters of a 1 MiB
+window per 100 ms. The limit was the number of holders, and the earlier figure also included the rejoin.
+
+The scenario has 100 ms round trips, tmpfs, `load.preload_bytes` of 300 MB (200 MB at n = 40), 500 messages/s, a kill of replica 2
+with an empty disk, and `withholding` by the last `f` members throughout. Time runs from the start of the process until the preloaded
+messages are delivered, so it includes about 0.8 s before the first chunk. Each cell is one run, beside compilations on other cores.
+
+| Members | `window_bytes` | Stall | Corrupt | Mixed |
+|---|---|---|---|---|
+| 7 | 1 MiB | 72% | | |
+| 7 | 2 MiB, as an override | 128% | | |
+| 7 | 2 MiB, as the default | 98% | 100% | |
+| 13 | 1 MiB | 119% | 134% | 161% (a later commit) |
+| 40 | 1 MiB | | | 131% |
+
+The difference between the two rows with 2 MiB is unexplained; they had different builds and different load beside them.
+
+A window of 2 MiB for everyone would add about 80 MiB to the memory bound at n = 40, where it is not needed. The default is now
+12 MiB divided among the links, from 1 to 2 MiB each, so groups of 13 or more are unchanged. It is chosen at the
+start of the process. A group of four with one hostile holder stays below the goal, since `peer_bytes_per_s` limits two holders to 80%.
+
 ## Repair of damaged blocks
 
 The first plan was to verify one holder's record against the successor's summary. That proves the header, the ids and

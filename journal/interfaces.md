@@ -1,0 +1,50 @@
+# What else users wait for
+
+## Problem
+
+Only submissions through the stream had been measured with care. The other calls, start-up, state sync and recovery had single
+runs from a busy machine. Each was timed again and compared with its limit; `docs/performance.md` has the figures.
+
+| Wait | Measured | Limit | Decision |
+|---|---|---|---|
+| Submit 512 B, any interface | 40 ms | One block interval | At the limit |
+| Submit 2 MiB, n = 4 | 249 to 284 ms | 175 ms at `peer_bytes_per_s`, plus a block interval | Set by a cap that promise 3 needs |
+| Lookup in a block of 1,200 messages | 0.56 ms | 0.33 ms for a read without a proof | Left. It probably rebuilds the block's Merkle tree; not profiled |
+| Python bulk submit | 40,000/s at 31 µs | About 55,000/s at the default capacity | Left |
+| Start-up with 10.9 GiB | 0.4 to 0.6 s | Depends on the live messages only | Left |
+| State sync, n = 7 | 72% | 90% goal | Fixed: [state sync](state-sync.md) |
+| Recovery after the whole group stopped | 16 to 30 s | 5 s goal | Fixed, below |
+
+## Recovery after an outage of the whole group
+
+The first guess was the backlog: clients hold up to 22 s of messages, and a lagging replica does not vote. The simulator refuted it.
+After a power loss of all 13 members, the backlog was gone within a second. p99 then stayed at 357 ms instead of 262 ms for exactly
+20 s, which is the first stay on the certified path.
+
+A replica compares each lane's growth with the batches that its owner sent, once a second. The first interval after a restart or
+a catch-up includes everything that came from the log or from history, so every owner seems to have skipped the replica. One
+such report is harmless. After an outage of the whole group there are `f + 1`, and every lane takes the slow path.
+
+A replica now reports no lane for 4 s after its own outage. Each row adds to the one above. Times are until p99 is within 20%, at
+n = 13, 100 ms and 2,000 messages/s; real runs are single, and were marked invalid because compilations ran beside them.
+
+| What counts as an outage | Power loss of all, simulated | Restart of all, real | Five members cut off for 1.5 of every 3 s, real |
+|---|---|---|---|
+| Nothing | 21 s | not run | not run |
+| The replica is not ready (3 s) | 0 s | 1 s | p99 ratio still 1.34 after 10 s |
+| Also: fewer than a quorum were heard in 400 ms (4 s) | not run | not run | 0 s, ratio 1.03 |
+
+Readiness alone missed the short cuts, because it tolerates 2 s without a quorum. With the second row, the simulator also recovered
+within 2 s from a kill of `f` members with the leader, from two kinds of pause, and from partitions of `f` members for 20 s and of half for 30 s.
+The 28 minutes of `faults.toml`, with its five-minute split, were not repeated for this entry.
+
+Hostile members cannot cause the exemption while the honest ones hear each other, since those are a quorum. The cost is that a
+lane that really skips members stays on the fast path for up to 4 s longer after a start or an outage; relays and fetches still work.
+
+Shortening the 20 s was rejected without a run: a hostile lane would return to the fast path, and delay votes, more often.
+
+## Voting while backfilling
+
+Not built. No slow recovery that was reproduced was caused by a catch-up. The gain would be that a lagging replica does not count
+toward `f`, for about 1 s per 40 MB of lag. It would need a second pipeline on top of a certified header, without the ledger state
+that the block rules and the commit summary read, which is a change to the voting path for a narrow benefit.
