@@ -2,6 +2,8 @@
 //!
 //! Invariant: `f` leaders that fail in a row earn their successor no slack beyond what the members measure of their
 //! own hosts and links, because all of them may be colluders.
+//! Invariant: after a run of short views no connected member is skipped. One honest leave vote lets colluders name any
+//! view up to its target, so while honest members skip candidates, the colluders can keep every honest one from leading.
 //! Memory: one entry per member.
 
 use std::{collections::VecDeque, time::Duration};
@@ -21,9 +23,16 @@ const MAX_SLACK_LEVEL: usize = 4;
 const SLACK_PER_MEASURED_DELAY: u32 = 8;
 /// A slow leader is reported only if its successor has led well for this long.
 const SUCCESSOR_TRIAL: Duration = Duration::from_secs(3);
+/// Exceeds every timeout, so a view that lasts this long has ordered messages.
+const STABLE_VIEW_DURATION: Duration = Duration::from_secs(12);
+/// Short views in a row, beyond those of `f` colluders, after which no connected member is skipped.
+const EXTRA_SHORT_VIEW_COUNT: usize = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct Succession {
+    /// Views in a row that ended within [`STABLE_VIEW_DURATION`] of the previous one, and when that number is reset.
+    short_view_count: usize,
+    stable_at: Instant,
     /// Leaders that failed in short succession, and when that number next falls.
     failed_leader_count: usize,
     failed_leader_decay_at: Instant,
@@ -68,6 +77,7 @@ impl Replica {
         state.replaced_leaders.retain(|entry| entry.0 != leader);
         state.replaced_leaders.push_back((leader, now));
         state.is_predecessor_disputed = is_disputed;
+        (state.short_view_count, state.stable_at) = (state.short_view_count + 1, now + STABLE_VIEW_DURATION);
         state.slow_leader = is_slow.then_some((leader, now + SUCCESSOR_TRIAL));
         if has_failed {
             let max_count = self.membership.thresholds.max_faulty + MAX_SLACK_LEVEL;
@@ -79,6 +89,9 @@ impl Replica {
     pub(super) fn review_replaced_leaders(&mut self) {
         let (now, state) = (self.now.instant, &mut self.succession);
         state.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
+        if now >= state.stable_at {
+            state.short_view_count = 0;
+        }
         if now >= state.failed_leader_decay_at {
             // A count that does not exceed `f` has proved nothing, so it need not outlast the highest level.
             let count = state.failed_leader_count;
@@ -109,6 +122,10 @@ impl Replica {
     /// of a disputed leader fails, that leader returns, so a false dispute gives the colluders only one turn.
     pub(super) fn find_next_candidate_view(&self, cause: Cause) -> u64 {
         let (now, view) = (self.now.instant, self.voter.get_view());
+        if self.succession.short_view_count >= self.membership.thresholds.max_faulty + EXTRA_SHORT_VIEW_COUNT
+        {
+            return self.find_next_connected_view();
+        }
         let (predecessor, leader) = (self.succession.replaced_leaders.back(), self.get_leader());
         let is_failure = match cause {
             Cause::Quiet | Cause::Silent => {
@@ -129,6 +146,18 @@ impl Replica {
         (self.find_handover_view().or_else(find_return_view))
             .or_else(|| self.find_candidate_view(views))
             .unwrap_or(view + 1)
+    }
+
+    /// Uses only conditions that colluders cannot make false for an honest member.
+    fn find_next_connected_view(&self) -> u64 {
+        let (now, first_view) = (self.now.instant, self.voter.get_view() + 1);
+        let voters =
+            self.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter).with(self.id);
+        let mut views = first_view..first_view + self.membership.epoch.leader_order.len() as u64;
+        let is_available = |member| {
+            voters.contains(member) && !self.is_unfit_to_lead(member) && !self.is_member_draining(member)
+        };
+        views.find(|&view| is_available(self.membership.get_leader(view))).unwrap_or(first_view)
     }
 
     pub(super) fn find_candidate_view(&self, views: impl Iterator<Item = u64>) -> Option<u64> {

@@ -209,7 +209,8 @@ impl Replica {
 
     pub(super) fn handle_ancestors(&mut self, peer: ReplicaId, proposals: Vec<Arc<Proposal>>) {
         let max_cut_length = 2 * self.membership.thresholds.member_count;
-        if proposals.len() <= MAX_ANCESTORS
+        if !self.get_peer(peer).is_hostile
+            && proposals.len() <= MAX_ANCESTORS
             && proposals.iter().all(|proposal| proposal.header.cut.len() <= max_cut_length)
         {
             self.views.offered_ancestors.insert(peer, proposals);

@@ -5,6 +5,7 @@
 mod accountability;
 mod block_time;
 mod checkers;
+mod collusion;
 mod degraded_group;
 mod dispersal;
 mod drain;

@@ -148,6 +148,11 @@ impl Replica {
             .for_each(|owner| self.update_optimistic_sequence(LaneId::main_of(owner)));
     }
 
+    /// Returns the time that `size_bytes` of a main lane add to a fetch.
+    pub(super) fn get_fetch_duration(&self, size_bytes: u64) -> Duration {
+        (2 * size_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32 * self.timing.round_trip / 2
+    }
+
     /// A sequence is certified once every responsive member holds it, or a quorum has held it for a bounded wait.
     pub(super) fn update_certified_sequence(&mut self, lane_id: LaneId, state: &mut Unproposed) {
         let (now, lane) = (self.now.instant, self.get_lane(lane_id));
@@ -168,9 +173,7 @@ impl Replica {
             let waiting_bytes =
                 waiting.map_or(0, |batch| batch.header.offset.saturating_sub(proposed_offset));
             let half_trip_count = if self.lane_watch.is_certified_lane(now, lane_id) { 4 } else { 1 };
-            (half_trip_count + (2 * waiting_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32)
-                * self.timing.round_trip
-                / 2
+            half_trip_count * self.timing.round_trip / 2 + self.get_fetch_duration(waiting_bytes)
         };
         // Colluders may advertise without voting. Then the block would wait for the members that are still fetching.
         let timely_voters = self.get_timely_voters();

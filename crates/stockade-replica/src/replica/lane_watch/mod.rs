@@ -101,6 +101,8 @@ struct Unproposed {
     waiting_since: Instant,
     /// Whether the rules have allowed the leader to delay the lane at any time since.
     may_wait: bool,
+    /// What the omission timeout grows by, for the leader's fetch of the tips and its wait for the other members.
+    fetch_allowance: Duration,
     /// A sequence that a quorum holds, and since when.
     quorum: Option<(u64, Instant)>,
     /// The highest sequence that the certified path allows.

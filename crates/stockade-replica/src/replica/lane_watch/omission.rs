@@ -10,6 +10,8 @@ use crate::replica::Replica;
 
 /// Bulk lanes wait for capacity, so their omission counts only after this time.
 const BULK_OMISSION_TIMEOUT: Duration = Duration::from_secs(10);
+/// What a leader that the owner skipped can be expected to fetch, however small the batches are.
+const FETCHED_BATCHES_PER_ROUND_TRIP: u64 = 64;
 
 impl Replica {
     pub(super) fn watch_unproposed_tips(&mut self, lane_id: LaneId) {
@@ -26,12 +28,14 @@ impl Replica {
             proposed: (proposed_sequence, now),
             waiting_since: now,
             may_wait: false,
+            fetch_allowance: Duration::ZERO,
             quorum: None,
             certified_sequence: 0,
         };
         let mut state = self.lane_watch.unproposed.get(&lane_id).copied().unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
             (state.proposed, state.waiting_since, state.may_wait) = (initial.proposed, now, false);
+            state.fetch_allowance = Duration::ZERO;
         }
         let (round_trip, owner) = (self.timing.round_trip, lane_id.get_owner());
         let is_certified_lane = self.lane_watch.is_certified_lane(now, lane_id);
@@ -39,6 +43,9 @@ impl Replica {
             now - state.proposed.1 > round_trip + self.get_block_interval() + 2 * self.timing.noise;
         if is_overdue || (self.get_leader() == self.id && !self.is_head_optimistic(lane_id)) {
             self.update_certified_sequence(lane_id, &mut state);
+        }
+        if is_overdue && !lane_id.is_bulk() {
+            state.fetch_allowance = state.fetch_allowance.max(self.get_fetch_allowance(lane_id, &state));
         }
         // A leader that the owner skipped needs one round trip for a fetch, and another if the holders stall.
         // A lane that skips this replica may skip the leader too.
@@ -66,11 +73,31 @@ impl Replica {
                 self.lane_watch.overdue_lanes.insert(owner);
             }
             let newest = self.get_lane(lane_id).get_chain_after(proposed_sequence).next_back();
-            let omitted = newest.filter(|_| now - state.proposed.1 > timeout).cloned();
+            let omitted =
+                newest.filter(|_| now - state.proposed.1 > timeout + state.fetch_allowance).cloned();
             self.lane_watch.is_any_lane_omitted |=
                 omitted.is_some_and(|batch| self.verify_relayed_batch(&batch));
         }
         self.lane_watch.unproposed.insert(lane_id, state);
+    }
+
+    /// Returns how long a correct leader may wait for the fetches of a main lane's unproposed batches, and fetch them.
+    ///
+    /// Colluders can hide their adverts from the leader alone, so it may wait although this replica sees no need.
+    fn get_fetch_allowance(&self, lane_id: LaneId, state: &Unproposed) -> Duration {
+        let (lane, round_trip) = (self.get_lane(lane_id), self.timing.round_trip);
+        let (head, proposed) = (lane.get_head(), self.pipeline.end.lane_tips[lane_id.to_index()]);
+        let fetch_duration = self.get_fetch_duration(head.offset.saturating_sub(proposed.offset));
+        let leader_sequence = self.get_peer(self.get_leader()).get_advertised_sequence(&lane.get_final_tip());
+        if leader_sequence < state.certified_sequence.max(proposed.sequence + 1) {
+            let batch_count = head.sequence.saturating_sub(proposed.sequence);
+            2 * fetch_duration + (2 + (batch_count / FETCHED_BATCHES_PER_ROUND_TRIP) as u32) * round_trip
+        } else if self.now.instant - state.waiting_since < 3 * round_trip + 2 * self.get_block_interval() {
+            fetch_duration
+        } else {
+            // The leader's wait has begun, and later batches do not prolong it.
+            Duration::ZERO
+        }
     }
 
     /// Returns how long a correct leader may omit a lane because the group is at its capacity: one round of fair
