@@ -119,6 +119,27 @@ mod tests {
         assert!(!verify_together(&checks));
     }
 
+    /// A member can add a small-order point to its key or commitment, which an equation without the cofactor detects
+    /// only for some coefficients.
+    #[test]
+    fn agrees_with_single_verification_on_mixed_order_points() {
+        let (secret, nonce, message) = (Scalar::from(3u64), Scalar::from(5u64), b"message".to_vec());
+        for (key_torsion, commitment_torsion) in
+            EIGHT_TORSION.iter().flat_map(|first| EIGHT_TORSION.iter().map(move |second| (first, second)))
+        {
+            let key = (ED25519_BASEPOINT_POINT * secret + key_torsion).compress().0;
+            let commitment = (ED25519_BASEPOINT_POINT * nonce + commitment_torsion).compress().0;
+            let hash = Sha512::digest([&commitment[..], &key, &message].concat());
+            let response = nonce + Scalar::from_bytes_mod_order_wide(&hash.into()) * secret;
+            for (response, expected) in [(response, true), (response + Scalar::ONE, false)] {
+                let signature = Signature([commitment, response.to_bytes()].concat().try_into().unwrap());
+                let check = (PublicKey(key), message.clone(), signature);
+                assert_eq!(verify_alone(&check), expected);
+                assert_eq!(verify_together(&[create_check(1), check]), expected);
+            }
+        }
+    }
+
     #[test]
     fn agrees_with_single_verification_on_small_order_points_and_non_canonical_encodings() {
         let mut encodings: Vec<_> = EIGHT_TORSION.iter().map(|point| point.compress().0).collect();

@@ -89,7 +89,11 @@ impl Fixture {
 
     pub fn create_epoch_proof(&self, epoch: Epoch) -> EpochProof {
         let header = self.create_header(epoch.number - 1, 10 * epoch.number);
-        let closing_header = BlockHeader { next_epoch: Some(epoch.compute_digest()), ..header };
+        // The first closing block has an empty cut, and the second has two tips.
+        let lanes = LaneId::both_of(to_replica(1)).into_iter().filter(|_| epoch.number > 1);
+        let cut =
+            lanes.map(|lane| LaneTip { lane, sequence: 2, offset: 2048, digest: Digest([7; 32]) }).collect();
+        let closing_header = BlockHeader { cut, next_epoch: Some(epoch.compute_digest()), ..header };
         let digest = closing_header.compute_digest();
         let block = BlockRef { epoch: closing_header.epoch, view: 4, height: closing_header.height, digest };
         let certificate = self.create_certificate(block, Digest([9; 32]), &[1, 2, 3, 4, 5], 3);
