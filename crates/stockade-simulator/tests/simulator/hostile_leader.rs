@@ -315,7 +315,10 @@ fn replaces_a_leader_with_slow_commits_that_one_honest_member_cannot_measure() -
     simulation.apply_fault(Fault::SetDraining { host: 2, is_draining: true })?;
     simulation.run_until(Duration::from_secs(10), |simulation| {
         simulation.get_status(1).unwrap().leader != to_replica(0)
-    })
+    })?;
+    // Complaints about its lane would end its view later, and it could avoid them.
+    assert_eq!(simulation.get_protocol(1).unwrap().get_governance().get_demoted(), MemberSet::EMPTY);
+    Ok(())
 }
 
 /// Certificates still arrive regularly, and once the voters' pipelines are full they excuse slow commits.
