@@ -93,6 +93,8 @@ pub(crate) struct Peer {
     pub heard_at: Option<Instant>,
     /// While the link loses frames, votes are repeated sooner and the leader's path gets parity.
     pub lossy_until: Instant,
+    /// The peer's votes are missing or too late for any quorum, so no certificate waits for what is sent to it.
+    pub is_late_voter: bool,
     /// The peer did something that no correct member does.
     pub is_hostile: bool,
     pub statements: NewestStatements,
@@ -115,6 +117,7 @@ impl Default for Peer {
             position: Position::default(),
             heard_at: None,
             lossy_until: Instant::default(),
+            is_late_voter: false,
             is_hostile: false,
             statements: NewestStatements::default(),
             signature_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
@@ -147,7 +150,7 @@ impl Peer {
 
     /// Returns whether parity and copies are worth their packets. On a congested link they would cause more loss.
     pub fn needs_redundancy(&self, now: Instant) -> bool {
-        self.is_lossy(now) && !self.is_congested()
+        self.is_lossy(now) && !self.is_congested() && !self.is_late_voter
     }
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {

@@ -237,6 +237,7 @@ impl Replica {
         );
         self.update_group_clock();
         self.update_peer_heights();
+        self.mark_late_voters();
         self.update_role();
         self.watch_lanes();
         self.watch_leader();

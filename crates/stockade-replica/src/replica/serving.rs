@@ -21,16 +21,16 @@ const REQUEST_CHARGE_BYTES: u64 = 2_000;
 
 /// Encodes a prefix of `elements` as a Borsh sequence. `None` if there is no element.
 fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) -> Option<Bytes> {
-    let (mut body, mut count) = (vec![0; 4], 0u32);
-    for element in elements {
-        element.serialize(&mut body).expect("writing to a Vec does not fail");
-        count += 1;
-        if body.len() >= MAX_RESPONSE_BYTES {
-            break;
-        }
-    }
-    body[..4].copy_from_slice(&count.to_le_bytes());
-    (count > 0).then(|| body.into())
+    let mut size_bytes = size_of::<u32>();
+    let fits = |element: &T| {
+        let has_room = size_bytes < MAX_RESPONSE_BYTES;
+        size_bytes += if has_room { borsh::object_length(element).unwrap_or(0) } else { 0 };
+        has_room
+    };
+    let prefix: Vec<_> = elements.take_while(fits).collect();
+    let mut body = Vec::with_capacity(size_bytes);
+    borsh::to_writer(&mut body, &prefix).expect("writing to a Vec does not fail");
+    (!prefix.is_empty()).then(|| body.into())
 }
 
 impl Replica {

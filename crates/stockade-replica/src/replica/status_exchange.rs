@@ -73,6 +73,17 @@ impl Replica {
         }
     }
 
+    /// A late voter gets one status per block and no redundancy. Votes are repeated only while about `f` members
+    /// withhold theirs, so a third of the repeats would go to those members.
+    pub(super) fn mark_late_voters(&mut self) {
+        let timely = self.get_timely_voters().with(self.get_leader());
+        // Fewer timely voters than a quorum needs mean that this replica has restarted or is cut off.
+        let has_quorum = timely.with(self.id).len() >= self.membership.thresholds.quorum;
+        for peer in self.peer_set.iter() {
+            self.peers[peer.to_index()].is_late_voter = has_quorum && !timely.contains(peer);
+        }
+    }
+
     pub(super) fn send_statuses(&mut self) {
         let now = self.now.instant;
         if now - self.repeated_at >= REFRESH_INTERVAL {
@@ -102,7 +113,10 @@ impl Replica {
             } else {
                 heartbeat
             };
-            let interval = interval.max(peer.get_min_status_interval().min(heartbeat));
+            let late_voter_interval =
+                if peer.is_late_voter { self.get_block_interval() } else { Duration::ZERO };
+            let interval =
+                interval.max(peer.get_min_status_interval().max(late_voter_interval).min(heartbeat));
             if self.is_due(link.status_sent_at + interval) {
                 self.send_status(peer_id, position);
             }
@@ -124,7 +138,8 @@ impl Replica {
         // The receiver verifies the votes for the position's view, which is 0 while a newer epoch is known.
         votes.retain(|_| position.view == self.voter.get_view());
 
-        let mut due_adverts: Vec<_> = self.outbox.get_adverts_after(advert_version).collect();
+        let mut due_adverts: Vec<&(u64, _)> = Vec::with_capacity(self.membership.thresholds.member_count);
+        due_adverts.extend(self.outbox.get_adverts_after(advert_version));
         let capacity =
             (MAX_DATAGRAM_FRAME_BYTES - STATUS_PREFIX_BYTES - votes.len() * VOTE_BYTES) / ADVERT_BYTES;
         let mut further_adverts = Vec::new();

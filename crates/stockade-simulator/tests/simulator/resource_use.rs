@@ -1,6 +1,8 @@
 //! Work that a member can cause without violating the protocol, and the quotas that limit it.
 
 use std::{
+    cell::RefCell,
+    rc::Rc,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -9,7 +11,7 @@ use stockade_replica::{
     Inventory, ServiceFrame, SnapshotId, SnapshotOffer,
     wire::{Control, Frame},
 };
-use stockade_simulator::Fault;
+use stockade_simulator::{Config, Fault, Simulation};
 use stockade_types::{Batch, BatchContent, Digest, LaneId, LaneTip, Message, Signature};
 
 use crate::script::*;
@@ -88,5 +90,29 @@ fn logs_one_line_per_offender_under_a_flood_of_malformed_frames() -> TestResult 
     }
     assert_eq!(simulation.get_status(1).unwrap().peers[2].rejected_frame_count, 20 * 256);
     assert_eq!(LINE_COUNT.load(Relaxed), 1);
+    Ok(())
+}
+
+#[test]
+fn sends_fewer_statuses_to_a_member_that_withholds_its_votes() -> TestResult {
+    let mut config = Config::new(4, 0);
+    (config.parameters.block_interval_ms, config.load.messages_per_s) = (40, 100.0);
+    let remove_votes = create_editor(|_, _, mut frame| {
+        get_status_mut(&mut frame).into_iter().for_each(|status| status.votes.clear());
+        vec![frame]
+    });
+    config.adversaries.insert(3, remove_votes);
+    let mut simulation = Simulation::start(config)?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= 15)?;
+    let status_counts = Rc::new(RefCell::new([0; 4]));
+    let counts = status_counts.clone();
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        let is_status = matches!(frame, Frame::Control { body: Control::Status(_), .. });
+        counts.borrow_mut()[receiver] += usize::from(is_status && sender == 1);
+        true
+    });
+    simulation.run_for(Duration::from_secs(1))?;
+    let [.., voter_count, withholder_count] = *status_counts.borrow();
+    assert!(withholder_count <= 26 && voter_count >= 40, "{status_counts:?}");
     Ok(())
 }
