@@ -33,10 +33,41 @@ network explains. With 28 replicas, the emulator and the load on four cores of a
 131,000 to 82,000 a second, but p99 stayed at 10 s and saved/s only rose from 1,949 to 2,200. It does not rescue a group that has a
 third of the CPU that it needs; `fleet.md` has the results with a milder shortage.
 
+## Signatures
+
+A quorum of 26 signatures, best of 2,000 with warm caches:
+
+| Verifier | AVX2 | AVX-512 IFMA |
+|---|---|---|
+| `ed25519-zebra`, which decompresses every key in every call | 601 µs | 386 µs |
+| The same equation on `curve25519-dalek`, with the keys decompressed once per epoch (chosen) | 429 µs | 297 µs |
+
+The IFMA backend is selected at run time, but is compiled only with the flag in `.cargo/config.toml`. With both changes and offload in
+the emulator (`floods.md`), `wan40.toml` went from 0.250 and 0.274 core with p99 291 and 297 ms, to 0.210 and 0.204 core with p99
+281 ms. These runs of 9 to 20 s had 26 cores beside six busy ones; the first version uses 0.20 on a quiet machine. With 1% loss
+the figure was 0.197. Transparent huge pages for the heap gave 0.242 against 0.250, within the noise, for 21 MiB more; they stay off.
+
+## The remaining profile
+
+Cores per replica, from `perf` in the run with 0.210:
+
+| Part | Cores | Part | Cores |
+|---|---|---|---|
+| The replica's rules | 0.039 | Allocator | 0.015 |
+| Kernel, in the event loop | 0.035 | API thread | 0.014 |
+| quinn | 0.026 | The transport's own code | 0.010 |
+| Signatures | 0.024 | Packet encryption | 0.010 |
+| Storage writer, at 76 syncs/s | 0.024 | Copies, SHA-256, indexes and the rest | 0.015 |
+
+A replica makes 2,400 reads, 2,200 sends and 360 waits a second. No function exceeds 5%, and the hot instructions are loads from
+cold memory: a replica at n = 13, with a third of the peers, still uses 0.158. The goal of 0.11 needs fewer packets and wake-ups per
+block, such as votes through an aggregator, which costs a one-way delay per phase.
+
 ## Not built
 
-- **Precomputed tables for the members' keys** would save about 40% of signature checking by operation count, or 6% of the total,
-  but mean writing our own batch verifier.
+- **Precomputed tables for the members' keys** would save about a quarter of the point additions, but are 400 kB that each
+  verification would read from cold memory.
+- **Skipping idle links in the transport's flush** would save 1 to 2% by the profile.
 - **Choosing the interval so that prepares and commits share a packet** works only when all round trips are equal.
 - **A pre-synced lease on prepare votes** removes two syncs of about 1 ms from a 280 ms path. Commit votes would still need theirs,
   and a restarted voter could not show which chain it had prepared.

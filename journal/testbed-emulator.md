@@ -59,3 +59,5 @@ verify each quorum at the same moment and occupy every core.
 
 The emulator asks for real-time priority when it has more than two threads. Without the privilege it runs as before, and a
 run of 40 on 32 cores is then marked invalid by a small margin.
+
+The emulator has since gained receive and segmentation offload, with loss still applied per packet; see `floods.md`.
