@@ -51,9 +51,16 @@ impl Replica {
 
     pub(super) fn request_sync(&mut self) {
         let Durability { waiting, in_flight, requested_at, unsynced_lanes, .. } = &self.durability;
+        // No vote waits for the advert of a lane on the certified path.
+        let is_awaited = |lane: &LaneId| !self.lane_watch.is_certified_lane(self.now.instant, *lane);
+        let advert_delay = if unsynced_lanes.iter().any(is_awaited) {
+            self.get_advert_delay()
+        } else {
+            self.get_paced_interval()
+        };
         if in_flight.is_some()
             || (waiting.is_empty()
-                && (unsynced_lanes.is_empty() || !self.is_due(*requested_at + self.get_advert_delay())))
+                && (unsynced_lanes.is_empty() || !self.is_due(*requested_at + advert_delay)))
         {
             return;
         }

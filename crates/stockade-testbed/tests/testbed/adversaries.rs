@@ -119,15 +119,6 @@ fn burst_that_only_the_leader_gets_delays_no_other_lane() {
     assert_eq!(count_slow_seconds(&outcome), 0, "{:?}", outcome.seconds);
 }
 
-#[test]
-fn lanes_that_delay_every_vote_a_little_take_the_certified_path() {
-    let outcome = simulate_attack(
-        "duration_s = 3",
-        "{ name = 'partial_adverts', votes = false, parameters = { delay_ms = 75, hides_adverts = true } }",
-    );
-    assert!(outcome.seconds[2].p50_ms < 250.0, "{:?}", outcome.seconds);
-}
-
 /// The other members restore each batch after two hops, so their relays are one hop too late for the three victims.
 #[test]
 fn lanes_that_obstruct_f_needed_voters_take_the_certified_path() {

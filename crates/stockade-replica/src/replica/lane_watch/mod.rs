@@ -236,7 +236,8 @@ impl Replica {
             if now < member.late_until {
                 watch.late_lanes.insert(owner);
             }
-            if now < member.relay.until {
+            // A lane on the certified path leaves time for fetches, which need fewer packets and no signature checks.
+            if now < member.relay.until && !watch.is_certified_lane(now, LaneId::main_of(owner)) {
                 watch.relayed_members.insert(owner);
             }
         }
@@ -248,10 +249,12 @@ impl Replica {
         let (now, one_honest) = (self.now.instant, self.membership.thresholds.one_honest);
         let timely_voters = self.get_timely_voters();
         let absent_voters = self.membership.members.without(self.id) - timely_voters;
+        let is_recovering = self.is_recovering_from_outage();
         let watch = &mut self.lane_watch;
         let owners = self.membership.members.iter();
-        watch.obstructing_lanes =
-            owners.filter(|owner| now < watch.members[owner.to_index()].obstructing_until).collect();
+        watch.obstructing_lanes = owners
+            .filter(|owner| !is_recovering && now < watch.members[owner.to_index()].obstructing_until)
+            .collect();
         let mut victims = BTreeMap::<ReplicaId, MemberSet>::new();
         let reports = timely_voters
             .iter()
@@ -271,5 +274,31 @@ impl Replica {
             member.has_needed_victim =
                 now < member.victims_penalty.until && (member.victims | absent_voters).len() >= one_honest;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::LaneTip;
+
+    use super::*;
+
+    /// Returns whether a lane is late after it has delayed a vote by 20 ms at each of 50 intervals.
+    fn is_late_after_short_delays(interval_ms: u64) -> bool {
+        let (mut watch, mut timing) = (LaneWatch::default(), Timing::default());
+        timing.round_trip = Duration::from_millis(100);
+        let tip = LaneTip::empty(LaneId::main_of(ReplicaId::from_index(0)));
+        for since in (1..=50).map(|step| Instant(step * interval_ms * 1_000)) {
+            let mut entry =
+                Entry { previous: tip, tip, batches: Ok(Vec::new()), blocking_since: Some(since) };
+            watch.end_blocking(since + Duration::from_millis(20), &mut entry, &timing);
+        }
+        watch.members[0].late_until > Instant(0)
+    }
+
+    #[test]
+    fn short_delays_count_only_if_they_take_a_tenth_of_the_time() {
+        assert!(is_late_after_short_delays(80));
+        assert!(!is_late_after_short_delays(250));
     }
 }

@@ -61,7 +61,11 @@ impl Replica {
         let is_relayed = now < member.relay.until;
         let is_settled =
             now - member.relays_chosen_at >= 4 * self.timing.round_trip + Duration::from_millis(200);
-        if lane.is_bulk() || owner == self.id || has_just_caught_up || (is_relayed && !is_settled) {
+        if self.lane_watch.is_certified_lane(now, lane)
+            || owner == self.id
+            || has_just_caught_up
+            || (is_relayed && !is_settled)
+        {
             return;
         }
         if is_relayed && have_stalled {
