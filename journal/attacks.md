@@ -42,8 +42,7 @@ worst stage from 1.13 / 1.20 to 1.02 / 1.01. Keeping relays for as long as the o
 at n = 40, and gained nothing measurable (p99 314 ms to 313 ms).
 
 The push has a budget per lane and receiver, so that colluders cannot spend an honest pair's. A colluder can spend its
-own lane's budget by being late, or by sending more than the burst, and then costs 2δ again until it is on the certified
-path. No scenario does that yet.
+own lane's budget; the next section covers that.
 
 **Large messages.** A 2 MiB message was proposed 300 ms after a quorum held it, before the skipped members had fetched it
 from stalling holders: 1.79 / 2.22 at n = 13 with 1% loss. Waiting one more round trip per 256 KiB gave 1.01 / 1.01. The
@@ -54,6 +53,63 @@ wait applies only while a responsive member lacks the message.
 
 **Altered signatures.** A batch digest does not cover the signature, so a holder could make an honest lane look forged.
 A bad signature now counts against the owner only above the highest fetched sequence. No ratio changed (1.02 before).
+
+## Lanes that exceed the repair budgets
+
+The first runs at n = 40 with 1% loss, and the new stages of `hostile_lanes.toml`, found the cases below. The runs last 12 to
+22 s with the attack from 5 s, because the machine was shared. The tables therefore give the p99 of single seconds in ms,
+at 1% loss. Without an attack that was about 268 at n = 40 and 277 at n = 13.
+
+| Attack | Cause | Change | n | Before | After |
+|---|---|---|---|---|---|
+| A burst of 1.8 MB for the leader only, one colluder every 2 s | The leader proposed it, and every voter fetched it from the leader | The optimistic window | 40 | 458 to 499 in most seconds | at most 282 |
+| Every batch 80 ms late | Each vote waited about 25 ms, inside the 32 ms threshold, for good | Delays above 12 ms count once they take a tenth of the time | 40 | 293 to 333 throughout | 321 and 293, then 267 to 276 |
+| One follower fed | Voters asked stalling advertisers, and the leader's two round trips ran out | See below | 13 | 313 and 336 at the onset | at most 288 |
+| Dispersal without `c - 1` victims, or with other shards for them | The others restore a batch after 2δ, so their relays and adverts reach a victim after 3δ. `f` reports move no lane | The rule for needed voters | 13 | 323 to 367 for 3 to 4 s | 368 in one second, then about 280 |
+| 13 lanes with 2 MiB a second each | Not a fetch problem: at capacity the busiest honest lane's 20 kB batch exceeded its guarantee of 16 kB, an equal split | The guarantee is the max-min level | 40 | 953 and 1,269 | at most 288 |
+
+The "before" of the first, third and fourth rows already has some of the other changes, so each row shows its own change.
+
+**The optimistic window.** Three designs were considered.
+
+| Design | Result |
+|---|---|
+| Propose a tip only while a quorum advertises it or has backup-push budget left | Not built. One lost batch starts 400 ms of eager pushes, which empty a busy honest lane's budget |
+| Propose the first 128 KiB of a burst, and the next 128 KiB once a quorum has those | The "before" above. Each slice was a new offence, and the second had no push budget left |
+| 64 KiB plus the lane's recent rate; a lane beyond it waits entirely; the wait for further members grows with the bytes | Kept |
+
+The rate counts bytes that a quorum advertises, not ordered bytes. Otherwise a censoring leader would shrink its victim's
+window, and the victim would excuse the delay. The cost is a slow start: an honest lane that jumps from idle to 1.35 MB/s
+had a p50 of 371 ms in its first second against 327 ms (n = 10, 1% loss), and about three 30 kB messages at once on an idle lane
+wait for adverts.
+
+**One follower fed.** The leader no longer proposes at once what it had to fetch. A member defers the fetch of a certified lane
+that skips it by up to 1 s, a different time at each member, and asks two holders once a quorum advertises the tip. At n = 40
+the follower then sent 27 MB/s instead of 41. The deferral alone made the onset worse at n = 13 (295 ms to 336 ms), since
+more data was left for the leader's two round trips. The leader now waits three more while a voter that the quorum needs lacks the tip.
+
+**Needed voters.** `f` victims of a hostile lane look exactly like `f` liars about an honest one. The difference is whether
+their votes are needed: liars leave a quorum of timely voters without complaint. A lane therefore takes the certified path when
+its victims and the members without timely votes exceed `f`. Three guards keep honest lanes out of it while `f` members are
+silent: a report needs five delays within about a second; it has its own field, since one delay suffices for `late_lanes`; and
+the penalty applies only while the count still exceeds `f`, so liars gain nothing lasting from an honest member's restart.
+Having the leader push beyond the pair's budget was rejected: any fixed budget only sets the rate that the attacker picks.
+
+**Relays** had 200 kB/s per requester, less than one hostile lane. They now share the requester's repair quota, which lowers the sum
+of the two quotas. Lanes on the certified path get no relays. Neither was measured by itself.
+
+**CPU decides the real ratio at n = 40.** With 40 processes on 26 busy cores, `partial_adverts` raised the packets per replica from 4,100
+to 6,800 a second (9,300 with one follower fed), and the p50 followed the CPU. The profile was flat. Prompt adverts now go only to the
+leader, over lossy links, and to members that report a late lane: 5,000 packets a second (5,800 with `c - 1` victims, 5,400 with one follower
+fed). Both runs were invalid for CPU pressure (p99 ratios of 1.44 and 1.45, without LTO), so they show the packets and nothing else.
+At n = 22 with 1% loss, where the machine had room, all six stages in 44 s gave a p99 of 293 ms, against 276 to 284 ms before the attack.
+
+What remains:
+
+- A delay of 64 ms to everybody stays near the new threshold. At n = 40 it costs 7 ms of p50, and single seconds reach 319 ms.
+- Each colluder's first offence still costs up to δ for a few blocks, and five blocks under the rule for needed voters. Colluders that
+  take turns with partial dispersal were not run.
+- Colluders that send timely votes to the leader only would defeat the rule for needed voters. No strategy does that.
 
 ## A hostile leader
 

@@ -69,8 +69,8 @@ At n = 13, direct and Reed-Solomon under other conditions:
 | Busy entry, 300 Mbit/s, 1% loss (p50 / p99) | 445 / 514 | 439 / 513 | 422 / 508 | 470 / 570 |
 | Busy entry, 300 Mbit/s, regions 70 to 220 ms apart (p50 / p99) | 273 / 294 | 273 / 294 | 262 / 283 | 263 / 285 |
 
-A busy lane under loss is slow in both designs. It travels on streams without parity, so most batches wait for a
-retransmission.
+A busy lane under loss was slow in both designs. It traveled on streams without parity, so most batches waited for a
+retransmission; see "A busy lane under loss".
 
 ## Real processes
 
@@ -91,13 +91,49 @@ evenly, whereas a relay of whole batches sends 39 × 60 KiB at once and the owne
 Its costs: every member receives and sends 5/3 of the data, so it is used only where a direct push is the bottleneck and
 the group's traffic is below a quarter of the uplink. Coding runs on the event-loop thread, and the library allocates
 8 MiB of tables at first use. A member that disperses its main lane is not reported for skipping members, since a
-late shard cannot be told from an omission. Hostile owners can spend the relays' shared budget; an honest owner beyond
-its own share then loses one timeout and pushes directly for 10 s. No adversary strategy does that yet.
+late shard cannot be told from an omission. It still takes the certified path if it delays votes
+([attacks](attacks.md)).
 
 The manifest needs no signature or Merkle proof, because every receiver is also a relay and gets it on the owner's link.
 A busy main lane costs no latency, because the leader gets a direct copy and the shards' two hops end when the proposal
 arrives. Putting such a lane on the certified path would have been simpler; that path costs about 80 ms
 ([lane designs](lane-designs.md)).
+
+## A busy lane under loss
+
+Parity was off for a lane with a quarter of its window unordered, which 2 MB/s reaches, and shards never had it. One lost packet of
+a manifest also held back the next three runs on its stream. While the group is lightly loaded, the leader's copy and a main lane's
+shards now travel as protected datagrams. The owner's shard goes on the stream as well: a member without the manifest has to fetch, and
+at n = 40 that would by calculation happen once a second. Datagrams can reorder runs, so a relay remembers its last eight ranges
+instead of one offset.
+
+| `hot_entry.toml`, 1% loss, 300 Mbit/s, `f` withholding; p50 / p99 in ms | Before | After, with the drain attack below |
+|---|---|---|
+| Simulator, n = 13 | 470 / 570 | 246 / 267 |
+| Simulator, n = 40 | not run | 252 / 274 |
+| Real, n = 13, one run of 14 s, invalid for other processes' CPU pressure | not run | 255 / 277 |
+
+Fragments of large messages stay on paced streams: 3.5 MB of datagrams would delay a member's votes by 93 ms at 300 Mbit/s.
+
+## Draining the forwarding budget
+
+All owners shared 200 runs a second, and a run can span a few bytes, so colluders could spend them at no cost and leave a busy
+honest lane its own 3. This was found by reading; the old budget was not run against the new `hostile_dispersal` strategy.
+Equal shares among active owners would give 14 runs a second, where a busy lane needs 25 to 50. Now each 12 KiB that a member restores
+pays for one more run of that owner, and the shared rate is 60. The shared bytes can still be spent, but only with lane credit, so
+with as much ordered filler; a quarter of the uplink in filler turns dispersal off in any case.
+
+## 2 MiB messages on real processes
+
+One run of 16 s each, `f` withholding, on a machine whose other cores were busy, so the testbed marked them invalid.
+
+| n, Mbit/s, loss | Nine large messages, min / median / max in ms | Small messages' p99 |
+|---|---|---|
+| 13, 1000, 0 | 555 / 655 / 918 | 281 ms |
+| 13, 300, 1% | 843 / 1,116 / 1,468 | 293 ms |
+
+At n = 40 (all honest, 1 Gbit/s, before the emulator used segmentation offload) the p99 of all messages was 627 ms with the machine
+88% busy. One message makes 1,560 flows of 90 kB at once, about 100,000 packets through one emulator, so that run measures the machine.
 
 ## What went wrong
 

@@ -30,6 +30,24 @@ impl Default for CutScheduler {
     }
 }
 
+/// Returns the max-min fair share of `total_bytes`: what the smaller lanes do not need goes to the others.
+fn compute_fair_share(lanes: &[LaneCandidates], mut total_bytes: u64) -> u64 {
+    let get_demand = |lane: &LaneCandidates| {
+        let sizes = lane.tips.iter().map(|tip| tip.offset - lane.previous.offset);
+        sizes.take_while(|&size_bytes| size_bytes <= total_bytes).last().unwrap_or(0)
+    };
+    let mut demands: Vec<u64> = lanes.iter().map(get_demand).collect();
+    demands.sort_unstable();
+    for (index, &demand) in demands.iter().enumerate() {
+        let share = total_bytes / (demands.len() - index) as u64;
+        if demand > share {
+            return share;
+        }
+        total_bytes -= demand;
+    }
+    demands.last().copied().unwrap_or(0)
+}
+
 impl CutScheduler {
     /// Returns the cut and the backlog after it. `lanes` must be in ascending order of lane.
     pub fn choose_cut(
@@ -42,9 +60,8 @@ impl CutScheduler {
         let (soft_limit, hard_limit) =
             (get_soft_backlog_limit(parameters), get_hard_backlog_limit(parameters));
         // Half of the capacity, so that the backlog drains even if every lane uses its guaranteed share.
-        let guaranteed_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms
-            / 2_000
-            / lanes.len().max(1) as u64;
+        let guaranteed_bytes =
+            compute_fair_share(lanes, parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000);
         let mut chosen: Vec<LaneTip> = lanes.iter().map(|lane| lane.previous).collect();
         let mut queue: BinaryHeap<_> = (lanes.iter().enumerate())
             .map(|(index, lane)| {
@@ -68,5 +85,38 @@ impl CutScheduler {
         }
         let advanced = chosen.into_iter().zip(lanes).filter(|(tip, lane)| *tip != lane.previous);
         (advanced.map(|(tip, _)| tip).collect(), backlog_bytes)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{LaneId, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn lane_above_an_equal_split_gets_what_small_lanes_leave_while_the_group_is_saturated() {
+        let membership = TestGroup::new(40).membership;
+        let parameters = &membership.epoch.parameters;
+        let total_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000;
+        let create_lane = |index: usize| {
+            let previous = LaneTip::empty(LaneId::main_of(ReplicaId::from_index(index)));
+            let (batch_bytes, batch_count) = match index {
+                0 => (total_bytes / 20, 1),
+                1..27 => (total_bytes / 400, 1),
+                _ => (total_bytes / 20, 30),
+            };
+            let tips = (1..=batch_count).map(|sequence| LaneTip {
+                sequence,
+                offset: sequence * batch_bytes,
+                ..previous
+            });
+            LaneCandidates { previous, tips: tips.collect() }
+        };
+        let (lanes, backlog_bytes) =
+            ((0..40).map(create_lane).collect::<Vec<_>>(), get_soft_backlog_limit(parameters));
+        let (cut, new_backlog_bytes) = CutScheduler::default().choose_cut(&lanes, backlog_bytes, &membership);
+        assert_eq!(cut.first(), lanes[0].tips.first());
+        assert!(new_backlog_bytes - backlog_bytes <= total_bytes);
     }
 }
