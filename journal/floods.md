@@ -27,7 +27,14 @@ p99 in ms. A is the first version. B has cheaper signature checks (`cpu.md`), an
 | Whole run | 1,008 | | 332 | 494 |
 | Emulator lateness p99 | 4.35 | 1.0 to 2.1 | 0.83 | 1.17 |
 
-The run with loss was shortened to 70% and had debug logging.
+C's ratio without loss is 1.23 and its CPU ratio 1.26. Its run with loss was shortened to 70% and had debug logging. With fewer
+statuses to late voters, and the changes to adverts and leader changes that others made meanwhile, a full run with loss gave 389 ms
+against 285 ms for an all-honest run: 1.37.
+
+**The final version has no usable measurement.** It adds the halved credit, which cut the first stage to 6.4 million adverts/s in one
+run. Its two runs shared 12 of their 26 cores with other work, at 90% use of the machine, and gave 848 and 766 ms. They do show that a
+group that is this short of CPU misses by far, and that the credit can then stay at the full rate, presumably because the threshold for a late
+vote grows with the measured noise.
 
 **Wrong guess: the last stage overloads the emulator.** QUIC packs about a dozen of its tiny frames into a packet. The
 request stage did it: each honest replica served 25 to 30 MB/s, which is 590,000 packets/s for the emulator.
