@@ -70,7 +70,10 @@ fn start_with_hidden_adverts(skips_leader: bool) -> Result<Simulation, Violation
         if is_dropped { Vec::new() } else { vec![frame] }
     });
     config.adversaries.insert(3, hide_from_leader);
-    start_group(config)
+    let mut simulation = start_group(config)?;
+    // New links count as lossy, and no lane is reported just after a start.
+    simulation.run_for(Duration::from_secs(5))?;
+    Ok(simulation)
 }
 
 /// Returns whether an honest member accuses the leader before a block orders the lane of host 3 up to `offset`.
