@@ -123,3 +123,31 @@ fn enters_the_next_epoch_without_commit_votes_or_history_responses() -> TestResu
     simulation
         .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.epoch == 1))
 }
+
+/// The next leader has to fetch the cut's batches, and host 2 syncs the block after their owner is gone.
+#[test]
+fn orders_a_removed_members_lane_in_a_closing_block_that_is_proposed_again() -> TestResult {
+    let mut config = Config::new(7, 0);
+    (config.load.messages_per_s, config.load.zipf_exponent) = (50.0, 5.0);
+    let mut simulation = start_group(config)?;
+    simulation.apply_fault(Fault::Crash(2))?;
+    let closing_digest = RefCell::new(None);
+    FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
+        Frame::Proposal(proposal) if proposal.header.next_epoch.is_some() => {
+            closing_digest.replace((proposal.view == 0).then_some(proposal.digest));
+            true
+        }
+        Frame::Batch(_) => receiver != 3,
+        _ => !has_vote(frame, |phase, digest| {
+            phase == Phase::Commit && Some(digest) == *closing_digest.borrow()
+        }),
+    });
+    change_membership(&mut simulation, MembershipChange::Remove([to_replica(6)].into_iter().collect()))?;
+    let closing = simulation.get_blocks().iter().find(|block| block.next_epoch.is_some()).unwrap().clone();
+    assert_eq!((closing.header.view, closing.certificate.as_ref().unwrap().block.view), (0, 3));
+    assert!(closing.header.cut.iter().any(|tip| tip.lane.get_owner() == to_replica(6)));
+    simulation.set_frame_filter(|_| true);
+    simulation.apply_fault(Fault::Destroy(6))?;
+    (0..2).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    simulation.verify_recovery().map(drop)
+}
