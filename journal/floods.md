@@ -31,10 +31,8 @@ C's ratio without loss is 1.23 and its CPU ratio 1.26. Its run with loss was sho
 statuses to late voters, and the changes to adverts and leader changes that others made meanwhile, a full run with loss gave 389 ms
 against 285 ms for an all-honest run: 1.37.
 
-**The final version has no usable measurement.** It adds the halved credit, which cut the first stage to 6.4 million adverts/s in one
-run. Its two runs shared 12 of their 26 cores with other work, at 90% use of the machine, and gave 848 and 766 ms. They do show that a
-group that is this short of CPU misses by far, and that the credit can then stay at the full rate, presumably because the threshold for a late
-vote grows with the measured noise.
+That is the last usable figure at n = 40, and a miss. Two later runs shared 12 of their 26 cores with other work, at 90% use of the
+machine, and gave 848 and 766 ms.
 
 **Wrong guess: the last stage overloads the emulator.** QUIC packs about a dozen of its tiny frames into a packet. The
 request stage did it: each honest replica served 25 to 30 MB/s, which is 590,000 packets/s for the emulator.
@@ -60,9 +58,14 @@ The lower rate would have made an honest request wait for 13 quanta, so fair que
 ### Members that do not vote
 
 Vote repeats and parity start when the quorum has no spare vote, that is, when about `f` members do not vote, and a third of them
-went to those members. A late voter now gets one status per block, no redundancy, and 200 frames of credit a second instead of 400.
-A flooder can keep the full credit by voting in time, but the quorum then no longer waits for the slowest honest replica. A
-frame of 100 adverts costs its receiver about 21 µs, of which the adverts are a quarter, so a separate advert quota was not built.
+went to those members. A late voter now gets one status per block and no redundancy. In the first stage an honest replica's
+packets fell from about 6,600 to 4,500 a second, together with narrower prompt adverts; the two were not measured apart. A frame of 100
+adverts costs its receiver about 21 µs, of which the adverts are an estimated quarter, so a separate advert quota was not built.
+
+**Built and reverted: half the frame credit for late voters** (commit `f0444d4`). It halved the first stage, and at n = 13 with 1% loss
+the ratio was 1.03 in a valid run (1.29 in the window of the removal). But that run's counters showed 906 requests instead of 28,800: with loss, a
+replica's own statuses take nearly all of 200 frames a second. The scripted adversary had starved itself, which a real one would avoid, and an honest
+late voter would have had too little credit for its requests.
 
 ### What remains
 

@@ -32,7 +32,6 @@ pub struct FrameCredit {
     send_limit: u64,
     granted: u64,
     granted_at: Instant,
-    frame_interval: Duration,
     highest_serial: u64,
     received_count: u64,
 }
@@ -44,15 +43,9 @@ impl FrameCredit {
             send_limit: FRAME_BURST,
             granted: FRAME_BURST,
             granted_at: now,
-            frame_interval: FRAME_INTERVAL,
             highest_serial: 0,
             received_count: 0,
         }
-    }
-
-    /// Grants half of [`FRAMES_PER_S`] from now on, or all of it again. Granted credit stays valid.
-    pub fn set_reduced_rate(&mut self, is_reduced: bool) {
-        self.frame_interval = FRAME_INTERVAL * if is_reduced { 2 } else { 1 };
     }
 
     /// Spends credit on one frame. `None` if there is none; the caller then sends only [`Self::get_header`].
@@ -65,13 +58,10 @@ impl FrameCredit {
 
     /// Grants the credit that has accrued, and returns a header that spends none.
     pub fn get_header(&mut self, now: Instant) -> CreditHeader {
-        let accrued = ((now - self.granted_at).as_micros() / self.frame_interval.as_micros())
-            .min(FRAME_BURST.into()) as u32;
-        self.granted_at = if u64::from(accrued) == FRAME_BURST {
-            now
-        } else {
-            self.granted_at + self.frame_interval * accrued
-        };
+        let accrued =
+            ((now - self.granted_at).as_micros() / FRAME_INTERVAL.as_micros()).min(FRAME_BURST.into()) as u32;
+        self.granted_at =
+            if u64::from(accrued) == FRAME_BURST { now } else { self.granted_at + FRAME_INTERVAL * accrued };
         self.granted = (self.granted + u64::from(accrued)).min(self.highest_serial + FRAME_BURST);
         CreditHeader { serial: self.sent_serial, granted: self.granted }
     }
@@ -126,18 +116,6 @@ mod tests {
             prop_assert_eq!(sender.receive_header(receiver.get_header(now), false), Ok(()));
             prop_assert!(sender.spend_credit(now).is_some());
         }
-    }
-
-    #[test]
-    fn reduced_rate_grants_half_as_many_frames() {
-        let (mut now, mut receiver) = (Instant(0), FrameCredit::new(Instant(0)));
-        receiver.receive_header(CreditHeader { serial: FRAME_BURST, granted: 0 }, true).unwrap();
-        let granted = [true, false].map(|is_reduced| {
-            receiver.set_reduced_rate(is_reduced);
-            now = now + Duration::from_secs(1);
-            receiver.get_header(now).granted - FRAME_BURST
-        });
-        assert_eq!(granted, [FRAMES_PER_S / 2, FRAMES_PER_S / 2 + FRAMES_PER_S]);
     }
 
     #[test]

@@ -74,18 +74,13 @@ impl Replica {
     }
 
     /// A late voter gets one status per block and no redundancy. Votes are repeated only while about `f` members
-    /// withhold theirs, so a third of the repeats would go to those members. It also gets half the frame
-    /// credit, so a member can flood at the full rate only while its votes give the quorums some slack.
+    /// withhold theirs, so a third of the repeats would go to those members.
     pub(super) fn mark_late_voters(&mut self) {
         let timely = self.get_timely_voters().with(self.get_leader());
         // Fewer timely voters than a quorum needs mean that this replica has restarted or is cut off.
         let has_quorum = timely.with(self.id).len() >= self.membership.thresholds.quorum;
-        for peer_id in self.peer_set.iter() {
-            let peer = &mut self.peers[peer_id.to_index()];
-            peer.is_late_voter = has_quorum && !timely.contains(peer_id);
-            if let Some(link) = &mut peer.link {
-                link.credit.set_reduced_rate(peer.is_late_voter);
-            }
+        for peer in self.peer_set.iter() {
+            self.peers[peer.to_index()].is_late_voter = has_quorum && !timely.contains(peer);
         }
     }
 
