@@ -12,7 +12,7 @@ Every finding came from reading. "Before" is the result of the test in `collusio
 
 | # | Attack | Before | Fix |
 |---|---|---|---|
-| 1 | A hostile leader claims to drain toward `f + 1` members. The colluders show their suspicions to one honest member, which then votes to leave for a distant view. The leader retracts. With that one vote the colluders have `f + 1` for any lower view, and name a colluder | Two of seven members led 200 views in a row without proposing, until the test gave up after 90 s: **a halt without end** | After `f + 3` views in a row of under 12 s, members skip no connected voter. An honest member led after 4 turns |
+| 1 | A hostile leader claims to drain toward `f + 1` members. The colluders show their suspicions to one honest member, which then votes to leave for a distant view. The leader retracts. With that one vote the colluders have `f + 1` for any lower view, and name a colluder | Two of seven members led over 100 views in a row without proposing, until the test gave up after 90 s: **a halt without end** | After `f + 3` views in a row of under 12 s, members skip no connected voter. An honest member then led view 15 |
 | 2 | A lane sends a burst, and the colluders hide their adverts from the leader or skip it. The followers see everyone hold the burst, while the leader fetches it and waits by the rules | With four members and a round trip of 100 ms, **the honest leader was accused and replaced**, outside the dispute budget: after 1.65 MB, or after 300 kB that skipped it | The omission timeout includes the leader's wait, and its fetch if it has not advertised the tip |
 | 3 | The same with 1,000 empty batches. Adverts name only the last one, and a fetched prefix is no longer proposed at once | The honest leader was accused | The allowance also counts batches |
 | 4 | A member repeats `Ancestors` with invalid signatures while the anchor's block is missing | Not run. Six signature checks per frame, even after blame | Frames of a blamed member are dropped. No test |
@@ -38,7 +38,7 @@ Silence toward `f + 1` members should work like the drain claim, with a window o
 ### Cost of findings 2 and 3
 
 The allowance is half a round trip per 128 KiB that wait, sampled for the first three round trips. Sampling for as long as
-the lane waits would let a censored lane's own traffic postpone the timeout. A lane below about 300 kB/s gets none. A
+the lane waits would let a censored lane's own traffic postpone the timeout. At 100 ms, a lane below about 300 kB/s gets none. A
 leader that withholds its adverts gains two round trips and twice that allowance. The censoring scenario was not measured again.
 
 The tests first started 2 s after the group, and two of three bursts then drew no accusation without the fix. They now wait 5 s.
