@@ -10,8 +10,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use stockade_consensus::select_largest;
 use stockade_gossip::TokenBucket;
 use stockade_types::{
-    Batch, Channel, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_PROTECTED_FRAME_BYTES, MemberSet, ReplicaId,
-    encode,
+    Batch, Channel, Instant, LaneId, MAX_PROTECTED_FRAME_BYTES, MemberSet, ReplicaId, encode,
 };
 
 use super::Replica;
@@ -33,6 +32,8 @@ const CREDIT_GRACE: Duration = Duration::from_millis(50);
 /// Busy main lanes get parity while the group orders less than this, and less than this fraction of the uplink.
 const MAX_PARITY_BYTES_PER_S: u64 = 6_000_000;
 const PARITY_UPLINK_DIVISOR: u64 = 8;
+/// Idle links carry too few frames to show loss, so a lane's first shards get parity for this long.
+const LOSS_DETECTION_TIME: Duration = Duration::from_secs(2);
 const RATE_SAMPLES_PER_S: u64 = 5;
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(1_000 / RATE_SAMPLES_PER_S);
 /// The samples over which each lane averages the group's traffic. Large messages come in clusters.
@@ -57,6 +58,7 @@ pub(super) struct Dispersal {
     /// The main lane and the bulk lane.
     lanes: [OwnLane; 2],
     direct_budget: Option<TokenBucket>,
+    hot_since: Instant,
     hot_until: Instant,
     disabled_until: Instant,
     has_enough_relays: bool,
@@ -147,9 +149,13 @@ impl Replica {
                 self.config.uplink_bytes_per_s / 100 * MAX_DIRECT_UPLINK_PERCENT,
                 self.get_other_members().len() as u64,
             );
-            let burst = rate / 10 + 2 * peer_count * MAX_BATCH_BODY_BYTES as u64;
+            // The switch must come before the optimistic window opens, or the queued copies get the lane reported.
+            let burst = rate / 10;
             let budget = self.dispersal.direct_budget.get_or_insert_with(|| TokenBucket::new(rate, burst));
             if !budget.try_consume(now, pending_bytes * peer_count) {
+                if now >= self.dispersal.hot_until {
+                    self.dispersal.hot_since = now;
+                }
                 self.dispersal.hot_until = now + HOT_DURATION;
             }
         }
@@ -193,20 +199,31 @@ impl Replica {
         for (relay, bytes) in relays.iter().zip(shards) {
             let shard = Shard { lane, end_offset: last.offset, manifest: Some(manifest.clone()), bytes };
             let frame = Frame::Shard(shard).encode();
-            // A member that lacks the manifest can restore nothing, so it gets the stream's copy as well.
-            if self.needs_shard_parity(lane, relay, &frame) {
+            let has_parity = self.needs_shard_parity(lane, self.dispersal.hot_since, relay, &frame);
+            if has_parity {
                 self.send_frame(relay, Channel::Protected, frame.clone());
             }
-            self.send_frame(relay, channel, frame);
+            // A member that lacks the manifest can restore nothing, so a lossy link carries both copies.
+            if !has_parity || self.get_peer(relay).is_lossy(now) {
+                self.send_frame(relay, channel, frame);
+            }
         }
         Some(())
     }
 
     /// Returns whether a shard is sent as protected datagrams. On a stream, a loss also delays the following runs.
-    pub(super) fn needs_shard_parity(&self, lane: LaneId, receiver: ReplicaId, frame: &[u8]) -> bool {
+    pub(super) fn needs_shard_parity(
+        &self,
+        lane: LaneId,
+        dispersed_since: Instant,
+        receiver: ReplicaId,
+        frame: &[u8],
+    ) -> bool {
+        let (now, receiver) = (self.now.instant, self.get_peer(receiver));
         !lane.is_bulk()
             && frame.len() <= MAX_PROTECTED_FRAME_BYTES
-            && self.get_peer(receiver).needs_redundancy(self.now.instant)
+            && (receiver.is_lossy(now) || now - dispersed_since < LOSS_DETECTION_TIME)
+            && !receiver.is_congested()
             && self.is_group_load_light()
     }
 

@@ -45,6 +45,8 @@ struct ForwardedRuns {
     /// The start and the end of the last [`MAX_REORDERED_RUNS`] runs.
     ranges: VecDeque<[(u64, u64); 2]>,
     forwarded_at: Option<Instant>,
+    /// When the first run after a pause of [`RUN_TIMEOUT`] was forwarded.
+    started_at: Instant,
 }
 
 impl ForwardedRuns {
@@ -52,12 +54,16 @@ impl ForwardedRuns {
         start >= self.floor && self.ranges.iter().all(|range| range[1] <= start || end <= range[0])
     }
 
-    fn insert_range(&mut self, now: Instant, range: [(u64, u64); 2]) {
+    /// Returns `started_at`.
+    fn insert_range(&mut self, now: Instant, range: [(u64, u64); 2]) -> Instant {
         if self.ranges.len() >= MAX_REORDERED_RUNS {
             self.floor = self.ranges.pop_front().map_or(self.floor, |oldest| oldest[1].max(self.floor));
         }
         self.ranges.push_back(range);
-        self.forwarded_at = Some(now);
+        if self.forwarded_at.replace(now).is_none_or(|forwarded_at| now - forwarded_at >= RUN_TIMEOUT) {
+            self.started_at = now;
+        }
+        self.started_at
     }
 }
 
@@ -127,7 +133,7 @@ impl Replica {
         {
             return Ok(());
         }
-        self.reassembly.forwarded_runs.entry(lane).or_default().insert_range(now, range);
+        let started_at = self.reassembly.forwarded_runs.entry(lane).or_default().insert_range(now, range);
         let runs = self.reassembly.runs.range((lane, 0)..=(lane, u64::MAX));
         let incomplete_bytes = runs.map(|(_, run)| u64::from(run.manifest.run_bytes)).sum::<u64>();
         // Datagrams are not paced and delay votes, so runs that restore nothing must not get many.
@@ -141,7 +147,7 @@ impl Replica {
         });
         let frame = Frame::Shard(shard.clone()).encode();
         for receiver in (manifest.relays & requesters).without(owner).without(skipped).iter() {
-            let has_parity = may_use_datagrams && self.needs_shard_parity(lane, receiver, &frame);
+            let has_parity = may_use_datagrams && self.needs_shard_parity(lane, started_at, receiver, &frame);
             self.send_frame(
                 receiver,
                 if has_parity { Channel::Protected } else { Channel::Bulk },

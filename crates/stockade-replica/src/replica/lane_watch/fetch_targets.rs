@@ -1,7 +1,8 @@
 //! Finds the batches that `f + 1` members advertise and this replica lacks, and decides when to fetch them.
 //!
 //! Rationale: a lane on the certified path is proposed only after a quorum advertises it. Until then its fetch can
-//! wait, and members that wait for different times fetch from each other instead of all from its one holder.
+//! wait, and members that wait for different times fetch from each other instead of all from its one holder. The
+//! leader does not wait, because the members time its proposal from when they hold the tip.
 
 use std::time::Duration;
 
@@ -80,7 +81,7 @@ impl Replica {
             let delay = if lane_id.is_bulk() {
                 // The owner's copies of a large message finish at different times, so the own one may still be coming.
                 self.timing.round_trip + Duration::from_millis(100)
-            } else if is_skipping {
+            } else if is_skipping && self.get_leader() != self.id {
                 let seed = self.config.seed[lane_id.get_owner().to_index() % self.config.seed.len()];
                 Duration::from_millis(MAX_DEFERRAL_MS * u64::from(seed) / 256)
             } else {
