@@ -21,6 +21,14 @@ any overdue message once a later one had a receipt, and counted that as an offen
 At 4,000 messages/s with default caps, pausing one of four entry replicas for 3 s raised the per-second p99 from about
 50 ms to 126 ms for two seconds. Killing it changed nothing visible, and no message failed.
 
+### Hostile entry replicas
+
+In `hostile_entry.toml` the p99 over all messages was 959 ms against 297 ms (a 25 s run, `attacks.md`). Reading the code gave
+two causes. Each end of a backoff sent the staller its full share for one hedge delay, and a third of the hedges went to
+another staller. A replica now gets one probe until it returns a receipt, and a hedge goes to a replica that has saved a
+later message. In one 37 s run (`time_scale = 0.6`, invalid for CPU pressure) the p99 over all messages was 279 ms, against 274 ms
+at honest entries, with a maximum of 967 ms. The two changes were not measured apart, and the old client was not rerun at that length.
+
 ## Back pressure
 
 At 1,200,000/s the client queued seconds of messages per link, and busy replies waited behind them. A link with more

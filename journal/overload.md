@@ -65,6 +65,8 @@ absorbed it on the saturated machine. At n = 7 and 100 ms, 84,000 messages were 
 after; with `max_queue_delay_ms = 500`, 47,000 before and 36,000 to 40,000 after. At a CPU pressure of 29% the new version
 saved the whole burst with a p99 of 338 ms; 757 busy replies were redirected to other replicas. Killing the leader at 4,000/s caused no busy reply.
 
+The stalls are diagnosed and removed in [saturation.md](saturation.md), which also has the later figures for a burst.
+
 ## The API's memory bound
 
 | Component | Before | After | Change |
