@@ -63,6 +63,9 @@ pub struct Reporter {
     output_limit: RateLimit<250, 24>,
     /// Records of other members, which can create valid complaints and proposals at will.
     relay_limit: RateLimit<1_000, 16>,
+    /// The least time between two records, and when it has next passed.
+    spacing_ms: u64,
+    next_record_at_ms: u64,
 }
 
 /// Returns whether the log keeps only one of the two records.
@@ -85,6 +88,11 @@ fn has_same_subject(first: &Record, second: &Record) -> bool {
 }
 
 impl Reporter {
+    /// Returns a reporter that spreads a burst of records out, at one per `spacing_ms`.
+    pub fn with_spacing(spacing_ms: u64) -> Self {
+        Self { spacing_ms, ..Self::default() }
+    }
+
     /// Notes an observation; a complaint follows unless the log already covers it.
     pub fn report_misbehavior(&mut self, now: Now, accused: ReplicaId, reason: Reason) {
         let observation = Observation { reason, unix_ms: now.unix_ms, retry: Retry::default() };
@@ -127,7 +135,7 @@ impl Reporter {
                 .retain(|&(accused, _), _| membership.check_incarnation(accused, observed_epoch).is_ok());
         }
         let time_ms = now.instant.0 / 1_000;
-        if time_ms < self.output_limit.get_available_at_ms(1) {
+        if time_ms < self.output_limit.get_available_at_ms(1).max(self.next_record_at_ms) {
             return None;
         }
         let record =
@@ -140,6 +148,7 @@ impl Reporter {
                 }
             })?;
         self.output_limit.consume_tokens(time_ms, 1);
+        self.next_record_at_ms = time_ms.saturating_add(self.spacing_ms);
         Some(encode(&record).into())
     }
 

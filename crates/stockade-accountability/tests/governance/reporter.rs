@@ -95,3 +95,15 @@ fn flooding_sources_neither_starve_others_nor_exhaust_the_lane_budget() {
     log.advance_time(500);
     assert!(record_count <= 37 && log.get_member(39).incarnation > 0, "record_count {record_count}");
 }
+
+#[test]
+fn spreads_simultaneous_complaints_out() {
+    let (mut log, mut reporter) = (Log::new(13), Reporter::with_spacing(100));
+    (9..13).for_each(|accused| {
+        reporter.report_misbehavior(get_now(&log), to_replica(accused), Reason::MissingVotes)
+    });
+    for expected_count in [1, 0, 1, 0, 1, 0, 1, 0, 0] {
+        assert_eq!(drain_records(&mut reporter, &log, 0).len(), expected_count);
+        log.time_ms += 50;
+    }
+}
