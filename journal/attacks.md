@@ -104,8 +104,28 @@ leader, over lossy links, and to members that report a late lane: 5,000 packets 
 fed). Both runs were invalid for CPU pressure (p99 ratios of 1.44 and 1.45, without LTO), so they show the packets and nothing else.
 At n = 22 with 1% loss, where the machine had room, all six stages in 44 s gave a p99 of 293 ms, against 276 to 284 ms before the attack.
 
+Whole runs from several commits, as the p99 of the group / of the worst entry replica in ms, each with the onset. The all-honest p99 is about
+260 ms, and was 269 / 283 ms at n = 40 with 1% loss in [lane designs](lane-designs.md). The baselines were not run again.
+
+| Scenario | n | Loss | Duration | p99 |
+|---|---|---|---|---|
+| `partial_adverts`, all stages | 40 | 1% | 62 s | 291 / 312 |
+| `partial_adverts`, all stages | 40 | 0 | 62 s | 295 / 300 |
+| `partial_adverts`, all stages | 13 | 0; 1% | 62 s | 275 / 281; 275 / 283 |
+| `partial_adverts`, one follower fed | 40 | 1% | 20 s | 288 / 329 |
+| `withholding`, stages 0 to 4 | 40 | 1% | 12 to 14 s | 279 / 291; 285 / 302; 269 / 292; 270 / 286; 277 / 309 |
+| `withholding`, stage 0 | 40 | 0 | 14 s | 277 / 317 |
+| `withholding`, stages 0 to 4, at most | 13 | 1% | 16 s | 282 / 291 |
+| `hostile_lanes`, stages 0 to 4 | 40 | 1% | 12 s | 276 / 288; 292 / 303; 307 / 332; 346 / 365; 319 / 340 |
+
+A short run weights its onset up to six times as much as a run of 62 s. In stages 3 and 4 of `hostile_lanes` the onset is the slow part.
+
 What remains:
 
+- The whole of `partial_adverts` at n = 40 is still 1.13 / 1.15, hardly below the earlier 1.15 / 1.16. About 25 seconds each have an offence of
+  35 ms: 13 first ones in turn, and more when the first penalties expire. Keeping the lanes of members that do not vote on the certified
+  path would remove them from this scenario, but not from an attacker that votes to the leader, so it was not built.
+- With one follower fed at n = 40, one second has a p99 of about 370 ms, when the complaints are filed. No member's delivery lags then; the cause is not known.
 - A delay of 64 ms to everybody stays near the new threshold. At n = 40 it costs 7 ms of p50, and single seconds reach 319 ms.
 - Each colluder's first offence still costs up to δ for a few blocks, and five blocks under the rule for needed voters. Colluders that
   take turns with partial dispersal were not run.
@@ -176,7 +196,7 @@ Misses:
 | `slow_leader`, 35 ms delay | 13 | 1% | 1.22 / 1.23 | The allowed turnaround includes a whole block interval, so the leader lasts about 9 s |
 | `equivocation`, all three stages in one run | 13 | 1% | 1.16 / 1.31 | Not traced. An earlier commit gave 1.10 / 1.19, and at most 1.10 / 1.12 for each stage alone |
 | `partial_adverts`, `c - 1` fixed victims, 25 s, 2,000/s | 40 | 0 | 1.21 / 1.22 | Not traced. The p50 is normal, and the short window weights the onset 2.5 times |
-| `partial_adverts`, one follower fed, 25 s, 2,000/s | 40 | 0 | 1.51 / 1.63 | The fed member sends 41 MB/s, and the view changes. Repair has no replica-wide budget in the simulator, and is not charged to the lane's owner |
+| `partial_adverts`, one follower fed, 25 s, 2,000/s | 40 | 0 | 1.51 / 1.63 | The fed member sends 41 MB/s, and the view changes. Repair has no replica-wide budget in the simulator, and is not charged to the lane's owner. Since fixed: see "Lanes that exceed the repair budgets" |
 | `filler`, real, on a machine too busy for a valid run | 13 | 0 | 1.68 / 1.71, CPU 1.86 | Valid filler takes the configured capacity, and costs CPU and disk that the simulator omits |
 
 On real processes at n = 13, flooders and equivocators were removed, and the victim of false complaints was not

@@ -113,6 +113,16 @@ instead of one offset.
 | Simulator, n = 40 | not run | 252 / 274 |
 | Real, n = 13, one run of 14 s, invalid for other processes' CPU pressure | not run | 255 / 277 |
 
+At n = 40 on real processes (one run, 79% of the machine busy), each second had a p50 of about 276 ms and a p99 of about 305 ms until the
+drain attack began. Two seconds later the leader went quiet briefly, and the p50 then stayed at 600 to 700 ms for the last four seconds, with
+9,500 queue drops in the emulator and clients hedging. Two earlier runs on a busier machine had p99s of 1.1 s and 5.5 s. The simulator (n = 19) recovers from a pause of
+the leader within a second, so the transport's pacing, parity ending on congested links, or the hedges are the likely cause. This is not solved.
+
+**The start of a busy lane** put it on the certified path for 20 s, which costs 120 ms, in 4 of 12 simulated runs (n = 10, 120 Mbit/s, 1% loss; four seeds on
+three builds). Switching to dispersal after a tenth of a second of the direct budget, instead of that plus two full batches per member, left 3 of 12 seeds. Idle links
+had not yet shown their loss, so the first shards had no parity; parity for the first 2 s left 1 of 18. In that one, the first direct batch was late
+at four of nine members. A threefold allowance for datagrams gained nothing.
+
 Fragments of large messages stay on paced streams: 3.5 MB of datagrams would delay a member's votes by 93 ms at 300 Mbit/s.
 
 ## Draining the forwarding budget
@@ -127,13 +137,14 @@ with as much ordered filler; a quarter of the uplink in filler turns dispersal o
 
 One run of 16 s each, `f` withholding, on a machine whose other cores were busy, so the testbed marked them invalid.
 
-| n, Mbit/s, loss | Nine large messages, min / median / max in ms | Small messages' p99 |
+| n, Mbit/s, loss | 9 to 14 large messages, min / median / max in ms | Small messages' p99 |
 |---|---|---|
 | 13, 1000, 0 | 555 / 655 / 918 | 281 ms |
 | 13, 300, 1% | 843 / 1,116 / 1,468 | 293 ms |
+| 40, 1000, 0 | 532 / 642 / 714 | 359 ms |
 
-At n = 40 (all honest, 1 Gbit/s, before the emulator used segmentation offload) the p99 of all messages was 627 ms with the machine
-88% busy. One message makes 1,560 flows of 90 kB at once, about 100,000 packets through one emulator, so that run measures the machine.
+At n = 40 the small messages miss the limit of 20%, with the machine 75% busy. Before the emulator used segmentation offload, an all-honest run had
+a p99 of 627 ms at 88%. One message makes 1,560 flows of 90 kB at once, about 100,000 packets through one emulator, so these runs probably measure the machine.
 
 ## What went wrong
 
