@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use stockade_consensus::{Lane, select_largest};
-use stockade_types::{Instant, LaneId, MemberSet};
+use stockade_types::{Instant, LaneId, MemberSet, Parameters};
 
 use super::{LaneWatch, Unproposed};
 use crate::{peer::Peer, replica::Replica};
@@ -66,12 +66,22 @@ fn get_matched_sequence(peer: &Peer, lane: &Lane) -> u64 {
 }
 
 impl Replica {
+    /// Returns the bytes of a main lane that never count as a burst: half of what its window exceeds the default.
+    ///
+    /// Such a group is set up for heavy lanes, whose waits would end in blocks so large that every member falls behind.
+    fn get_exempt_bytes(&self) -> u64 {
+        let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
+        window_bytes.saturating_sub(Parameters::default().lane_window_bytes) / 2
+    }
+
     /// Returns the bytes of a main lane that may be proposed beyond the batches that a quorum advertises.
     pub(in crate::replica) fn get_optimistic_window(&self, lane: LaneId) -> u64 {
         // An advert arrives within two hops, and waits for a sync and for a datagram.
         let advert_delay = self.timing.round_trip + 2 * self.get_block_interval() + self.timing.noise;
         let bytes_per_s = self.lane_watch.members[lane.get_owner().to_index()].advertised_bytes_per_s;
-        MIN_OPTIMISTIC_WINDOW_BYTES + bytes_per_s * advert_delay.as_millis() as u64 / 1_000
+        MIN_OPTIMISTIC_WINDOW_BYTES
+            + self.get_exempt_bytes()
+            + bytes_per_s * advert_delay.as_millis() as u64 / 1_000
     }
 
     /// Returns the offset up to which this replica holds a lane and a quorum advertises it.
@@ -170,8 +180,9 @@ impl Replica {
         } else {
             let waiting = state.quorum.and_then(|(sequence, _)| lane.get_chain_batch(sequence));
             let proposed_offset = self.pipeline.end.lane_tips[lane_id.to_index()].offset;
-            let waiting_bytes =
-                waiting.map_or(0, |batch| batch.header.offset.saturating_sub(proposed_offset));
+            let waiting_bytes = waiting.map_or(0, |batch| {
+                batch.header.offset.saturating_sub(proposed_offset + self.get_exempt_bytes())
+            });
             let half_trip_count = if self.lane_watch.is_certified_lane(now, lane_id) { 4 } else { 1 };
             half_trip_count * self.timing.round_trip / 2 + self.get_fetch_duration(waiting_bytes)
         };
