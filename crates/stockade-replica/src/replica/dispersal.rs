@@ -110,7 +110,11 @@ impl Replica {
 
     /// Returns whether the uplink has room for the own main lane's pushes as datagrams, which are not paced.
     pub(super) fn is_parity_affordable(&self) -> bool {
+        // The group's rate counts only ordered bytes, so it stays low while datagrams overload the group.
+        let commit_time = 3 * self.timing.round_trip;
+        let max_unordered_bytes = MAX_PARITY_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000;
         self.is_group_load_light()
+            && self.get_unordered_bytes(LaneId::main_of(self.id)) < max_unordered_bytes
             && (self.now.instant >= self.dispersal.hot_until
                 || self.is_dispersal_preferred(LaneId::main_of(self.id), 0))
     }
