@@ -109,7 +109,9 @@ impl Replica {
                 let is_waiting = peer_id == self.get_leader()
                     || peer.is_lossy(now)
                     || self.lane_watch.has_optimistic_lane(now, peer.position.late_lanes);
-                if is_waiting { self.get_advert_delay() } else { self.get_paced_interval() }
+                let delay = if is_waiting { self.get_advert_delay() } else { self.get_paced_interval() };
+                // A longer wait would make this replica seem silent.
+                delay.min(HEARTBEAT_INTERVAL)
             } else {
                 heartbeat
             };

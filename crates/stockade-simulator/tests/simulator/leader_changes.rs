@@ -176,3 +176,25 @@ fn ignores_the_successor_that_colluders_name() -> TestResult {
     }));
     Ok(())
 }
+
+/// A stalled pipeline stretches the block interval. If adverts that wait for it held back the heartbeats, no member
+/// would see a responsive quorum, and none would suspect the leader.
+#[test]
+fn sends_heartbeats_while_adverts_wait_for_a_long_block_interval() -> TestResult {
+    let mut config = Config::new(4, 0);
+    config.parameters.block_interval_ms = 1_000;
+    let mut simulation = Simulation::start(config)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    for _ in 0..50 {
+        simulation.run_for(Duration::from_millis(100))?;
+        for peer in simulation.get_status(1).unwrap().peers {
+            assert!(
+                peer.silence_ms < Some(150),
+                "replica {} has silence_ms {:?}",
+                peer.replica,
+                peer.silence_ms
+            );
+        }
+    }
+    Ok(())
+}
