@@ -1,9 +1,90 @@
 # Independent check of the promises
 
-A model that wrote none of the product listed what the documents promise, recorded what clients sent and received while
-replicas failed, and checked the record. The driver and its oracle were throwaway Python and are not in the repository.
+Twice, a model that wrote none of the product listed what the documents promise, recorded what clients sent and received while
+replicas failed, and checked the record. Each wrote its own throwaway driver and oracle in Python, which are not in the
+repository. The list, with a repository command for each promise, is in `docs/threat-model.md` and `docs/testing.md`.
 
-## Method
+## Second check
+
+It followed the changes after `e94160f`: closing blocks with a cut, shorter leader changes, block time from the group's
+clocks, split deduplication tables, vectorized hashing and new admission limits. It found no violation.
+
+### Method
+
+Release builds of `62e1d7e` and of the final commit ran four schedules with one seed, as real processes behind a loopback UDP
+relay with 1% loss. Each had 120 to 160 new messages/s of 0 B to 2 MiB through the JSON API, with bursts of 40, duplicates at
+three replicas, abandoned requests, expiries from -100 ms to 15 s, late retries, lookups, a reader of every replica's log and a
+subscription of the Python client. Capacity was lowered to 1.5 MB/s, the lane window to 512 KiB and `max_lifetime_ms` to
+20 s. Overload added up to 5 MB/s.
+
+| Schedule | Group | Faults |
+|---|---|---|
+| Storage | 4 replicas, mutual TLS, 10 ms round trips | Power loss of all and of a quorum, also with slow syncs and overload; a crash loop; `ENOSPC` at the leader and at all; empty, stale, bit-flipped and truncated disks; deleted indexes; `f + 1` paused; drain; key rotation in place; a full deduplication table |
+| Service | 4 replicas with `stockade-word-count`, `retention_s = 10`, 20 ms | Service killed, paused or without its database; three 32 s outages that need state sync; an empty disk; key rotation; `f + 1` paused; power loss, also during epoch changes; overload |
+| Epochs | 7 or 8 replicas, 50 ms | 27 epoch changes, among them with the leader killed or cut off, power loss of all, `f + 1` paused, 15% loss, and overload with a shrinking lane window; the leader removed, reinstated and replaced; a member added; changed lifetimes; a split without a quorum |
+| Clocks | 4 replicas, 50 ms | The leader at +10 s, -10 s and +1 h; a follower at -2 min, and restarted at +5 min; all spread over 14 s; two at +6 s; all at +3 s and +20 s and set back; with leader changes, one-way partitions and epoch changes |
+
+A preloaded library shifted the wall clock, returned `ENOSPC`, slowed syncs, and kept the old content of every segment write
+until its `fdatasync`. For a power loss the driver killed the process and restored all, half or a tenth of those sectors.
+A fault during an epoch change started a random 0.1 to 0.3 s after the last approval was sent, so it hit the change only
+approximately.
+
+The oracle verifies receipts and epoch proofs with its own code, written from `docs/protocol.md`, and recomputes ids from
+payloads. It detected all 15 errors that were injected into a record. On a binary from before `e94160f` it also found the
+[first check's defect](#the-defect) by itself, in 130 lookups.
+
+### Verdicts
+
+| Promise | Verdict | `62e1d7e`, 68 faults | `8097e58`, 68 faults |
+|---|---|---|---|
+| An acknowledged message is never lost or reordered, and its receipts verify | Held | 69,815 messages | 69,237 |
+| The same across epoch changes | Held | 55 changes; 236 messages in closing blocks | 55; 264 |
+| The same after power loss | Held | 47 replica crashes, 32 with lost sectors | 47; 36 |
+| Retries and duplicates get one index | Held | 20,294 messages with several receipts | 20,141 |
+| A retry after the expiry gets the original index | Held | 5,080 receipts | 5,035 |
+| A message that was only refused (`busy`, `unavailable`, `invalid`, no connection) is not saved | Held | 8,793 messages; 7,822 busy replies | 8,699; 7,508 |
+| An `expired` message is never saved, and none is saved outside its lifetime | Held | 12,629 expired messages | 12,745 |
+| Reads and subscriptions have no gap and no wrong message | Held | 827,903 read, 69,969 subscribed | 801,405; 69,257 |
+| A replica never denies a message that was saved before its start, or that its status has counted | Held; the first check's defect is fixed | 12,918 `saved` and 812 `pruned` lookups | 12,812; 848 |
+| Each block takes effect once in a service | Held | 4 databases equal the log's word counts | 4 |
+| A drained replica admits nothing new | Held | 86 refusals | 122 |
+| Nothing is acknowledged without a quorum, and overload alone gets a receipt or `busy` | Held | 3 pauses of `f + 1`, 3 overloads | the same |
+| No honest member is expelled | Held | 11,797 status samples | 11,714 |
+| Memory stays below 256 MiB | Held | 94 MiB | 88 MiB |
+| No replica exits, and each saves a new message after every fault | Held | Within 11.3 s, but 30.7 s after all clocks were set back | 3.8 s; 31.7 s |
+
+A testbed scenario ran on `8097e58`: 7 replicas, 300 messages/s, 1% loss, a partition, a kill of all honest members, a pause,
+a sixfold overload, and two members that led, abused complaints, sent false reports and equivocated. `stockade-checker` found
+promises 1, 3, 4 and 5 held for 25,232 saved messages. Both hostile members were removed, and no honest one was sanctioned.
+The testbed marked the run invalid, because both were convicted before their fourth strategy, forked batches, was due.
+
+### Observations that are not violations
+
+- **`unknown` from a lagging replica.** 13 lookups at a replica that was cut off, had just resumed or was a block behind
+  returned `unknown`, at most 0.7 s after another replica's receipt (19 and 1.1 s on `62e1d7e`). Only the Python client's page
+  said so; `docs/api.md` now does.
+- **`pending` for an old message.** A replica that is catching up returns it while the message's block has no certificate
+  yet, once 86 s after the receipt. The oracle first counted that as a denial. That rule was removed, since the answer claims no
+  absence, and `docs/api.md` now describes it.
+- **Clocks that are set back.** One wrong clock never put block time more than 0.2 s ahead. Two of four at +6 s did, as they
+  may. After all four were at +20 s and were corrected, the group saved nothing for about 5 s, and messages with a lifetime of 8 s
+  expired at once for another 25 s. The threat model now lists this limit.
+- **A lost own batch.** In a trial run, truncation destroyed an unordered batch of the replica itself. It reported ready and admitted
+  messages for the 10 s of `OWN_LANE_GAP_TIMEOUT`, answered them with `outcome_unknown`, and then rejoined. The group changed its
+  leader twice meanwhile.
+- **Removal lowers `f`.** In the testbed run the first removal left six members with `f = 1`. The second hostile member and one
+  partitioned honest member then exceeded the budget, and the group waited for the 6 s of the partition.
+
+### Not exercised
+
+Promise 2, groups above 8 members, rates above 2,000 messages/s, the Rust client and gRPC streams outside the testbed run, and
+the content of artifacts. Unsynced writes were lost only in segments, not in indexes, snapshots or directories. The full disk
+was an injected `ENOSPC`, so the reserve and the ballast were not involved. With retention, 2,303 retries got `pruned` instead of
+a receipt.
+
+## First check
+
+### Method
 
 Release builds of `1be3d23` and `0f07e0d` ran the same three seeded schedules, as real processes on loopback: 4 replicas,
 4 replicas with snapshots and `retention_s = 10`, and 7 replicas. Each had about 200 new messages/s of 0 B to 2 MiB through
@@ -15,7 +96,7 @@ The faults were SIGKILL, pauses of `f` and `f + 1` members, crash loops, whole-g
 reinstatement, replacement, addition, and empty, stale, bit-flipped and truncated disks, deleted segments and deleted
 indexes. The oracle detected all nine errors that were injected into a record.
 
-## Verdicts
+### Verdicts
 
 | Promise | Verdict | `1be3d23`, 41 faults | `0f07e0d`, 26 faults |
 |---|---|---|---|
@@ -34,7 +115,7 @@ A testbed scenario ran on `0f07e0d` only: 7 replicas, 500 messages/s, 1% loss, t
 complaints, sent false reports and equivocated. `stockade-checker` found promises 1, 3 and 4 held for 22,585 saved messages.
 Both hostile members were removed, and no honest one was sanctioned.
 
-## The defect
+### The defect
 
 After state sync, a lookup of a message that was saved before the snapshot and had not expired returned `unknown`.
 `History::locate_message` considered the pruned range only once the expiry had passed. No message was lost or duplicated.
@@ -44,14 +125,14 @@ The simplest fix was `pruned` whenever the lifetime reaches into the deleted ran
 message, and a service's rejection, which takes the same path, could then never be reported. Retention deletes only expired
 messages, so a live one is called `pruned` only while the deduplication table has entries from a snapshot.
 
-## Aborted run
+### Aborted run
 
 On `0f07e0d`, the schedule with 4 replicas and no retention failed at its second fault of 17: the paused replica was
 terminated by SIGHUP, which the driver does not send, and so never became ready. The shell that had started the driver exited
 during that pause, which is the likely cause but was not confirmed. The other three replicas had every receipt. The run was
 not repeated, so `f + 1` paused members, deleted indexes and bit flips under a running replica were checked on `1be3d23` only.
 
-## Not exercised
+### Not exercised
 
 Promise 2, loss of unsynced writes, full disks, clock offsets, key rotation in place, attached services, artifacts, TLS, and
 groups above 8 members. With retention, most final retries got `pruned`, so they confirmed no index.
