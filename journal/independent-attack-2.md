@@ -8,7 +8,8 @@ ran in the simulator; none was repeated on real processes.
 
 ## Findings
 
-Every finding came from reading. "Before" is the result of the test in `collusion.rs` without the fix.
+Findings 1 to 4 came from reading, and 5 from the sweep. "Before" is the result without the fix; the tests are in
+`collusion.rs` and `leader_changes.rs`.
 
 | # | Attack | Before | Fix |
 |---|---|---|---|
@@ -16,6 +17,7 @@ Every finding came from reading. "Before" is the result of the test in `collusio
 | 2 | A lane sends a burst, and the colluders hide their adverts from the leader or skip it. The followers see everyone hold the burst, while the leader fetches it and waits by the rules | With four members and a round trip of 100 ms, **the honest leader was accused and replaced**, outside the dispute budget: after 1.65 MB, or after 300 kB that skipped it | The omission timeout includes the leader's wait, and its fetch if it has not advertised the tip |
 | 3 | The same with 1,000 empty batches. Adverts name only the last one, and a fetched prefix is no longer proposed at once | The honest leader was accused | The allowance also counts batches |
 | 4 | A member repeats `Ancestors` with invalid signatures while the anchor's block is missing | Not run. Six signature checks per frame, even after blame | Frames of a blamed member are dropped. No test |
+| 5 | No attacker. A pending advert set the next status to the paced block interval, which a stalled pipeline stretches fivefold | With an interval of 200 ms, heartbeats stopped for up to 1 s. No member saw a responsive quorum for long enough to suspect the leader: **a halt** of 28 s in seed 13374, and to the end of seed 12984 | An advert waits at most one heartbeat interval, 100 ms |
 
 Two gaps in the checks hid no bug. No test vector had a closing block with a cut, and `docs/protocol.md` still said that
 the cut is empty. Single and batch verification were compared only on points of small order, not of mixed order.
@@ -47,6 +49,13 @@ An exploratory script sent ten bursts of 30 kB to 1.65 MB in each of 24 configur
 and 100 ms, and combinations of skipped members, hidden votes and false lane reports. The honest leader was replaced in 5
 of them without the fix and in 1 with it. No honest member was demoted in either case.
 
+### Finding 5
+
+The default interval stretches to 200 ms, which is below the 400 ms after which a member is unresponsive but above the
+leader's silence timeout. The first fix capped the wait at the leader's own heartbeat of 45 ms. That moved the last status
+before a pause later, and the scripted view change took 500 ms against its limit of 485. The cap of 100 ms is still below
+every early suspicion, and changes nothing at the default interval unless that is stretched 2.5 times.
+
 ## What failed to break it
 
 - **Signatures.** Both verifiers hash the same bytes, require a canonical response, decompress with the same library
@@ -74,3 +83,18 @@ of them without the fix and in 1 with it. No honest member was demoted in either
 - Not reproduced: if one honest clock is seconds ahead, a hostile leader and its colluders can claim that clock toward
   some members only and finalize a block at that time. The other members then refuse later timestamps for up to 14 s.
 - The random strategies send the same kind of lie to each victim and do not coordinate, so sweeps find none of these.
+
+## Sweeps and model check
+
+On four threads of a shared machine.
+
+| Commit | Seeds | Failures |
+|---|---|---|
+| `ccb1649` | 1,000 to 6,499 | None |
+| `8097e58` | 10,000 to 14,499 | 12984 and 13374: finding 5 |
+| `7d5fffd` | 10,000 to 14,999 | None |
+
+The last sweep had 581,350 blocks and 1,784,016 receipts; 3,470 seeds had a view change and 2,858 an epoch change.
+The slowest recovery took 14.5 s. Finding 5 failed 2 of 10,000 seeds, so a sweep of 5,000 can miss a bug as rare.
+`model-check --views 3 --height 2` found no violation in 8,973,231 states at `7d5fffd`. The model has no cuts, timestamps or
+leave votes, so it says little about these changes. The signature tests also pass with the AVX-512 backend.
