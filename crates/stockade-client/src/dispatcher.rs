@@ -158,6 +158,7 @@ impl Dispatcher {
 
     fn admit_submission(&mut self, submission: Submission) {
         self.pending_bytes += get_pending_charge(&submission.message);
+        self.hedge_budget.record_submission();
         let options = submission.options;
         let mut pending = Pending {
             submission,

@@ -96,37 +96,77 @@ impl PendingTable {
 
 /// Limits hedges to a small share of the saved messages. An overload or a view change delays every receipt, and hedging
 /// them all would add load exactly when the group has none to spare.
+///
+/// The budget follows the client's own load, so that many small clients together hedge no more than a large one.
 pub(crate) struct HedgeBudget {
     balance: f64,
+    /// A moving average.
+    submissions_per_s: f64,
     refilled_at: Instant,
 }
 
 impl HedgeBudget {
     const PER_RECEIPT: f64 = 0.02;
-    const PER_SECOND: f64 = 400.0;
-    const INITIAL_BALANCE: f64 = 2000.0;
-    const MAX_BALANCE: f64 = 10_000.0;
+    const INITIAL_BALANCE: f64 = 1000.0;
     /// A hedge without evidence that the group is saving messages costs this many ordinary ones.
     const BLIND_COST: f64 = 8.0;
-    /// Blind hedges leave this much for the others.
-    const RESERVE: f64 = 1000.0;
+    /// The balance grows until it holds the refill of this time.
+    const CAPACITY_S: f64 = 25.0;
+    /// Blind hedges leave the refill of this time for the others.
+    const RESERVE_S: f64 = 2.5;
+    const AVERAGING_S: f64 = 2.0;
 
     pub fn new(now: Instant) -> Self {
-        Self { balance: Self::INITIAL_BALANCE, refilled_at: now }
+        Self { balance: Self::INITIAL_BALANCE, submissions_per_s: 0.0, refilled_at: now }
+    }
+
+    fn get_refill_per_s(&self) -> f64 {
+        (self.submissions_per_s / 10.0).clamp(10.0, 400.0)
+    }
+
+    pub fn record_submission(&mut self) {
+        self.submissions_per_s += 1.0 / Self::AVERAGING_S;
     }
 
     pub fn refill_balance(&mut self, now: Instant, receipt_count: usize) {
         let elapsed: Duration = now - std::mem::replace(&mut self.refilled_at, now);
-        let earned = elapsed.as_secs_f64() * Self::PER_SECOND + receipt_count as f64 * Self::PER_RECEIPT;
-        self.balance = (self.balance + earned).min(Self::MAX_BALANCE);
+        self.submissions_per_s *= (-elapsed.as_secs_f64() / Self::AVERAGING_S).exp();
+        let refill_per_s = self.get_refill_per_s();
+        let earned = elapsed.as_secs_f64() * refill_per_s + receipt_count as f64 * Self::PER_RECEIPT;
+        // A balance above the capacity stays, because the messages of an earlier burst may still need it.
+        self.balance = (self.balance + earned).min(self.balance.max(refill_per_s * Self::CAPACITY_S));
     }
 
     pub fn try_consume(&mut self, is_blind: bool) -> bool {
-        let (cost, reserve) = if is_blind { (Self::BLIND_COST, Self::RESERVE) } else { (1.0, 0.0) };
+        let (cost, reserve) =
+            if is_blind { (Self::BLIND_COST, self.get_refill_per_s() * Self::RESERVE_S) } else { (1.0, 0.0) };
         let is_available = self.balance >= cost + reserve;
         if is_available {
             self.balance -= cost;
         }
         is_available
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns the hedges of one minute in which every message is overdue.
+    fn count_hedges(submissions_per_s: u64) -> usize {
+        let start = Instant::now();
+        let mut budget = HedgeBudget::new(start);
+        let try_hedge = |index: &u64| {
+            budget.refill_balance(start + Duration::from_micros(index * 1_000_000 / submissions_per_s), 0);
+            budget.record_submission();
+            budget.try_consume(false)
+        };
+        (0..60 * submissions_per_s).filter(try_hedge).count()
+    }
+
+    #[test]
+    fn sustained_hedges_are_a_tenth_of_the_load_of_small_and_large_clients() {
+        assert!((1_500..1_700).contains(&count_hedges(100)));
+        assert!((23_000..25_100).contains(&count_hedges(4_000)));
     }
 }
