@@ -11,8 +11,8 @@ clocks, split deduplication tables, vectorized hashing and new admission limits.
 
 ### Method
 
-Release builds of `62e1d7e` and of the final commit ran four schedules with one seed, as real processes behind a loopback UDP
-relay with 1% loss. Each had 120 to 160 new messages/s of 0 B to 2 MiB through the JSON API, with bursts of 40, duplicates at
+Release builds of `62e1d7e`, `8097e58` and the final commit `45a8d30` ran four schedules with one seed, as real processes behind a
+loopback UDP relay with 1% loss. Each had 120 to 160 new messages/s of 0 B to 2 MiB through the JSON API, with bursts of 40, duplicates at
 three replicas, abandoned requests, expiries from -100 ms to 15 s, late retries, lookups, a reader of every replica's log and a
 subscription of the Python client. Capacity was lowered to 1.5 MB/s, the lane window to 512 KiB and `max_lifetime_ms` to
 20 s. Overload added up to 5 MB/s.
@@ -35,51 +35,53 @@ payloads. It detected all 15 errors that were injected into a record. On a binar
 
 ### Verdicts
 
-| Promise | Verdict | `62e1d7e`, 68 faults | `8097e58`, 68 faults |
-|---|---|---|---|
-| An acknowledged message is never lost or reordered, and its receipts verify | Held | 69,815 messages | 69,237 |
-| The same across epoch changes | Held | 55 changes; 236 messages in closing blocks | 55; 264 |
-| The same after power loss | Held | 47 replica crashes, 32 with lost sectors | 47; 36 |
-| Retries and duplicates get one index | Held | 20,294 messages with several receipts | 20,141 |
-| A retry after the expiry gets the original index | Held | 5,080 receipts | 5,035 |
-| A message that was only refused (`busy`, `unavailable`, `invalid`, no connection) is not saved | Held | 8,793 messages; 7,822 busy replies | 8,699; 7,508 |
-| An `expired` message is never saved, and none is saved outside its lifetime | Held | 12,629 expired messages | 12,745 |
-| Reads and subscriptions have no gap and no wrong message | Held | 827,903 read, 69,969 subscribed | 801,405; 69,257 |
-| A replica never denies a message that was saved before its start, or that its status has counted | Held; the first check's defect is fixed | 12,918 `saved` and 812 `pruned` lookups | 12,812; 848 |
-| Each block takes effect once in a service | Held | 4 databases equal the log's word counts | 4 |
-| A drained replica admits nothing new | Held | 86 refusals | 122 |
-| Nothing is acknowledged without a quorum, and overload alone gets a receipt or `busy` | Held | 3 pauses of `f + 1`, 3 overloads | the same |
-| No honest member is expelled | Held | 11,797 status samples | 11,714 |
-| Memory stays below 256 MiB | Held | 94 MiB | 88 MiB |
-| No replica exits, and each saves a new message after every fault | Held | Within 11.3 s, but 30.7 s after all clocks were set back | 3.8 s; 31.7 s |
+| Promise | Verdict | `62e1d7e`, 68 faults | `8097e58`, 68 faults | `45a8d30`, 68 faults |
+|---|---|---|---|---|
+| An acknowledged message is never lost or reordered, and its receipts verify | Held | 69,815 messages | 69,237 | 68,990 |
+| The same across epoch changes | Held | 55 changes; 236 messages in closing blocks | 55; 264 | 55; 318 |
+| The same after power loss | Held | 47 replica crashes, 32 with lost sectors | 47; 36 | 47; 30 |
+| Retries and duplicates get one index | Held | 20,294 messages with several receipts | 20,141 | 20,039 |
+| A retry after the expiry gets the original index | Held | 5,080 receipts | 5,035 | 5,031 |
+| A message that was only refused (`busy`, `unavailable`, `invalid`, no connection) is not saved | Held | 8,793 messages; 7,822 busy replies | 8,699; 7,508 | 8,355; 7,754 |
+| An `expired` message is never saved, and none is saved outside its lifetime | Held | 12,629 expired messages | 12,745 | 12,503 |
+| Reads and subscriptions have no gap and no wrong message | Held | 827,903 read, 69,969 subscribed | 801,405; 69,257 | 824,635; 69,015 |
+| A replica never denies a message that was saved before its start, or that its status has counted | Held; the first check's defect is fixed | 12,918 `saved` and 812 `pruned` lookups | 12,812; 848 | 12,684; 797 |
+| Each block takes effect once in a service | Held | 4 databases equal the log's word counts | 4 | 4 |
+| A drained replica admits nothing new | Held | 86 refusals | 122 | 94 |
+| Nothing is acknowledged without a quorum, and overload alone gets a receipt or `busy` | Held | 3 pauses of `f + 1`, 3 overloads | the same | the same |
+| No honest member is expelled | Held | 11,797 status samples | 11,714 | 11,624 |
+| Memory stays below 256 MiB | Held | 94 MiB | 88 MiB | 77 MiB |
+| No replica exits, and each saves a new message after every fault | Held | Within 11.3 s, but 30.7 s after all clocks were set back | 3.8 s; 31.7 s | 5.9 s; 28.4 s |
 
-A testbed scenario ran on `8097e58`: 7 replicas, 300 messages/s, 1% loss, a partition, a kill of all honest members, a pause,
-a sixfold overload, and two members that led, abused complaints, sent false reports and equivocated. `stockade-checker` found
-promises 1, 3, 4 and 5 held for 25,232 saved messages. Both hostile members were removed, and no honest one was sanctioned.
-The testbed marked the run invalid, because both were convicted before their fourth strategy, forked batches, was due.
+A testbed scenario ran on `8097e58` and `45a8d30`: 7 replicas, 300 messages/s, 1% loss, a partition, a kill of all honest members,
+a pause, a sixfold overload, and two members that led first, abused complaints, sent false reports and equivocated.
+`stockade-checker` found promises 1, 3, 4 and 5 held, for 25,232 and 25,932 saved messages. Both hostile members were removed, and
+no honest one was sanctioned. The testbed marked both runs invalid, because one of the four strategies never acted. On `8097e58`
+both members were convicted before they were due to fork their batches. On `45a8d30` the hostile leader was replaced before it
+was due to sign conflicting proposals. The scenario was not changed or repeated.
 
 ### Observations that are not violations
 
-- **`unknown` from a lagging replica.** 13 lookups at a replica that was cut off, had just resumed or was a block behind
-  returned `unknown`, at most 0.7 s after another replica's receipt (19 and 1.1 s on `62e1d7e`). Only the Python client's page
+- **`unknown` from a lagging replica.** In each pass, 13 to 19 lookups returned `unknown`, at most 1.1 s after another replica's
+  receipt, mostly while a member was cut off or had just resumed. Only the Python client's page
   said so; `docs/api.md` now does.
 - **`pending` for an old message.** A replica that is catching up returns it while the message's block has no certificate
   yet, once 86 s after the receipt. The oracle first counted that as a denial. That rule was removed, since the answer claims no
   absence, and `docs/api.md` now describes it.
-- **Clocks that are set back.** One wrong clock never put block time more than 0.2 s ahead. Two of four at +6 s did, as they
+- **Clocks that are set back.** One wrong clock did not advance block time. Two of four at +6 s did, as they
   may. After all four were at +20 s and were corrected, the group saved nothing for about 5 s, and messages with a lifetime of 8 s
-  expired at once for another 25 s. The threat model now lists this limit.
+  expired at once for 20 to 25 s more. The threat model now lists this limit.
 - **A lost own batch.** In a trial run, truncation destroyed an unordered batch of the replica itself. It reported ready and admitted
   messages for the 10 s of `OWN_LANE_GAP_TIMEOUT`, answered them with `outcome_unknown`, and then rejoined. The group changed its
   leader twice meanwhile.
-- **Removal lowers `f`.** In the testbed run the first removal left six members with `f = 1`. The second hostile member and one
-  partitioned honest member then exceeded the budget, and the group waited for the 6 s of the partition.
+- **A stall beyond `f`.** In the testbed runs the group waited for the 6 s of the partition. A member that overstates its height
+  is sent no votes, so it cannot commit. The hostile members and the partitioned honest one together exceeded `f`.
 
 ### Not exercised
 
 Promise 2, groups above 8 members, rates above 2,000 messages/s, the Rust client and gRPC streams outside the testbed run, and
 the content of artifacts. Unsynced writes were lost only in segments, not in indexes, snapshots or directories. The full disk
-was an injected `ENOSPC`, so the reserve and the ballast were not involved. With retention, 2,303 retries got `pruned` instead of
+was an injected `ENOSPC`, so the reserve and the ballast were not involved. With retention, about 2,300 retries per pass got `pruned` instead of
 a receipt.
 
 ## First check
