@@ -263,7 +263,7 @@ impl<K: Clone> Holder<K> {
         self.failed_at = now;
     }
 
-    fn has_overdue_request(&self) -> bool {
+    pub fn has_overdue_request(&self) -> bool {
         self.requests.iter().any(|request| request.is_overdue)
     }
 }

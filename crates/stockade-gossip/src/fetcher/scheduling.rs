@@ -25,7 +25,11 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.latency.set_round_trips(round_trips.collect());
 
         let mut needs = std::mem::take(&mut self.needs);
-        let mut lacking_needs: Vec<_> = needs.iter_mut().filter(|(_, need)| need.lacks_request()).collect();
+        let is_congested = self.is_congested();
+        let is_deferred =
+            |need: &Need| is_congested && (need.spec.urgency == Urgency::Early || !need.asked.is_empty());
+        let mut lacking_needs: Vec<_> =
+            needs.iter_mut().filter(|(_, need)| need.lacks_request() && !is_deferred(need)).collect();
         lacking_needs.sort_unstable_by_key(|(_, need)| (need.spec.urgency, need.priority));
         let mut is_budget_exhausted = [false; 3];
         let need_deadline = lacking_needs
@@ -36,13 +40,20 @@ impl<K: Ord + Clone> Fetcher<K> {
                 // overdue request frees the budget, and both start a pass.
                 is_budget_exhausted[index] |= !self.has_budget(&need.spec, active_bytes[index]);
                 (!is_budget_exhausted[index])
-                    .then(|| self.serve_need(now, key, need, &mut active_bytes[index]))?
+                    .then(|| self.serve_need(now, key, need, is_congested, &mut active_bytes[index]))?
             })
             .min();
         self.needs = needs;
 
         let requests = self.connected.iter().flat_map(|peer| &self.holders[peer.to_index()].requests);
         self.deadline = requests.map(Request::get_deadline).chain(need_deadline).min();
+    }
+
+    /// Returns whether most peers have an overdue request. The faulty ones are too few to cause that, so the delay is
+    /// this replica's own, and a hedge or an early fetch would lengthen it.
+    fn is_congested(&self) -> bool {
+        let is_late = |peer: &ReplicaId| self.holders[peer.to_index()].has_overdue_request();
+        self.connected.iter().filter(is_late).count() > self.connected.len() / 2
     }
 
     /// Marks overdue requests and expires old ones. Returns the bytes of the others, indexed by urgency.
@@ -87,6 +98,7 @@ impl<K: Ord + Clone> Fetcher<K> {
         now: Instant,
         key: &K,
         need: &mut Need,
+        is_congested: bool,
         active_bytes: &mut u64,
     ) -> Option<Instant> {
         let mut is_served_by_proven_holder = false;
@@ -111,6 +123,9 @@ impl<K: Ord + Clone> Fetcher<K> {
             is_served_by_proven_holder |= self.get_tier(now, peer) == Tier::Proven;
             self.send_request(now, peer, key, need, active_bytes);
             need.awaited.insert(peer);
+            if is_congested {
+                return None;
+            }
         }
         let probe_bytes = if is_bulk(&need.spec) { need.spec.expected_bytes } else { 0 };
         // A background probe may overdraw the window, which background needs otherwise keep full.

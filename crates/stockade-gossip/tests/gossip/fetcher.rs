@@ -236,3 +236,17 @@ fn classifies_responses() {
     assert_eq!(fetcher.match_response(PEER, requests[3].1), Err(ResponseError::Late));
     assert_eq!(fetcher.match_response(PEER, u64::MAX), Err(ResponseError::Unrequested));
 }
+
+#[test]
+fn stops_hedging_while_most_peers_are_overdue() {
+    for (holder_count, is_hedged) in [(13, true), (39, false)] {
+        let mut fetcher = create_fetcher(1, 39);
+        let holders = create_set(0..holder_count);
+        let spec =
+            FetchSpec { fallback: create_set(0..39) - holders, ..create_spec(holders, Urgency::Blocking) };
+        assert_eq!(request_keys(&mut fetcher, 0, 0..50, spec).len(), 100);
+        assert_eq!(!drain_requests(&mut fetcher, 200).is_empty(), is_hedged);
+        let requests = request_keys(&mut fetcher, 201, 50..51, spec);
+        assert_eq!(requests.len(), if is_hedged { 2 } else { 1 });
+    }
+}
