@@ -57,3 +57,9 @@ cores were free. 400,000 messages/s were offered and verified on 2.1 cores, at p
 At 4,000 messages/s over 40 replicas the client takes 0.31 core, nearly half of it in the kernel. Replicas hold
 different certificates for one block, so proofs are cached by height; a cache by certificate could check one block 40
 times.
+
+## Many small clients
+
+The hedge budget's constant of 400/s was sized for one client with the whole load. Forty clients with 100 messages/s each could
+together resend four times the group's load. The refill is now a tenth of the client's own submissions, between 10 and 400/s, and the
+capacity and the reserve follow it. The gain is shown only by a unit test; `fleet.md` has the run that prompted it, which it did not improve.

@@ -75,3 +75,42 @@ queue and shrinks its own window to two chunks.
 Raising both floors together, the link's from 200 to 800 kB/s and the fetch window's from 1 to 3 MiB, let all 141 replicas
 catch up under load. They were not tried separately. The longest gap fell from 19 s to 2.2 s, but the first run also had an
 earlier outage of three hosts. This treats the symptom: the pacer still cannot tell CPU throttling from a queue.
+
+## Collapse after an attack and a partition
+
+**Problem.** `fleet.toml` on 100 one-core hosts survived power cuts to a whole region at 1.41 replicas per core, but not its own
+sequence of a hostile phase and then a partition, even at 1.06. Groups of 31 and 40 stopped for 10 to 45 s although three
+quarters of their members were connected, and had not recovered 50 s after the heal. No receipt was lost.
+
+| Build, each on top of the previous | Replicas per core | Saved/s of offered | Busy replies | Longest gap of the largest group |
+|---|---|---|---|---|
+| `ac4a5aa` | 1.41 | 11,050 of 24,000 | 7.5 million | 43 s |
+| `8097e58` | 1.06 | 12,711 of 16,000 | 2.8 million | 18 s |
+| `45a8d30`: heartbeats while an advert waits; a hedge budget that follows the client's load | 1.06 | 11,858 | 3.4 million | 45 s |
+| `8fb7d8b`: no hedges or early fetches while most peers are overdue | 1.06 | 14,665 | 0.4 million | 5 s |
+
+**Wrong guess 1: the clients.** Each host's client had a budget of 400 hedges/s for about 100 messages/s, and the logs held half as
+much again as was saved. The budget was a real defect and is fixed, but the third row shows that it was not the cause.
+
+**Wrong guess 2: a protocol stall.** The simulator had just found one that needs a long block interval, as this scenario has. Its fix is
+also in the third row. The same schedule on one machine, with 40 members at 1,000 messages/s, had a gap of 300 ms.
+
+**Cause.** One group of 40 on 40 hosts, with every status polled each 5 s, showed it. The hostile members' hosts were saturated by
+their own attack and fell 10 to 60 blocks behind. They stayed there after the attack, and did not vote, so the partition
+left no quorum. One of them sent 2,000 requests a second, 60% of them hedged, and received 12 to 17 MB/s for a load of 2 MB/s, with no idle
+time. It kept doing so for 20 s in which nothing was ordered. The timers of small requests ignore the requester's own queue, and an overdue
+request leaves the byte budget, so each late response caused up to four more.
+
+**Change.** If more than half of the peers have an overdue request, the delay cannot be the faulty members' alone. The fetcher then sends one
+request per blocking or background need, and none for early ones. The peak fell to about 700 requests a second and 12 MB/s. A hedge
+delay from measured response times was not built: the holders that answer most could raise it, and every attack ratio depends on it.
+
+**Still open.** A member that is behind receives 5 to 8 MB/s, so it still amplifies. From reading, an early fetch's key is its range, which changes
+with each advert and each arrival, so an unanswered range is requested again; and a batch is assumed to have 4 kB, where these have 15 to 60.
+A lagging member does not vote. After an outage every lane holds a full window, which takes these hosts tens of seconds to order. One
+machine reproduces a similar collapse: this scenario with 13 members, emulated regions, `bandwidth_mbit_per_s = 40` and `queue_ms = 500`.
+
+## 1,000 machines
+
+There is no result. One cluster of that size was started, but was shut down before a run had been collected, and it used much of
+the machine time that was available. The rest would have paid for one run on about 450 machines. It was kept, because the run on 100 is not clean yet.
