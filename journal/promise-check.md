@@ -4,6 +4,60 @@ Twice, a model that wrote none of the product listed what the documents promise,
 replicas failed, and checked the record. Each wrote its own throwaway driver and oracle in Python, which are not in the
 repository. The list, with a repository command for each promise, is in `docs/threat-model.md` and `docs/testing.md`.
 
+## Repeat on `8fb7d8b`
+
+A third model had 20 minutes to repeat the check after the fetcher stopped hedging while most peers are overdue. It found no lost
+or reordered message and no expelled honest member. **One schedule failed: on 8 Mbit/s links the group stopped saving**, as did
+an older build.
+
+### Method and figures
+
+Testbed scenarios with seed 1 ran for 110 to 150 s at 150 to 200 messages/s of 0 B to 100 kB, with 5% duplicates and a capacity
+of 1.5 MB/s. `stockade-checker` checked the records. Up to four groups shared three cores, so latency was not asserted. The release
+binary was built before the commit was made, and has the change's `is_congested` symbol. "Older" is a build from 21:36 UTC.
+
+| Schedule | Replicas, Mbit/s, loss | Saved | Longest gap | Checker's promises |
+|---|---|---|---|---|
+| A: kills, power loss, pauses of `f` and `f + 1`, restart of all, empty and stale disks, partitions, replacement, delay, overload | 4, 20, 2% | 36,213 | 11.4 s | 1, 3, 4, 5 held |
+| B: `f` withhold and skip; delay, empty and stale disks, pauses, partition, restart of all honest members, overload | 7, 20, 1% | 22,811 | 26.7 s | 1, 3, 4, 5 held |
+| B, as the only group | 7, 20, 1% | 34,126 | 4.0 s | 1, 3, 4, 5 held |
+| B, older build, beside at most one other group | 7, 20, 1% | 35,399 | 3.7 s | 1, 3, 4, 5 held |
+| B | 7, 300, 1% | 39,200 | 2.8 s | 1, 3, 4, 5 held |
+| C: `f` withhold and skip; delay, empty and stale disks, flapping partition, kill | 4, 10, 3% | 22,417 | 5.4 s | 1, 3, 4, 5 held; invalid, since the first withholding strategy never acted |
+| D: `f` withhold and skip, two honest members 300 ms away; empty and stale disks, partition | 7, 300, 1% | 21,999 | 0.7 s | 1, 3, 4 held; p99 1.47 s |
+| D, older build | 7, 300, 1% | 21,999 | 0.4 s | 1, 3, 4 held; p99 1.64 s |
+| E: pause, removal and reinstatement, `f` empty disks, split, restart of all, delay | 7, 8, 3% | 3,034 | 75 s | **Failed**: 1 violated, since two replicas served no history |
+| E, older build | 7, 8, 3% | 2,074 | 82 s | 1, 3, 4, 5 held, but **failed** in the testbed |
+| E | 7, 100, 3% | 24,128 | 9.5 s, with an 8 s split | 1, 3, 4, 5 held |
+
+### The failure
+
+In E, throughput collapsed after the first pause and both membership commands failed. The two emptied replicas did not catch up, and
+the group saved no probe, in the 75 s after the load. The other five logs held all 3,034 receipts. The runs of E with another
+build or link rate are controls and do not replace this result.
+
+The likely cause is congestion collapse. The pacer's minimum uplink rate is 2 MB/s, and four times that for urgent streams, while the link
+carried 1 MB/s; replicas sent up to 7 MB/s to one peer. The scenario also left `uplink_bytes_per_s` at its default and set the capacity above the
+link rate. The targets assume at least 300 Mbit/s and at most 1% loss, but the README and the operations guide state no minimum rate.
+
+B's gap of 26.7 s occurred while four groups saturated the three cores. As the only group, it matched the older build. Each
+comparison is one run, and the older build was not run under the same CPU shortage.
+
+### Review of the diff
+
+- **No permanent stop was found.** An overdue request expires after 2 s, or about 16 s for bulk requests on a slow link. Its expiry,
+  a response and a disconnect each start a scheduling pass. A blocking or background need without a request is never deferred.
+- **`f` members alone cannot trigger it** while the replica has links to `2f` peers.
+- **They can with honest peers' delays.** The hedge delay excludes the slowest third of the round trips, so requests to distant honest
+  peers become overdue without any congestion. With `f` stalling, one such peer suffices at 4 members, two at 7 and seven at 40. While
+  that lasts, early fetches wait, and a need can wait for one stalling advertiser after another, 2 s each. D was built for this and
+  showed no higher p99, but no counter shows whether the state was reached.
+
+### Not exercised
+
+Promise 2, groups above 7 members, loss of unsynced writes, full disks, clock offsets, services and their artifacts, TLS, lookups,
+subscriptions and 2 MiB messages. The earlier driver no longer exists.
+
 ## Second check
 
 It followed the changes after `e94160f`: closing blocks with a cut, shorter leader changes, block time from the group's
