@@ -202,3 +202,26 @@ Misses:
 On real processes at n = 13, flooders and equivocators were removed, and the victim of false complaints was not
 sanctioned through a pause, a kill and a partition. In `hostile_entry` the honest entries kept their p99, but the clients
 of hostile entries raised the p99 over all messages from 297 ms to 959 ms in a 25 s run.
+
+## Real processes: every run that was replaced
+
+`docs/performance.md` has the last run of each cell. These came first. They shared the machine with builds, seed sweeps or up to five other
+groups, and were invalid for CPU pressure unless noted. p99 in ms, of the group and of its worst entry replica.
+
+| Run | Earlier results |
+|---|---|
+| n = 13, 1% loss, all honest | 428 / 442, and its leader was demoted |
+| n = 13, `equivocation`; `hostile_lanes`; `complaint_abuse` with loss | 369 / 379; 432 / 449; 385 / 397 |
+| n = 13, `filler` | 266 / 266, invalid for the same missing stage as the published run |
+| n = 40, all honest | 301 / 303; 492 / 872, valid but beside a build |
+| n = 40, `partial_adverts` | 815 / 889; 324 / 348, valid. The published cell is from an idle machine, and is worse |
+| n = 40, `advert_flood`; `equivocation` | 328 / 336; 283 / 340. Both valid; the published cells are from an idle machine |
+| n = 40, `hostile_lanes` | 2,933 / 3,162 beside another group of 40, and honest members were demoted |
+| n = 40, 1% loss, all honest | 500 / 565 |
+| n = 40, 1% loss, `advert_flood` | 2,245 / 2,359; 995 / 1,098 |
+| n = 40, 1% loss, `partial_adverts` | 795 / 819; 672 / 688 |
+| n = 40, 1% loss, `withholding`; `slow_leader` | 725 / 758; 709 / 774 |
+
+The lesson is that the ratio at 40 members is mostly a function of spare CPU: the same binary and scenario gave 1.5 at 30% CPU pressure and 2.6 at 43%.
+Three runs each on an idle machine compare `694fe1b` with `8097e58` at n = 40. `advert_flood` went from 2.66 (invalid) to 1.29 and `equivocation` from 1.19 to 1.09.
+`partial_adverts` went from 1.32 to 1.40, with overlapping ranges, a fifth less CPU, and one or two view changes that the older commit did not have. Their cause is not traced.
