@@ -40,10 +40,13 @@ pub struct Commit {
     pub signing_state: Option<SigningState>,
 }
 
-/// Counts the sectors that look unwritten: zero, except for a possible completion marker.
+/// Counts the sectors that are entirely zero. Losing one of those changes nothing, and losing any other raises the count.
 pub fn count_blank_sectors(bytes: &[u8]) -> u64 {
-    let is_blank = |sector: &&[u8]| sector[COMPLETION_MARKER.len()..].iter().all(|&byte| byte == 0);
-    bytes.chunks_exact(SECTOR_BYTES).filter(is_blank).count() as u64
+    bytes.chunks_exact(SECTOR_BYTES).filter(|sector| is_blank(sector)).count() as u64
+}
+
+fn is_blank(bytes: &[u8]) -> bool {
+    bytes.iter().all(|&byte| byte == 0)
 }
 
 pub fn get_slot_offset(sequence: u32) -> u64 {
@@ -166,6 +169,12 @@ fn has_unwritten_records(file: &File, commit: &Commit) -> bool {
     read_lossy(file, &mut bytes, commit.synced_length);
     if bytes.iter().any(|&byte| byte != 0) {
         return false;
+    }
+    // The first record replaces the previous sync's marker, and no record header equals it.
+    let mut first_sector = [0; SECTOR_BYTES];
+    read_lossy(file, &mut first_sector, commit.previous_length);
+    if first_sector.strip_prefix(&COMPLETION_MARKER).is_some_and(is_blank) {
+        return true;
     }
     let blank_sector_counts =
         (commit.previous_length..commit.synced_length).step_by(CHUNK_BYTES).map(|offset| {

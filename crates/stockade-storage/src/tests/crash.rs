@@ -9,10 +9,15 @@ use std::{
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use stockade_types::LogRecord;
+use stockade_types::{Batch, BatchContent, LaneId, LaneTip, LogRecord, Message};
 
 use super::{Operation, add_fault_hook, fixture::*, history::History, remove_fault_hooks, run_seeds};
-use crate::{StorageError, StorageEvent, disk::SECTOR_BYTES, initialize};
+use crate::{
+    StorageConfig, StorageError, StorageEvent,
+    commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
+    disk::SECTOR_BYTES,
+    initialize,
+};
 
 /// Tracks the synced content of a directory, and copies what a power loss would leave to `image_directory`.
 struct PowerLoss {
@@ -158,6 +163,54 @@ fn keeps_synced_records_and_state_across_repeated_power_losses() {
     });
 }
 
+/// Syncs a batch with `payload` and state 1000 after state 500. Returns the segment's path, and its content before
+/// that write and at its sync.
+fn write_last_batch(config: &StorageConfig, history: &History, payload: &[u8]) -> (PathBuf, [Vec<u8>; 2]) {
+    let fixture = Fixture::create_filled(config, history);
+    fixture.sync_state(Some(create_state(500))).unwrap();
+    let path = list_paths(&config.directory.join("log")).pop().unwrap();
+    let old_content = fs::read(&path).unwrap();
+    let content = BatchContent::Messages(vec![Message::new(config.group_id, &[1], 1, payload).unwrap()]);
+    let batch = Batch::seal(config.group_id, &history.group.keys[0], 0, LaneTip::empty(LaneId(0)), content);
+    fixture.writer.append(LogRecord::Batch(Arc::new(batch)));
+    fixture.sync_state(Some(create_state(1000))).unwrap();
+    let mut new_content = fs::read(&path).unwrap();
+    let marker_end = new_content.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+    new_content[marker_end - COMPLETION_MARKER.len()..].fill(0);
+    (path, [old_content, new_content])
+}
+
+#[test]
+fn rejects_a_commit_that_lacks_any_one_sector_of_a_mostly_zero_payload() {
+    let history = History::generate(1, 0);
+    let directory = create_directory();
+    let (_, [_, content]) =
+        write_last_batch(&create_config(directory.path(), &history), &history, &[9; 3000]);
+    let payload_offset = content.windows(3000).position(|window| window == [9; 3000]).unwrap();
+    let boundary_index = SECTOR_BYTES - payload_offset % SECTOR_BYTES;
+
+    for sector_prefix in [&[7][..], &COMPLETION_MARKER] {
+        let mut payload = [0; 3000];
+        payload[boundary_index..][..sector_prefix.len()].copy_from_slice(sector_prefix);
+        let mut lost_sector_count = 0;
+        loop {
+            let directory = create_directory();
+            let config = create_config(directory.path(), &history);
+            let (path, [old_content, mut content]) = write_last_batch(&config, &history, &payload);
+            let offsets = (COMMIT_AREA_BYTES..=content.len() - SECTOR_BYTES).step_by(SECTOR_BYTES);
+            let mut written_sectors = (offsets.map(|offset| offset..offset + SECTOR_BYTES))
+                .filter(|sector| content[sector.clone()] != old_content[sector.clone()]);
+            let Some(sector) = written_sectors.nth(lost_sector_count) else { break };
+            content[sector.clone()].copy_from_slice(&old_content[sector.clone()]);
+            fs::write(path, content).unwrap();
+            let state = Fixture::open(&config).unwrap().recovered.signing_state.unwrap();
+            assert_eq!(state.view, 500, "lost sector {sector:?}, sector_prefix {sector_prefix:?}");
+            lost_sector_count += 1;
+        }
+        assert!(lost_sector_count >= 3, "lost_sector_count {lost_sector_count}");
+    }
+}
+
 #[test]
 fn reports_a_failed_sync_or_a_full_disk_once_and_never_syncs_again() {
     for (failing_operation, kind) in
@@ -187,7 +240,7 @@ fn reports_a_failed_sync_or_a_full_disk_once_and_never_syncs_again() {
 #[test]
 fn syncs_one_file_once_per_request() {
     let (history, directory) = (History::generate(1, 10), create_directory());
-    let config = crate::StorageConfig { segment_bytes: 8 << 20, ..create_config(directory.path(), &history) };
+    let config = StorageConfig { segment_bytes: 8 << 20, ..create_config(directory.path(), &history) };
     let fixture = Fixture::open(&config).unwrap();
     let sync_count = Arc::new(Mutex::new(0));
     let hook_count = sync_count.clone();
