@@ -11,6 +11,9 @@ use siphasher::sip::SipHasher13;
 
 /// A proposal names a tip that may be a few batches behind a peer's newest advert, so a slot keeps several.
 pub const ADVERTS_PER_SLOT: usize = 8;
+/// An advert that is further below the newest one retracts it. One wrong advert would otherwise end all pushes of
+/// its slot to that peer for as long as the link lasts.
+const MAX_REORDER_DISTANCE: u32 = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Advert {
@@ -51,7 +54,10 @@ impl AdvertTable {
     pub fn insert_advert(&mut self, advert: Advert) {
         let slot = &mut self.slots[usize::from(advert.slot)];
         slot.recent[advert.sequence as usize % ADVERTS_PER_SLOT] = (advert.sequence, advert.tag);
-        if slot.newest_sequence.is_none_or(|newest| advert.sequence.wrapping_sub(newest) as i32 > 0) {
+        if slot
+            .newest_sequence
+            .is_none_or(|newest| newest.wrapping_sub(advert.sequence) > MAX_REORDER_DISTANCE)
+        {
             slot.newest_sequence = Some(advert.sequence);
         }
     }
@@ -113,6 +119,16 @@ mod tests {
                 prop_assert_eq!(table.get_newest_sequence(slot, base), newest[usize::from(slot)]);
             }
         }
+    }
+
+    #[test]
+    fn advert_far_below_the_newest_one_retracts_it() {
+        let mut table = AdvertTable::new([1; 16]);
+        let newest_sequences = [500, 1_000_000, 501, 490].map(|sequence| {
+            table.insert_advert(table.create_advert(0, sequence, b"batch"));
+            table.get_newest_sequence(0, 500)
+        });
+        assert_eq!(newest_sequences, [500, 1_000_000, 501, 501]);
     }
 
     #[test]
