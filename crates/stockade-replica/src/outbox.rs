@@ -18,6 +18,8 @@ pub(crate) struct Outbox {
     version: u64,
     /// The version of the newest item that peers should get at once.
     urgent_version: u64,
+    /// The same without commit votes. A lost commit vote delays its receiver only, and any other item the group.
+    critical_version: u64,
     /// Indexed by phase.
     votes: [VecDeque<(u64, Vote)>; 2],
     /// The newest tip and the one before it, because a proposal may name either.
@@ -33,14 +35,22 @@ impl Outbox {
         self.urgent_version
     }
 
+    pub fn get_critical_version(&self) -> u64 {
+        self.critical_version
+    }
+
     /// Requests an immediate status to every peer.
     pub fn mark_urgent(&mut self) {
         self.version += 1;
-        self.urgent_version = self.version;
+        (self.urgent_version, self.critical_version) = (self.version, self.version);
     }
 
     pub fn push_vote(&mut self, vote: Vote) {
-        self.mark_urgent();
+        self.version += 1;
+        self.urgent_version = self.version;
+        if vote.phase == Phase::Prepare {
+            self.critical_version = self.version;
+        }
         let votes = &mut self.votes[usize::from(vote.phase == Phase::Commit)];
         votes.retain(|(_, stored)| stored.height != vote.height);
         votes.insert(votes.partition_point(|(_, stored)| stored.height < vote.height), (self.version, vote));

@@ -18,6 +18,8 @@ const DISCARDED_BURST_BYTES: u64 = 4_000_000;
 /// Bytes of responses with unordered or recent batches, and of lanes that are relayed under a standing request.
 const REPAIR_BYTES_PER_S: u64 = 1_000_000;
 const REPAIR_BURST_BYTES: u64 = 4_000_000;
+/// The part of that burst that does not depend on the other members' requests.
+const ASSURED_RESPONSE_BURST_BYTES: u64 = 200_000;
 /// Bytes of proposals that are relayed under a standing request.
 const RELAY_BYTES_PER_S: u64 = 200_000;
 /// A peer that has sent no status for this long does not count as responsive.
@@ -104,6 +106,7 @@ pub(crate) struct Peer {
     pub consensus_budget: TokenBucket,
     pub discard_budget: TokenBucket,
     pub repair_budget: TokenBucket,
+    pub assured_response_budget: TokenBucket,
     pub relay_budget: TokenBucket,
     pub rejected_frame_count: u64,
 }
@@ -124,6 +127,7 @@ impl Default for Peer {
             consensus_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
             discard_budget: TokenBucket::new(DISCARDED_BYTES_PER_S, DISCARDED_BURST_BYTES),
             repair_budget: TokenBucket::new(REPAIR_BYTES_PER_S, REPAIR_BURST_BYTES),
+            assured_response_budget: TokenBucket::new(REPAIR_BYTES_PER_S, ASSURED_RESPONSE_BURST_BYTES),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_S, RELAY_BYTES_PER_S),
             rejected_frame_count: 0,
         }

@@ -14,8 +14,9 @@ use crate::{
     event::{Event, EventQueue},
 };
 
-pub const CHANNELS: [Channel; 7] = [
+pub const CHANNELS: [Channel; 8] = [
     Channel::Datagram,
+    Channel::Duplicated,
     Channel::Protected,
     Channel::Control,
     Channel::Batch,
@@ -96,7 +97,7 @@ pub(crate) struct Network {
 
 pub(crate) fn get_frame_limit(channel: Channel, max_frame_bytes: usize) -> usize {
     match channel {
-        Channel::Datagram => MAX_DATAGRAM_FRAME_BYTES,
+        Channel::Datagram | Channel::Duplicated => MAX_DATAGRAM_FRAME_BYTES,
         Channel::Protected => MAX_PROTECTED_FRAME_BYTES,
         Channel::Control | Channel::Batch => MAX_URGENT_FRAME_BYTES,
         Channel::Repair | Channel::Bulk | Channel::Sync => max_frame_bytes,
@@ -147,8 +148,8 @@ impl Network {
         let mut arrival =
             self.reserve_uplink(events.now, sender, channel, frame.len()) + round_trip / 2 + jitter;
         let mut packet_count = frame.len().div_ceil(PACKET_PAYLOAD_BYTES).max(1);
-        if matches!(channel, Channel::Datagram | Channel::Protected) {
-            let parity_count = if channel == Channel::Protected { 1 + packet_count / 8 } else { 0 };
+        if matches!(channel, Channel::Datagram | Channel::Duplicated | Channel::Protected) {
+            let parity_count = if channel == Channel::Datagram { 0 } else { 1 + packet_count / 8 };
             if !is_blocked && self.draw_loss_count(packet_count + parity_count) <= parity_count {
                 events.schedule_event(arrival, Event::Datagram { sender, receiver, link, frame });
             }

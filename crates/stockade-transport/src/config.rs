@@ -158,7 +158,7 @@ impl Limits {
     /// Returns the largest frame that `channel` carries.
     pub fn get_max_frame_bytes(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Datagram => MAX_DATAGRAM_FRAME_BYTES,
+            Channel::Datagram | Channel::Duplicated => MAX_DATAGRAM_FRAME_BYTES,
             Channel::Protected => MAX_PROTECTED_FRAME_BYTES,
             Channel::Control | Channel::Batch => MAX_URGENT_FRAME_BYTES,
             Channel::Repair | Channel::Bulk | Channel::Sync => self.max_frame_bytes,

@@ -79,6 +79,8 @@ pub(crate) struct Link {
     decoder: DatagramDecoder,
     /// Wire bytes of new data that QUIC holds. Whatever else it sends is a retransmission or an ACK.
     granted_bytes: usize,
+    /// QUIC puts datagrams first, so the next packet carries the frame of [`Channel::Duplicated`].
+    duplicates_next_packet: bool,
     /// QUIC may have something to send.
     is_dirty: bool,
     /// The last flush stopped at a quota.
@@ -107,6 +109,7 @@ impl Link {
             readable_mask: 0,
             decoder: DatagramDecoder::default(),
             granted_bytes: 0,
+            duplicates_next_packet: false,
             is_dirty: true,
             is_backlogged: false,
             timeout: None,
@@ -141,7 +144,8 @@ impl Link {
             self.queues[stream_index].push_frame(frame);
             return true;
         }
-        if channel == Channel::Datagram {
+        if channel != Channel::Protected {
+            self.duplicates_next_packet |= channel == Channel::Duplicated;
             return self.send_datagram(encode_plain(&frame));
         }
         account.send_quota.refund_payload(frame.len());
@@ -233,14 +237,24 @@ impl Link {
                 break true;
             }
             context.packet_buffer.clear();
-            let segment_count = allowed_bytes.div_ceil(packet_bytes).min(max_segments);
+            let is_duplicated = std::mem::take(&mut self.duplicates_next_packet) && max_segments > 1;
+            let segment_count =
+                allowed_bytes.div_ceil(packet_bytes).min(max_segments - usize::from(is_duplicated));
             let Some(transmit) =
                 self.session.connection.poll_transmit(now, segment_count, &mut context.packet_buffer)
             else {
                 self.granted_bytes = 0;
                 break false;
             };
-            account.send_packets(transmit.destination, transmit.segment_size, context);
+            let mut segment_bytes = transmit.segment_size;
+            if is_duplicated {
+                // The receiver's QUIC discards the second copy by its packet number.
+                let size_bytes = *segment_bytes.get_or_insert(transmit.size);
+                context.packet_buffer.extend_from_within(..size_bytes);
+                context.packet_buffer.rotate_right(size_bytes);
+                account.send_quota.charge_send(0);
+            }
+            account.send_packets(transmit.destination, segment_bytes, context);
             account.read_quota.refund_acknowledgements(transmit.size);
             spare_bytes = spare_bytes.saturating_sub(transmit.size.saturating_sub(self.granted_bytes));
             self.granted_bytes = self.granted_bytes.saturating_sub(transmit.size);

@@ -332,6 +332,7 @@ impl Replica {
             return false;
         }
         self.record_batch_statement(&batch);
+        self.lane_watch.record_batch_size(lane, batch.charge_bytes);
         self.update_optimistic_sequence(lane);
         self.delay_nearby_batch(&batch);
         self.record_batch_arrival(&batch);

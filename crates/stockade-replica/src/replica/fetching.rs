@@ -258,8 +258,9 @@ impl Replica {
 
     /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
     fn collect_sequence_needs(&self, lane: LaneId, target: u64, urgency: Urgency, needs: &mut Vec<Need>) {
-        let (range_length, batch_bytes) =
-            if lane.is_bulk() { (FRAGMENTS_PER_REQUEST, MAX_BATCH_BODY_BYTES as u64) } else { (16, 4_000) };
+        let batch_bytes = self.lane_watch.estimate_batch_bytes(lane);
+        let range_length =
+            if batch_bytes > MAX_BATCH_BODY_BYTES as u64 / 2 { FRAGMENTS_PER_REQUEST } else { 16 };
         let stored = self.get_lane(lane);
         // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
         let lowest = (stored.get_head().sequence + 1).min(target);

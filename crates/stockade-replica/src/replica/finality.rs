@@ -111,7 +111,6 @@ impl Replica {
         }
         let disconnected = self.governance.get_disconnected();
         Governance::apply_block(&mut self.governance, &self.epochs, &block.header, &block.records);
-        self.fetcher.set_demoted(self.governance.get_demoted());
         if let Some(certificate) = block.certificate.as_ref().filter(|_| is_closing) {
             self.enter_epoch();
             self.publish_closing_certificate(certificate);

@@ -125,6 +125,7 @@ pub struct Replica {
     prompt_adverts_until: Instant,
     /// Requests for batches up to this rate are ordinary loss, and do not make adverts prompt.
     occasional_requests: TokenBucket,
+    shared_response_budget: TokenBucket,
     /// Until when some peer has a standing request for another member's lane.
     relaying_until: Instant,
     push_due_at: Instant,
@@ -207,11 +208,14 @@ impl Replica {
 
     /// Returns `false`, and sends nothing, if the peer has no link or has granted no credit.
     fn send_control(&mut self, peer: ReplicaId, body: Control) -> bool {
+        self.send_control_on(peer, Channel::Control, body)
+    }
+
+    fn send_control_on(&mut self, peer: ReplicaId, channel: Channel, body: Control) -> bool {
         let link = self.peers[peer.to_index()].link.as_mut();
         let Some(credit) = link.and_then(|link| link.credit.spend_credit(self.now.instant)) else {
             return false;
         };
-        let channel = if matches!(body, Control::Status(_)) { Channel::Datagram } else { Channel::Control };
         self.send_frame(peer, channel, Frame::Control { credit, body }.encode());
         true
     }

@@ -1,11 +1,14 @@
 //! Answers requests for proposals and batches from memory, and passes requests for history to the driver.
 //!
 //! Invariant: a peer's requests cost at most its repair quota; beyond it the answer is an immediate refusal.
+//! Each member is assured of its rate and of one response. Larger bursts also spend a budget that all members share,
+//! because the bursts of `f` members together would stall the event loop.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
 use stockade_consensus::BlockId;
+use stockade_gossip::TokenBucket;
 use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId};
 
 use super::Replica;
@@ -18,6 +21,12 @@ use crate::{
 pub(super) const MAX_RESPONSE_BYTES: usize = 240 << 10;
 /// Charged for each request in addition to its response.
 const REQUEST_CHARGE_BYTES: u64 = 2_000;
+const SHARED_BYTES_PER_S: u64 = 8_000_000;
+const SHARED_BURST_BYTES: u64 = 2_500_000;
+
+pub(super) fn create_shared_budget() -> TokenBucket {
+    TokenBucket::new(SHARED_BYTES_PER_S, SHARED_BURST_BYTES)
+}
 
 /// Encodes a prefix of `elements` as a Borsh sequence. `None` if there is no element.
 fn encode_prefix<T: borsh::BorshSerialize>(elements: impl Iterator<Item = T>) -> Option<Bytes> {
@@ -42,7 +51,10 @@ impl Replica {
         {
             self.make_adverts_prompt();
         }
-        let has_quota = self.peers[peer.to_index()].repair_budget.try_consume(now, REQUEST_CHARGE_BYTES);
+        let quotas = &mut self.peers[peer.to_index()];
+        let is_assured = quotas.assured_response_budget.get_available(now) > 0;
+        let has_quota = quotas.repair_budget.try_consume(now, REQUEST_CHARGE_BYTES)
+            && (is_assured || self.shared_response_budget.get_available(now) > 0);
         let (channel, body) = match artifact {
             Artifact::History(request) => {
                 return self.outputs.push_back(Output::ServeHistory { peer, request_id, request });
@@ -56,9 +68,11 @@ impl Replica {
                 (Channel::Repair, self.encode_batches(lane, first, last, digest))
             }
         };
-        self.peers[peer.to_index()]
-            .repair_budget
-            .consume_with_debt(now, body.as_ref().map_or(0, |body| body.len() as u64));
+        let size_bytes = body.as_ref().map_or(0, |body| body.len() as u64);
+        let quotas = &mut self.peers[peer.to_index()];
+        quotas.repair_budget.consume_with_debt(now, size_bytes);
+        if is_assured { &mut quotas.assured_response_budget } else { &mut self.shared_response_budget }
+            .consume_with_debt(now, size_bytes);
         self.send_frame(peer, channel, Frame::Response { request_id, body }.encode());
     }
 

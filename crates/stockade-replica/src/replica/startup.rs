@@ -139,6 +139,7 @@ impl Replica {
             repeated_at: now.instant,
             prompt_adverts_until: now.instant,
             occasional_requests: TokenBucket::new(4, 8),
+            shared_response_budget: super::serving::create_shared_budget(),
             relaying_until: now.instant,
             push_due_at: now.instant,
             spare_votes: Default::default(),
@@ -153,7 +154,6 @@ impl Replica {
         }
         replica.reset_view_state();
         replica.update_peer_set();
-        replica.fetcher.set_demoted(replica.governance.get_demoted());
         newest_certificates.iter().for_each(|certificate| replica.record_certificate_statements(certificate));
         replica.record_prepared_statements();
         replica.restore_batches(recovered.batches);

@@ -173,7 +173,6 @@ impl Replica {
         self.votes.prune_below(VoteTable::get_lowest_height(height));
         self.certificates.retain(|&certified_height, _| certified_height > height);
         self.pipeline = Pipeline::new(&self.ledger);
-        self.fetcher.set_demoted(self.governance.get_demoted());
         self.suspicion.record_progress(self.now.instant);
         if manifest.epoch > self.membership.epoch.number {
             self.enter_epoch();

@@ -17,8 +17,9 @@ use crate::{
 const PROMPT_ADVERT_DELAY: Duration = Duration::from_millis(10);
 /// Adverts stay prompt for this long after a member lacked a batch.
 const PROMPT_ADVERT_DURATION: Duration = Duration::from_secs(30);
-/// The intervals between the three transmissions of a vote on a lossy link. The second outlasts a burst of loss.
-const LOSSY_REPEAT_INTERVALS: [Duration; 2] = [Duration::from_millis(2), Duration::from_millis(7)];
+/// On a lossy link a vote's packet is duplicated. A prepare vote is also repeated after this time, which outlasts a
+/// burst of loss.
+const LOSSY_REPEAT_INTERVAL: Duration = Duration::from_millis(7);
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(100);
 /// The leader's silence ends its view, so it is heard more often.
 const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
@@ -74,7 +75,8 @@ impl Replica {
     }
 
     /// A late voter gets one status per block and no redundancy. Votes are repeated only while about `f` members
-    /// withhold theirs, so a third of the repeats would go to those members.
+    /// withhold theirs, so a third of the repeats would go to those members. It is lagging or hostile, so it is also
+    /// the last choice as a holder.
     pub(super) fn mark_late_voters(&mut self) {
         let timely = self.get_timely_voters().with(self.get_leader());
         // Fewer timely voters than a quorum needs mean that this replica has restarted or is cut off.
@@ -82,6 +84,8 @@ impl Replica {
         for peer in self.peer_set.iter() {
             self.peers[peer.to_index()].is_late_voter = has_quorum && !timely.contains(peer);
         }
+        let late_voters = self.select_members(|peer| peer.is_late_voter);
+        self.fetcher.set_demoted(self.governance.get_demoted() | late_voters);
     }
 
     pub(super) fn send_statuses(&mut self) {
@@ -102,12 +106,11 @@ impl Replica {
             let Some(link) = &peer.link else { continue };
             let interval = if link.sent_versions[0] < urgent_version {
                 Duration::ZERO
-            } else if peer.needs_repeats(now) && link.sent_versions[2] < urgent_version {
-                LOSSY_REPEAT_INTERVALS[usize::from(link.sent_versions[1] >= urgent_version)]
+            } else if peer.needs_repeats(now) && link.sent_versions[1] < self.outbox.get_critical_version() {
+                LOSSY_REPEAT_INTERVAL
             } else if link.sent_versions[0] < version {
                 // Prompt adverts cost a packet each, and help only the leader's pushes and voters that lack batches.
                 let is_waiting = peer_id == self.get_leader()
-                    || peer.is_lossy(now)
                     || self.lane_watch.has_optimistic_lane(now, peer.position.late_lanes);
                 let delay = if is_waiting { self.get_advert_delay() } else { self.get_paced_interval() };
                 // A longer wait would make this replica seem silent.
@@ -173,12 +176,14 @@ impl Replica {
         link.status_sent_at = now;
         self.push_due_at = now;
         let credit = link.credit.get_header(now);
-        if !statuses.into_iter().all(|status| self.send_control(peer_id, Control::Status(status))) {
+        let is_duplicated = needs_repeats && last_version < self.outbox.get_urgent_version();
+        let channel = if is_duplicated { Channel::Duplicated } else { Channel::Datagram };
+        if !statuses.into_iter().all(|status| self.send_control_on(peer_id, channel, Control::Status(status)))
+        {
             self.send_frame(peer_id, Channel::Datagram, Frame::Credit(credit).encode());
         }
-        let urgent_version = self.outbox.get_urgent_version();
-        if needs_repeats && second_version < urgent_version {
-            self.is_due(now + LOSSY_REPEAT_INTERVALS[usize::from(last_version >= urgent_version)]);
+        if needs_repeats && last_version < self.outbox.get_critical_version() {
+            self.is_due(now + LOSSY_REPEAT_INTERVAL);
         }
     }
 

@@ -2,7 +2,8 @@
 //!
 //! Rationale: every voter that lacks a proposed batch delays the block. A tip is therefore proposed at once only if
 //! the owner sent it to the leader, and only within the lane's *optimistic window*: a bound on the bytes that no quorum
-//! has advertised. The window follows the lane's rate, so a sudden burst to the leader alone waits by itself.
+//! has advertised. The window follows the lane's rate, so a sudden burst to the leader alone waits by itself. Bytes that
+//! reach a quorum only slowly were fetched, not sent by their owner, so they never enlarge the window.
 
 use std::time::Duration;
 
@@ -95,8 +96,12 @@ impl Replica {
             .map_or(final_tip.offset, |batch| batch.header.offset)
     }
 
-    /// Returns whether the batches of a main lane that no quorum advertises exceed its optimistic window.
+    /// Returns whether the batches of a main lane that no quorum advertises exceed its optimistic window, or have stalled.
     fn is_bursting_lane(&self, lane: LaneId) -> bool {
+        let stalled_offset = self.lane_watch.members[lane.get_owner().to_index()].stalled_offset;
+        if self.pipeline.end.lane_tips[lane.to_index()].offset + self.get_exempt_bytes() < stalled_offset {
+            return true;
+        }
         let start_offset =
             self.get_lane(lane).get_head().offset.saturating_sub(self.get_optimistic_window(lane));
         self.get_lane(lane).get_final_tip().offset < start_offset
@@ -136,8 +141,18 @@ impl Replica {
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
             for owner in self.membership.members.iter() {
-                let offset = self.find_quorum_offset(LaneId::main_of(owner));
+                let lane = LaneId::main_of(owner);
+                let (offset, head_offset) =
+                    (self.find_quorum_offset(lane), self.get_lane(lane).get_head().offset);
                 let member = &mut self.lane_watch.members[owner.to_index()];
+                let [last_head_offset, old_head_offset] = member.sampled_head_offsets;
+                member.sampled_head_offsets = [head_offset, last_head_offset];
+                if offset.max(self.pipeline.end.lane_tips[lane.to_index()].offset) < old_head_offset {
+                    member.stalled_offset = head_offset;
+                }
+                // The head falls if a block orders another fork.
+                member.stalled_offset = member.stalled_offset.min(head_offset);
+                let offset = offset.max(member.stalled_offset);
                 let added_bytes =
                     offset.saturating_sub(std::mem::replace(&mut member.sampled_offset, offset));
                 let (rate, sample) = (

@@ -14,7 +14,7 @@ use super::LaneWatch;
 use crate::replica::Replica;
 
 /// Upper bound on the further wait for a lane that is on the certified path and skips this replica.
-const MAX_DEFERRAL_MS: u64 = 1_000;
+pub(super) const MAX_DEFERRAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FetchTarget {
@@ -83,7 +83,7 @@ impl Replica {
                 self.timing.round_trip + Duration::from_millis(100)
             } else if is_skipping && self.get_leader() != self.id {
                 let seed = self.config.seed[lane_id.get_owner().to_index() % self.config.seed.len()];
-                Duration::from_millis(MAX_DEFERRAL_MS * u64::from(seed) / 256)
+                MAX_DEFERRAL * u32::from(seed) / 256
             } else {
                 Duration::ZERO
             };

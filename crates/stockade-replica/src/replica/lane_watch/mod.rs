@@ -15,7 +15,9 @@ use std::{
     time::Duration,
 };
 
-use stockade_types::{BatchHeader, Digest, Instant, LaneId, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
+use stockade_types::{
+    BatchHeader, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, ReplicaId, Signature,
+};
 
 use self::fetch_targets::FetchTarget;
 use super::Replica;
@@ -88,6 +90,12 @@ struct MemberWatch {
     /// The offset of the main lane that a quorum advertised at the last sample, and its recent growth.
     sampled_offset: u64,
     advertised_bytes_per_s: u64,
+    /// The main lane's head at the last two samples, newest first.
+    sampled_head_offsets: [u64; 2],
+    /// The main lane's head when an unproposed batch had last lacked a quorum's adverts for two samples.
+    stalled_offset: u64,
+    /// A moving average of the size of the main lane's batches.
+    batch_bytes: u64,
     /// Set only for this replica while it follows: until when the leader may delay its lane for a burst.
     bursting_until: Instant,
 }
@@ -164,6 +172,22 @@ impl LaneWatch {
         let owner = header.lane.get_owner();
         if !header.lane.is_bulk() && header.sequence > self.members[owner.to_index()].fetched_sequence {
             self.forgers.insert(owner);
+        }
+    }
+
+    pub fn record_batch_size(&mut self, lane: LaneId, size_bytes: u64) {
+        if !lane.is_bulk() {
+            let average = &mut self.members[lane.get_owner().to_index()].batch_bytes;
+            *average = average.midpoint(size_bytes);
+        }
+    }
+
+    /// Returns the likely size of a batch that only adverts name.
+    pub fn estimate_batch_bytes(&self, lane: LaneId) -> u64 {
+        if lane.is_bulk() {
+            MAX_BATCH_BODY_BYTES as u64
+        } else {
+            self.members[lane.get_owner().to_index()].batch_bytes.clamp(4_000, MAX_BATCH_BODY_BYTES as u64)
         }
     }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stockade_consensus::{get_hard_backlog_limit, get_soft_backlog_limit};
 use stockade_types::{BULK_WINDOW_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES};
 
-use super::Unproposed;
+use super::{Unproposed, fetch_targets::MAX_DEFERRAL};
 use crate::replica::Replica;
 
 /// Bulk lanes wait for capacity, so their omission counts only after this time.
@@ -56,7 +56,11 @@ impl Replica {
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT
         } else if may_wait {
+            // Colluders may advertise to all but the leader, whose quorum then needs the members that defer their fetch.
+            // It counts twice, because two fifths of the timeout may have passed when this replica sees a quorum.
+            let deferral = if is_certified_lane { MAX_DEFERRAL } else { Duration::ZERO };
             self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
+                + 2 * deferral
         } else {
             self.scale_timeout(round_trip * 7 / 2 + 2 * self.get_block_interval() + 2 * self.timing.noise)
         };
