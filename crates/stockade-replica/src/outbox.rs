@@ -92,7 +92,12 @@ impl Outbox {
         votes.map(|item| item.1).collect()
     }
 
+    /// A lane's older advert comes first, so that it cannot retract the newer one.
     pub fn get_adverts_after(&self, version: u64) -> impl Iterator<Item = &(u64, LaneTip)> {
-        self.adverts.values().flatten().flatten().filter(move |item| item.0 > version)
+        self.adverts
+            .values()
+            .flat_map(|slots| slots.iter().rev())
+            .flatten()
+            .filter(move |item| item.0 > version)
     }
 }

@@ -237,9 +237,9 @@ impl Link {
                 break true;
             }
             context.packet_buffer.clear();
-            let is_duplicated = std::mem::take(&mut self.duplicates_next_packet) && max_segments > 1;
-            let segment_count =
-                allowed_bytes.div_ceil(packet_bytes).min(max_segments - usize::from(is_duplicated));
+            // The copy is a further segment of the same send, if that can have several.
+            let copy_count = usize::from(self.duplicates_next_packet && max_segments > 1);
+            let segment_count = allowed_bytes.div_ceil(packet_bytes).min(max_segments - copy_count);
             let Some(transmit) =
                 self.session.connection.poll_transmit(now, segment_count, &mut context.packet_buffer)
             else {
@@ -247,8 +247,10 @@ impl Link {
                 break false;
             };
             let mut segment_bytes = transmit.segment_size;
-            if is_duplicated {
-                // The receiver's QUIC discards the second copy by its packet number.
+            // The receiver's QUIC discards the second copy by its packet number.
+            if std::mem::take(&mut self.duplicates_next_packet) && copy_count == 0 {
+                account.send_packets(transmit.destination, None, context);
+            } else if copy_count > 0 {
                 let size_bytes = *segment_bytes.get_or_insert(transmit.size);
                 context.packet_buffer.extend_from_within(..size_bytes);
                 context.packet_buffer.rotate_right(size_bytes);

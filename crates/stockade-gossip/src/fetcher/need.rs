@@ -10,6 +10,7 @@ use super::{FetchSpec, Urgency};
 
 /// Bound on the requests of one need that are neither overdue nor probes.
 const MAX_PARALLEL_REQUESTS: usize = 4;
+const MAX_SMALL_BYTES: u64 = 8_000;
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
 const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
 /// Sizes come from unverified adverts, so one need is charged at most this much.
@@ -84,6 +85,11 @@ impl Need {
             Urgency::Background => 1,
         };
         self.awaited.len() < width
+    }
+
+    /// Returns whether a further request would repeat a large one to a holder that may well deliver.
+    pub fn is_duplicate_optional(&self) -> bool {
+        !self.awaited.is_empty() && self.failure_count == 0 && self.spec.expected_bytes > MAX_SMALL_BYTES
     }
 
     pub fn record_overdue(&mut self, peer: ReplicaId) {

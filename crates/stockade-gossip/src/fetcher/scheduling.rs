@@ -17,7 +17,7 @@ use super::{
 
 /// A need without an available holder is examined again after this time, in which a request token accrues.
 const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
-/// While more bytes than this are awaited, a need gets one request at a time. A replica that lacks that much is behind,
+/// While more bytes than this are awaited, a need starts with one request. A replica that lacks that much is behind,
 /// and duplicate responses would keep it there.
 const MAX_BYTES_WITH_DUPLICATES: u64 = 300_000;
 
@@ -106,8 +106,8 @@ impl<K: Ord + Clone> Fetcher<K> {
     ) -> Option<Instant> {
         let mut is_served_by_proven_holder = false;
         while need.lacks_request() && self.has_budget(&need.spec, *active_bytes) {
-            if !need.awaited.is_empty() && *active_bytes > MAX_BYTES_WITH_DUPLICATES {
-                return None;
+            if need.is_duplicate_optional() && *active_bytes > MAX_BYTES_WITH_DUPLICATES {
+                break;
             }
             let unasked = ((need.spec.holders | need.spec.fallback) & self.connected) - need.asked;
             if unasked.is_empty() {

@@ -18,6 +18,10 @@ const LOSSY_DURATION: Duration = Duration::from_secs(10);
 const MAX_VOTE_LAG_BLOCKS: u64 = 400;
 /// A responsive member is reported once its stalled requests exceed its delivered ones by this number.
 const MAX_STALL_EXCESS: u64 = 8;
+/// A hostile lane can give large batches to one honest member only, whose uplink then delays every response. Stalls of
+/// timely voters are therefore not counted for this long after a request for batches of at least this size.
+const HEAVY_FETCH_DURATION: Duration = Duration::from_secs(5);
+const MIN_HEAVY_BATCH_BYTES: u64 = 8_000;
 /// A watch interval counts as skipped if a lane grew by this many batches, of which its owner sent fewer than half.
 const MIN_SKIPPED_BATCHES: u64 = 3;
 /// Each skipped interval adds the first value to a lane's score, and each other one takes 1 off. From the second value
@@ -60,6 +64,7 @@ pub(super) struct ComplaintState {
     answered_dissenters: MemberSet,
     recent_blocks: VecDeque<BlockId>,
     watched_at: Instant,
+    heavy_fetch_until: Instant,
     pub supplies: [LaneSupply; MAX_MEMBERS],
     /// Per member: the final height at which it was last unable to vote, and its stall excess at the last report.
     baselines: [(u64, u64); MAX_MEMBERS],
@@ -73,6 +78,7 @@ impl Default for ComplaintState {
             answered_dissenters: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
             watched_at: Instant::default(),
+            heavy_fetch_until: Instant::default(),
             supplies: [LaneSupply::default(); MAX_MEMBERS],
             baselines: [(0, 0); MAX_MEMBERS],
         }
@@ -174,6 +180,12 @@ impl Replica {
         responsive.iter().filter(|&member| self.get_vote_lag(member) <= max_lag).collect()
     }
 
+    pub(super) fn record_batch_request(&mut self, lane: LaneId) {
+        if self.lane_watch.estimate_batch_bytes(lane) >= MIN_HEAVY_BATCH_BYTES {
+            self.complaints.heavy_fetch_until = self.now.instant + HEAVY_FETCH_DURATION;
+        }
+    }
+
     pub(super) fn watch_members(&mut self) {
         let (now, height) = (self.now.instant, self.ledger.get_head().height);
         if now - self.complaints.watched_at < WATCH_INTERVAL {
@@ -211,6 +223,8 @@ impl Replica {
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
             if !self.is_ready || !peer.is_responsive(now) || !peer.position.is_voter {
                 (*excused_height, *stall_baseline) = (height, stall_excess);
+            } else if now < self.complaints.heavy_fetch_until && !peer.is_late_voter {
+                *stall_baseline = stall_excess;
             } else if stall_excess > *stall_baseline + MAX_STALL_EXCESS {
                 *stall_baseline = stall_excess;
                 self.report_member(member, Reason::Withholding);

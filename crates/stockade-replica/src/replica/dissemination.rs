@@ -333,6 +333,7 @@ impl Replica {
         }
         self.record_batch_statement(&batch);
         self.lane_watch.record_batch_size(lane, batch.charge_bytes);
+        self.watch_batch_source(batch.header);
         self.update_optimistic_sequence(lane);
         self.delay_nearby_batch(&batch);
         self.record_batch_arrival(&batch);

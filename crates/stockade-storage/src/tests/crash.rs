@@ -200,7 +200,11 @@ fn rejects_a_commit_that_lacks_any_one_sector_of_a_mostly_zero_payload() {
             let offsets = (COMMIT_AREA_BYTES..=content.len() - SECTOR_BYTES).step_by(SECTOR_BYTES);
             let mut written_sectors = (offsets.map(|offset| offset..offset + SECTOR_BYTES))
                 .filter(|sector| content[sector.clone()] != old_content[sector.clone()]);
-            let Some(sector) = written_sectors.nth(lost_sector_count) else { break };
+            let Some(sector) = written_sectors.nth(lost_sector_count) else {
+                fs::write(path, content).unwrap();
+                assert_eq!(Fixture::open(&config).unwrap().recovered.signing_state.unwrap().view, 1000);
+                break;
+            };
             content[sector.clone()].copy_from_slice(&old_content[sector.clone()]);
             fs::write(path, content).unwrap();
             let state = Fixture::open(&config).unwrap().recovered.signing_state.unwrap();

@@ -1,7 +1,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use stockade_transport::Limits;
-use stockade_types::Channel::{self, Batch, Bulk, Control, Datagram, Protected, Repair, Sync};
+use stockade_types::Channel::{self, Batch, Bulk, Control, Datagram, Duplicated, Protected, Repair, Sync};
 
 use crate::{
     group::{Group, create_frame},
@@ -91,6 +91,21 @@ fn protected_frames_survive_loss_and_arrive_once() {
     let received = group.get_frames(1, Protected);
     assert!(received.iter().all(|frame| expected.contains(frame)));
     assert_eq!(received.iter().collect::<BTreeSet<_>>().len(), received.len());
+}
+
+#[test]
+fn duplicated_frames_survive_loss_and_arrive_once() {
+    let mut group = Group::connect(&[&Limits::default(); 2], create_lossy_path(0.2));
+    let expected: Vec<_> = (0..400).map(|index| create_frame(index, 200 + 2 * index)).collect();
+    for frame in &expected {
+        assert!(group.send_frame(0, 1, Duplicated, frame.clone()));
+        group.run_for(Duration::from_millis(3), |_| {});
+    }
+    // Without the copies about 320 frames would arrive; with them, about 384.
+    group.run_until(|group| group.replicas[1].frames.len() >= 355);
+    let received = group.get_frames(1, Datagram);
+    assert!(received.iter().all(|frame| expected.contains(frame)));
+    assert_eq!(received.iter().collect::<BTreeSet<_>>().len(), group.replicas[1].frames.len());
 }
 
 #[test]

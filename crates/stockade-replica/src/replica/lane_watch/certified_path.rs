@@ -140,19 +140,23 @@ impl Replica {
         let elapsed = self.now.instant - self.lane_watch.rates_sampled_at;
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
+            let stall_timeout = 2 * (self.timing.round_trip + self.get_block_interval() + self.timing.noise);
             for owner in self.membership.members.iter() {
                 let lane = LaneId::main_of(owner);
                 let (offset, head_offset) =
                     (self.find_quorum_offset(lane), self.get_lane(lane).get_head().offset);
                 let member = &mut self.lane_watch.members[owner.to_index()];
-                let [last_head_offset, old_head_offset] = member.sampled_head_offsets;
-                member.sampled_head_offsets = [head_offset, last_head_offset];
-                if offset.max(self.pipeline.end.lane_tips[lane.to_index()].offset) < old_head_offset {
+                let (awaited_offset, since) = member.awaited_offset;
+                if offset.max(self.pipeline.end.lane_tips[lane.to_index()].offset)
+                    >= awaited_offset.min(head_offset)
+                {
+                    member.awaited_offset = (head_offset, self.now.instant);
+                } else if self.now.instant - since > stall_timeout {
                     member.stalled_offset = head_offset;
                 }
                 // The head falls if a block orders another fork.
                 member.stalled_offset = member.stalled_offset.min(head_offset);
-                let offset = offset.max(member.stalled_offset);
+                member.sampled_offset = member.sampled_offset.max(member.stalled_offset);
                 let added_bytes =
                     offset.saturating_sub(std::mem::replace(&mut member.sampled_offset, offset));
                 let (rate, sample) = (

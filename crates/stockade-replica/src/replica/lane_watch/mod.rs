@@ -85,14 +85,16 @@ struct MemberWatch {
     fetched_sequence: u64,
     /// The highest sequence of the main lane that the owner itself delivered.
     direct_sequence: u64,
+    /// Rises with each batch that others supplied and falls with the owner's, and since when it is not zero.
+    repair_score: (u32, Instant),
     /// The highest sequence of the main lane that this replica, as the leader, proposes without adverts.
     optimistic_sequence: u64,
     /// The offset of the main lane that a quorum advertised at the last sample, and its recent growth.
     sampled_offset: u64,
     advertised_bytes_per_s: u64,
-    /// The main lane's head at the last two samples, newest first.
-    sampled_head_offsets: [u64; 2],
-    /// The main lane's head when an unproposed batch had last lacked a quorum's adverts for two samples.
+    /// An offset of the main lane that is neither proposed nor advertised by a quorum, and since when it is held.
+    awaited_offset: (u64, Instant),
+    /// The main lane's head when `awaited_offset` was last overdue.
     stalled_offset: u64,
     /// A moving average of the size of the main lane's batches.
     batch_bytes: u64,

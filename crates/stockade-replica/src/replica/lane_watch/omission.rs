@@ -45,7 +45,10 @@ impl Replica {
             self.update_certified_sequence(lane_id, &mut state);
         }
         if is_overdue && !lane_id.is_bulk() {
-            state.fetch_allowance = state.fetch_allowance.max(self.get_fetch_allowance(lane_id, &state));
+            // Colluders may advertise to all but the leader, whose quorum then needs the members that defer their fetch.
+            let deferral = if is_certified_lane { MAX_DEFERRAL } else { Duration::ZERO };
+            state.fetch_allowance =
+                state.fetch_allowance.max(self.get_fetch_allowance(lane_id, &state) + deferral);
         }
         // A leader that the owner skipped needs one round trip for a fetch, and another if the holders stall.
         // A lane that skips this replica may skip the leader too.
@@ -56,11 +59,7 @@ impl Replica {
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT
         } else if may_wait {
-            // Colluders may advertise to all but the leader, whose quorum then needs the members that defer their fetch.
-            // It counts twice, because two fifths of the timeout may have passed when this replica sees a quorum.
-            let deferral = if is_certified_lane { MAX_DEFERRAL } else { Duration::ZERO };
             self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
-                + 2 * deferral
         } else {
             self.scale_timeout(round_trip * 7 / 2 + 2 * self.get_block_interval() + 2 * self.timing.noise)
         };

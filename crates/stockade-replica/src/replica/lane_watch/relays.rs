@@ -15,6 +15,10 @@ const RELAY_BACKOFF: Backoff =
 const RELAY_COUNT: usize = 2;
 /// More lanes would exceed the signature checks that one member may cause.
 const MAX_LANES_PER_RELAY: usize = 3;
+/// Each batch that another member supplies adds 1 to its lane's score, and each that the owner sends in order takes
+/// off the first value. From the second on, the lane is reported as obstructing.
+const DIRECT_BATCH_SCORE: u32 = 3;
+const MAX_REPAIR_SCORE: u32 = 6;
 
 impl LaneWatch {
     /// The owner has skipped this replica for a whole watch interval, so any relays are still needed.
@@ -99,6 +103,36 @@ impl Replica {
         self.lane_watch.relayed_members.insert(owner);
     }
 
+    /// Called for each stored batch. Reports a lane that depends on repairs for longer than two retransmissions take.
+    ///
+    /// Backup pushes hide the delays of such a lane until their budgets are spent, and overload the leader meanwhile.
+    pub(in crate::replica) fn watch_batch_source(&mut self, header: BatchHeader) {
+        let (now, owner) = (self.now.instant, header.lane.get_owner());
+        if header.lane.is_bulk()
+            || owner == self.id
+            || header.sequence <= self.lane_watch.members[owner.to_index()].direct_sequence
+        {
+            return;
+        }
+        let is_excused = !self.is_ready
+            || self.own_lanes.is_space_low
+            || now < self.fetching.history_until + Duration::from_secs(1)
+            || !self.get_peer(owner).is_responsive(now)
+            || now < self.lane_watch.members[owner.to_index()].dispersed_until;
+        let member = &mut self.lane_watch.members[owner.to_index()];
+        let (score, since) = member.repair_score;
+        member.repair_score = match score {
+            _ if is_excused => (0, now),
+            0 => (1, now),
+            _ => ((score + 1).min(MAX_REPAIR_SCORE), since),
+        };
+        if member.repair_score.0 == MAX_REPAIR_SCORE
+            && now - since > self.timing.round_trip * 5 / 2 + 2 * self.timing.noise
+        {
+            member.obstructing_until = now + LATE_REPORT_DURATION;
+        }
+    }
+
     /// Called for each batch that arrives from its owner. Ends the lane's relays if the owner was only slow.
     ///
     /// Relays triple a lane's traffic, so on a replica that is short of CPU they would make every other lane late too.
@@ -107,6 +141,9 @@ impl Replica {
         if header.lane.is_bulk() {
             return;
         }
+        let is_in_order = header.sequence == member.direct_sequence.saturating_add(1);
+        member.repair_score.0 =
+            member.repair_score.0.saturating_sub(if is_in_order { DIRECT_BATCH_SCORE } else { 0 });
         member.direct_sequence = member.direct_sequence.max(header.sequence);
         if let Some((_, previous)) = member.relay_trigger.take_if(|trigger| trigger.0 == header.sequence) {
             member.relay = previous;
