@@ -39,6 +39,8 @@ pub(super) struct RejoinState {
     answered: MemberSet,
     requested_at: Option<Instant>,
     gap_since: Option<Instant>,
+    /// The group's height when everything else allowed readiness. Below it, the replica would deny earlier receipts.
+    ready_height: Option<u64>,
     /// When the replica was last not ready, or had fewer than a quorum of responsive members.
     outage_at: Instant,
 }
@@ -52,6 +54,7 @@ impl RejoinState {
             answered: MemberSet::EMPTY,
             requested_at: None,
             gap_since: None,
+            ready_height: None,
             outage_at: Instant::default(),
         }
     }
@@ -224,10 +227,14 @@ impl Replica {
             .select_members(|peer| peer.position.is_voter && peer.is_heard_within(now, QUORUM_TIMEOUT))
             .len()
             + 1;
-        self.is_ready = self.role == Role::Voter
+        let (height, group_height) = (self.ledger.get_head().height, self.get_group_height());
+        let is_eligible = self.role == Role::Voter
             && !self.is_draining
             && voter_count >= membership.thresholds.quorum
-            && self.get_group_height() <= self.ledger.get_head().height + MAX_READY_LAG_BLOCKS;
+            && group_height <= height + MAX_READY_LAG_BLOCKS;
+        let ready_height = self.rejoin.ready_height.unwrap_or(group_height).min(group_height);
+        self.rejoin.ready_height = is_eligible.then_some(ready_height);
+        self.is_ready = is_eligible && height >= ready_height;
         let responsive_count = self.select_members(|peer| peer.is_responsive(now)).len() + 1;
         if !self.is_ready || responsive_count < membership.thresholds.quorum {
             self.rejoin.outage_at = now;
