@@ -186,12 +186,15 @@ fn reports_no_lane_as_late_after_an_outage_of_the_whole_group() -> TestResult {
 fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() -> Result<(), Violation> {
     let mut simulation = start_group(create_idle_config(4))?;
     simulation.apply_fault(Fault::Crash(3))?;
-    for _ in 0..3 {
+    for host in 0..3 {
+        simulation.set_round_trip(host, 3, Duration::from_millis(200));
+    }
+    for _ in 0..10 {
         save_message(&mut simulation, 1)?;
     }
     simulation.apply_fault(Fault::Restart(3))?;
     simulation
         .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.is_ready))?;
-    assert_eq!(simulation.get_status(3).unwrap().message_count, 3);
+    assert_eq!(simulation.get_status(3).unwrap().message_count, 10);
     Ok(())
 }
