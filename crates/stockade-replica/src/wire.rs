@@ -60,6 +60,8 @@ pub struct Position {
     pub noise_ms: u8,
     /// Whether the sender gets so few votes that one lost vote delays its certificates.
     pub lacks_spare_votes: bool,
+    /// If false, the sender's adverts wait for its next vote.
+    pub are_adverts_prompt: bool,
     /// The members whose lanes recently delayed the sender's votes.
     pub late_lanes: MemberSet,
     /// The members whose main lane keeps delaying the sender's votes.

@@ -76,8 +76,7 @@ impl BackupPush {
 impl Replica {
     pub(super) fn record_batch_arrival(&mut self, batch: &Batch) {
         let (now, lane) = (self.now.instant, batch.header.lane);
-        if now < self.prompt_adverts_until
-            && self.get_leader() == self.id
+        if self.get_leader() == self.id
             && lane.get_owner() != self.id
             && !(batch.charge_bytes > PAIR_BYTES_PER_S && self.is_dispersed_lane(lane))
             && self.lane_watch.get_proposable_sequence(now, lane) >= batch.header.sequence
@@ -88,7 +87,11 @@ impl Replica {
 
     pub(super) fn push_unadvertised_batches(&mut self) {
         let now = self.now.instant;
-        if self.backup_push.arrivals.is_empty() {
+        let state = &mut self.backup_push;
+        while state.arrivals.pop_front_if(|arrival| now - arrival.0 > MAX_ADVERT_TIMEOUT).is_some() {
+            state.expired_count += 1;
+        }
+        if state.arrivals.is_empty() || !self.are_adverts_prompt() {
             return;
         }
         while let Some((number, (_, lane, _))) = self.backup_push.get_arrival(self.backup_push.eager_count) {
@@ -103,7 +106,10 @@ impl Replica {
         }
         for peer in self.select_members(|peer| peer.is_responsive(now) && !peer.is_hostile).iter() {
             let round_trip = self.get_peer(peer).round_trip;
+            // Without this allowance, the leader's first pushes would send every lane to every member.
+            let is_prompt = self.get_peer(peer).position.are_adverts_prompt;
             let timeout = round_trip / 2
+                + if is_prompt { Duration::ZERO } else { self.get_block_interval() }
                 + ADVERT_SLACK
                 + self.timing.noise
                 + self.backup_push.extra_slacks[peer.to_index()];
@@ -127,10 +133,6 @@ impl Replica {
                 }
                 self.backup_push.checked_counts[peer.to_index()] = number + 1;
             }
-        }
-        let state = &mut self.backup_push;
-        while state.arrivals.pop_front_if(|arrival| now - arrival.0 > MAX_ADVERT_TIMEOUT).is_some() {
-            state.expired_count += 1;
         }
     }
 

@@ -190,7 +190,7 @@ impl Replica {
         FetchSpec { holders: holders & members, fallback: members - holders, urgency, expected_bytes }
     }
 
-    fn get_lane_holders(&self, lane: LaneId, sequence: u64) -> MemberSet {
+    pub(super) fn get_lane_holders(&self, lane: LaneId, sequence: u64) -> MemberSet {
         let final_tip = self.get_lane(lane).get_final_tip();
         self.select_members(|peer| peer.get_advertised_sequence(&final_tip) >= sequence)
     }

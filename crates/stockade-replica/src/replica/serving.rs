@@ -46,10 +46,16 @@ impl Replica {
     pub(super) fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
         let now = self.now.instant;
         // No vote waits for a lane on the certified path, which is proposed only once a quorum holds it.
-        if matches!(artifact, Artifact::Batches { lane, .. } if !self.lane_watch.is_certified_lane(now, lane))
-            && !self.occasional_requests.try_consume(now, 1)
+        if let Artifact::Batches { lane, last, digest, .. } = artifact
+            && !self.lane_watch.is_certified_lane(now, lane)
         {
-            self.make_adverts_prompt();
+            // Loss does not explain a proposed batch that most members lack.
+            let is_scarce = digest.is_some()
+                && self.get_leader() == self.id
+                && self.get_lane_holders(lane, last).len() < self.membership.thresholds.majority;
+            if is_scarce || !self.occasional_requests.try_consume(now, 1) {
+                self.make_adverts_prompt();
+            }
         }
         let quotas = &mut self.peers[peer.to_index()];
         let is_assured = quotas.assured_response_budget.get_available(now) > 0;

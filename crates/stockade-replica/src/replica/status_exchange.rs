@@ -27,7 +27,7 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
-const STATUS_PREFIX_BYTES: usize = 18 + 93 + 13 + 9 * MAX_LANE_CREDITS;
+const STATUS_PREFIX_BYTES: usize = 18 + 94 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
 const ADVERT_BYTES: usize = 9;
 
@@ -50,6 +50,7 @@ impl Replica {
             leader_round_trip_ms: self.get_leader_round_trip().as_millis() as u16,
             noise_ms: self.timing.own_noise.as_millis().min(u8::MAX.into()) as u8,
             lacks_spare_votes: self.spare_votes.is_lacking(self.now.instant),
+            are_adverts_prompt: self.are_adverts_prompt(),
             late_lanes: report_lanes(self.lane_watch.late_lanes),
             obstructing_lanes: report_lanes(self.lane_watch.obstructing_lanes),
         }
