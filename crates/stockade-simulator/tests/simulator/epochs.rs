@@ -127,7 +127,14 @@ fn enters_the_next_epoch_without_commit_votes_or_history_responses() -> TestResu
 /// The next leader has to fetch the cut's batches, and host 2 syncs the block after their owner is gone.
 #[test]
 fn orders_a_removed_members_lane_in_a_closing_block_that_is_proposed_again() -> TestResult {
-    let mut config = Config::new(7, 0);
+    let has_lane: Vec<_> = (0..4).map(remove_member_across_view_change).collect::<Result<_, _>>()?;
+    assert!(has_lane.contains(&true), "no closing block had a tip of the removed member");
+    Ok(())
+}
+
+/// Returns whether the closing block has a tip of the removed member, which depends on the arrival times of the load.
+fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulator::Violation> {
+    let mut config = Config::new(7, seed);
     (config.load.messages_per_s, config.load.zipf_exponent) = (50.0, 5.0);
     let mut simulation = start_group(config)?;
     simulation.apply_fault(Fault::Crash(2))?;
@@ -145,9 +152,9 @@ fn orders_a_removed_members_lane_in_a_closing_block_that_is_proposed_again() -> 
     change_membership(&mut simulation, MembershipChange::Remove([to_replica(6)].into_iter().collect()))?;
     let closing = simulation.get_blocks().iter().find(|block| block.next_epoch.is_some()).unwrap().clone();
     assert_eq!((closing.header.view, closing.certificate.as_ref().unwrap().block.view), (0, 3));
-    assert!(closing.header.cut.iter().any(|tip| tip.lane.get_owner() == to_replica(6)));
     simulation.set_frame_filter(|_| true);
     simulation.apply_fault(Fault::Destroy(6))?;
     (0..2).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
-    simulation.verify_recovery().map(drop)
+    simulation.verify_recovery()?;
+    Ok(closing.header.cut.iter().any(|tip| tip.lane.get_owner() == to_replica(6)))
 }
