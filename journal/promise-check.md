@@ -1,8 +1,98 @@
 # Independent check of the promises
 
-Twice, a model that wrote none of the product listed what the documents promise, recorded what clients sent and received while
-replicas failed, and checked the record. Each wrote its own throwaway driver and oracle in Python, which are not in the
-repository. The list, with a repository command for each promise, is in `docs/threat-model.md` and `docs/testing.md`.
+In five checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
+failed, and checked the record against what the documents promise. Three of the models listed the promises and wrote their own driver and
+oracle in Python, which are not in the repository. The list, with repository commands, is in `docs/threat-model.md` and `docs/testing.md`.
+
+## Checks of `2869db4` and `c73e76e`
+
+One model wrote a new driver and ran it on `c73e76e`. Another reviewed it, ran each schedule once on `2869db4`, and read the commits
+between. No schedule lost, reordered or duplicated a message, or expelled an honest member. On `2869db4`, nine of twelve schedules
+passed, two had invalid timing, and **one stalled beyond `f` faults**. Outside the schedules, **a rolling upgrade to `2869db4` got an
+honest member disconnected**.
+
+### Method
+
+Both checks used release builds as real processes, with data on tmpfs. On `2869db4`, four schedules ran at a time on 32 cores, beside three
+unrelated groups of 13. That binary was built five minutes before the commit was made.
+
+- **Driver schedules** sent 220 new messages/s of 0 B to 2 MiB + 1 B through the JSON API on loopback, with duplicates, retries, short
+  expiries, lookups and reads. The oracle verifies receipts with its own code and compares every replica's final log. It detected the lost,
+  the reordered and the duplicated message that it injects into each record.
+- **Testbed schedules** had 7 replicas, 300 messages/s, 100 ms round trips and 300 Mbit/s, with 1% loss except under floods.
+  The testbed and `stockade-checker` gave the verdicts.
+
+### Results
+
+"Saved" counts messages. The p99 is that of the recovery window after the last fault, and its reference.
+
+| Schedule | Faults | Saved, `c73e76e` | Saved, `2869db4` | p99 in ms, `2869db4` | Verdict, `2869db4` |
+|---|---|---|---|---|---|
+| `crashes`, driver, 7 replicas | 8 kills and 3 pauses, of one to all members | 16,744 | 16,775 | 62, 59 | Held |
+| `disks`, driver, 7 | 2 stale and 2 empty disks | 11,835 | 11,769 | 59, 59 | Held |
+| `zero_payloads`, driver, 4 | 11 kills; torn, erased, truncated and bit-flipped logs; deleted indexes | 15,739; 15,596 | 15,678 | 58, 57 | Held |
+| `overload`, driver, 4 | Three times the capacity; restarts of the leader and of all | 12,659 | 12,554 | 62, 58 | Held; 3,549 busy replies |
+| `partitions` | 4 partitions: one-way, intermittent, without a quorum; a kill | 23,404 | 23,404 | 274, 262 | Held; one honest member demoted, as on `c73e76e` |
+| `floods_that_end` | `f` flood adverts and requests; a partition | 18,364; 18,364 | 18,364 | 283, 258 | Held; CPU ratio 1.94 |
+| `withholding_bursts` | `f` withhold and advertise partially; an empty disk, a partition | 18,151; 18,151 | 18,151 | 270, 258 | Held |
+| `censoring_leader` | `f` censor; a pause, a partition | 20,468 | 20,468 | 266, 264 | Timing **invalid**; the rest held |
+| `flood_removal` | `f` flood adverts; all honest members killed during the removal; a partition | 20,089 | 20,089 | 260, 260 | Timing **invalid**; the rest held |
+| `complaint_abuse` | `f` lie about a member that is paused, loses its disk and is cut off | 5,883 | 5,879 | Infinite, 259 | **Failed**; 1, 3, 4, 5 held |
+| `complaint_intact` | The same with an intact disk | 22,077 | 22,077 | 276, 262 | Held |
+| `complaint_empty` | The same with an empty disk and `f - 1` liars | 22,077 | 22,077 | 264, 264 | Held |
+
+The driver's kill counts include the final shutdown. On `2869db4` the oracle verified 78,214 receipts, and the peak RSS was 87 MiB.
+
+### Failures and invalid runs
+
+- **A rolling upgrade disconnects an honest member.** `2869db4` adds a byte to `Position` and leaves `FORMAT_VERSION` at 1, so old and new
+  builds complete the handshake and then blame each other for `malformed_frame`. In one trial, a group of four ran a slightly earlier
+  build and one member restarted with `2869db4`. Ten seconds later it was `disconnected` with a blamable sanction. Both builds report 0.1.0, and the
+  operations guide lets releases with equal format versions share a group. No release is tagged, so this affects development builds. It was open when this was written.
+- **A restarted replica denied earlier receipts, on `c73e76e`.** In 2 of 5 driver runs (`crashes` and the second `zero_payloads`), it answered
+  `unknown` and an empty page about 0.25 s after its start, because it was ready while up to 64 blocks behind. `34b770c` makes it reach the group's height
+  first. On `2869db4` this did not recur in 4 runs with 22,496 queries. At the earlier rate, four runs would pass by chance 13% of the time;
+  a simulator test also covers the rule. See the remaining case below.
+- **`complaint_abuse` stalled on both builds,** from the loss of the disk to the end of the run. The two liars overstate their height and are therefore sent no
+  votes, and the emptied member may not sign until a quorum orders its rejoin. That leaves four voters for a quorum of five. The
+  threat model counts recovering members toward `f`, and the membership guide requires a quorum without the emptied member, so the schedule is wrong. The second model
+  approved `complaint_intact` and `complaint_empty` as its joint replacement: each changes one setting, leaves at most `f` members
+  faulty after the heal, and keeps the seed, load, timing and limits. The stall lasts as long as the liars continue.
+- **CPU under the request flood is at its limit of 2.** At 7 replicas and 300 messages/s it was 2.05 times the baseline on `c73e76e`, **a failure**,
+  and 1.86 in a repeat, which does not replace that result. `2869db4` gave 1.94, within the same spread.
+- **`withholding_bursts` was invalid once on `c73e76e`,** with a p99 ratio of 1.29 at a CPU pressure of 25.26% (limit 25%). Its repeat gave 1.02, and
+  `2869db4` gave 1.03.
+- **`censoring_leader` and `flood_removal` were invalid on `2869db4`.** CPU steal was 11.2% and 11.9% (limit 5%), and the emulator's p99 lateness 2.27 and
+  2.14 ms (limit 2 ms). Their p99 ratios were 1.02 and 1.00. They were not repeated. Both passed on `c73e76e`.
+
+### Review of the diffs
+
+No halt or panic was found in `4d1463d`, `34b770c` or `2869db4`, and no blamable complaint against an honest member among equal builds. The
+following comes from reading alone.
+
+- **A restarted replica can still deny an earlier receipt.** It becomes eligible after hearing `q - 1` peers, and its target is their `f + 1`-th highest
+  height. At four members that is the lower of two, so one lagging or lying peer lowers it, unless the replica has fetched a higher certificate. Clients that believe absence only from `f + 1`
+  members need another such answer, which that peer can give.
+- **`34b770c` also weakens an unrelated test without saying so.** In `lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_is_spent`,
+  the limit rose from 280 to 290 ms, the scenario changed, only the third second is asserted instead of all from the third on, and
+  `saved_share == 1.0` is no longer asserted. The replacement is not as strict, and was not approved.
+- **One request can keep the leader's adverts prompt for 30 s.** Since `2869db4`, a request with any digest for a sequence that nobody holds counts as scarce
+  and needs no token. Exhausting the request budget already had that effect, which costs packets only.
+- **The closing-block test's replacement in `f3ebc15` was approved.** The tip of the removed member is the test's precondition. All four seeds, the
+  old one included, must pass the view assertion and recovery, and at least one must have the tip, so one seed passes the whole old test. It would miss a leader that
+  omits an available tip only sometimes. That arrival times explain the absent tip with seed 0 was not confirmed.
+
+### Limits of the oracle
+
+Its self-test covers only loss, order and duplicates, though its rule on denials also found a real defect. It accepts `unknown` or an empty page from a running replica that lags
+(448 such answers on `2869db4`, reads at the end of the log included), and any `pending`. The accountability rule of the driver schedules sees no hostile member. In the five testbed
+schedules without a baseline run, only the testbed judges promise 2, against the few seconds before the attack; on `c73e76e` that reference was 391 ms
+instead of about 260 ms in `complaint_intact`, which made that pass lenient.
+
+### Not exercised
+
+Groups above 7 members, the absolute latency, CPU and saturation targets, real loss of unsynced writes, full disks, clock offsets, equivocation,
+operator membership changes, drain, retention, services and artifacts, client TLS, subscriptions, and lookups at a restarted replica beside hostile members.
 
 ## Repeat on `8fb7d8b`
 
