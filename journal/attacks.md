@@ -225,3 +225,45 @@ groups, and were invalid for CPU pressure unless noted. p99 in ms, of the group 
 The lesson is that the ratio at 40 members is mostly a function of spare CPU: the same binary and scenario gave 1.5 at 30% CPU pressure and 2.6 at 43%.
 Three runs each on an idle machine compare `694fe1b` with `8097e58` at n = 40. `advert_flood` went from 2.66 (invalid) to 1.29 and `equivocation` from 1.19 to 1.09.
 `partial_adverts` went from 1.32 to 1.40, with overlapping ranges, a fifth less CPU, and one or two view changes that the older commit did not have. Their cause is not traced.
+
+## Forty real members: tracing each slow block
+
+**Method.** A temporary build logged, per block and replica, when the proposal arrived, each vote was signed and sent, each certificate
+formed and the block became final, and also every request, every suspicion and the bytes per channel. The slowest replica's time per stage
+then shows which step a slow second lost. Guessing from p99 timelines and from the simulator had found none of the causes below.
+
+The machine's speed drifts with its neighbours: one binary and scenario took 0.25 and 0.37 core, with a p99 of 283 and 315 ms, 80 s apart. The
+figures are therefore single runs that show whether an event is gone, and no more. All have 1% loss unless stated.
+
+| Symptom | Cause | Change | Before | After |
+|---|---|---|---|---|
+| View changes while lanes feed one follower | Members defer such fetches by up to 1 s, which the omission timeout did not allow for | The timeout includes the deferral | 2 view changes, p99 340 | None, 322 |
+| Onset of the request flood | 13 bursts of 4 MB were encoded at once; one loop iteration took 238 ms | One response is assured per member, and larger bursts share a budget | Worst second 717 | 412 |
+| A burst for the leader only stalled all receipts | The members' fetches counted as the lane's rate, so its window grew until the leader proposed 1 MB that nobody held | Stalled bytes earn no window; request sizes follow the lane's batches; late voters are the last holders | Gap 310 to 540 | The leader waited for 25 or 26 holders |
+| The same attack then got two honest leaders demoted | The only honest holder served 26 members, and its late responses counted as withholding | No such complaint about a timely voter during large fetches | 2 to 3 view changes, 401 to 430 | None, 324 |
+| 13 lanes of 200 kB/s skip 13 members | Backup pushes hid the delay, so nobody reported the lanes, while the leader sent 28 MB/s | Victims report a lane that depends on repairs for 2.5 round trips | Worst second 481, and 1,012 with the rows above | 387 |
+| First offence, without loss | Pushes began only after eight requests, and only for later batches | One request for a batch that most members lack starts them; a status says whether its sender's adverts are prompt | Worst second 381, 432, 516 | 319, 322, 326 |
+
+The third row made the fourth and fifth worse before they were fixed, so the stages of `hostile_lanes` have to be rerun after any change to fetching.
+
+**Vote repeats.** Each vote went in three statuses, and prompt adverts added more. Now a vote's packet is sent twice in one segmented send, only a
+prepare is repeated later, and a lossy link alone gets no extra status for adverts. `withholding`, 12 s, alternating:
+
+| Variant | Cores per replica | p99 | Simulator's p99 |
+|---|---|---|---|
+| Three statuses | 0.398, 0.403 | 342, 356 | 268 |
+| Duplicated packet | 0.290, 0.394 | 285, 334 | 270 |
+| The same, and adverts wait for votes (chosen) | 0.250, 0.367 | 283, 315 | 278 |
+
+The gain is about a tenth of the CPU; the first pair of figures overstates it, because the machine was faster then. The simulator shows the price, up to 10 ms.
+The emulator loses packets independently. Where losses come in bursts, both copies of a commit vote can be lost, and the next status repeats it within a block interval.
+
+**Left as it is.** `advert_flood` still has two events that cost about 400 ms of the 600 ms that a minute's p99 excuses: the disputed handover and the epoch change of
+the removal. Ignoring a dispute from members that the leader has blamed was rejected, since a hostile leader could blame its victims.
+
+**`filler.toml`** began with empty messages, which used up the lanes' share of the deduplication table, so its next stage sent little or nothing. They now come last. A second model
+found that this shortened the time with a full table from 43 s to 5 s, so the scenario lasts 100 s, with a window for each part.
+
+**Replaced runs.** A first series without loss at `34b770c` was stopped to fix the first offence. Its p99 for the group and the worst entry were 297 / 301 all honest, 416 / 733 for
+`advert_flood`, 322 / 326 for `withholding`, 455 / 518 for `partial_adverts` and 334 / 348 for `hostile_lanes`. The flood's stall of 280 ms at its onset did not
+recur in seven short runs, so its cause is not known.

@@ -105,12 +105,32 @@ request leaves the byte budget, so each late response caused up to four more.
 request per blocking or background need, and none for early ones. The peak fell to about 700 requests a second and 12 MB/s. A hedge
 delay from measured response times was not built: the holders that answer most could raise it, and every attack ratio depends on it.
 
-**Still open.** A member that is behind receives 5 to 8 MB/s, so it still amplifies. From reading, an early fetch's key is its range, which changes
-with each advert and each arrival, so an unanswered range is requested again; and a batch is assumed to have 4 kB, where these have 15 to 60.
-A lagging member does not vote. After an outage every lane holds a full window, which takes these hosts tens of seconds to order. One
-machine reproduces a similar collapse: this scenario with 13 members, emulated regions, `bandwidth_mbit_per_s = 40` and `queue_ms = 500`.
+**The cause behind that.** Why did the hostile members stay behind after their attack? One machine reproduced it with 13 members, emulated regions, 70 Mbit/s and
+`queue_ms = 500`. Honest replicas sent 2.4 MB/s of responses while all of them together made 12 requests a second, so the former attackers were asking. Their invented adverts
+were up to 1,000 batches ahead, a slot's newest sequence never fell, and an owner does not push what its peer has advertised. They therefore fetched every
+batch, from two holders at once, for minutes.
+
+| Build | Saved/s of 4,000 | Longest gap, s |
+|---|---|---|
+| Before | 3,260 | 4.8 |
+| Request sizes follow the lane's batches, with other changes from `attacks.md` | 3,759 | 1.9 |
+| The same, and fetches wait four times the links' queueing delay (dropped) | 3,691 | 3.5 |
+| An advert far below the newest retracts it, and large needs start with one holder while 300 kB are awaited; two seeds | 4,015; 4,006 | 0.5; 1.5 |
+| The same with the wait (dropped: no gain) | 4,008; 4,044 | 1.3; 0.6 |
+
+The last two changes were not measured apart. On 100 hosts the collapse did not recur in two runs: every message outside the partition was saved, and the longest gap was 1.5 s.
+
+**What remains is the ratio.** With regions 30 to 140 ms apart, 31 members behind the emulator had a p99 of 434 ms all honest, 598 ms with `f` silent and 594 ms under
+attack (that run had 16% steal time), which suggested geography. **That guess was wrong for the real hosts:** with all regions 100 ms apart their ratios were much the same. The busiest hosts were at 95 to 99% of
+their core under attack, and a bare quorum waits for them.
+
+## One group of 40, again
+
+At `34b770c` on two-core hosts, the flood, withholding and complaint scenarios had ratios of 1.30, 3.02 and 1.55, all invalid. In the last two, one host lost 37 to 39% of its time to the
+hypervisor. The withholding figure is worse than the 1.31 of `8097e58` on other two-core hosts, and a regression on small hosts is not excluded. On four-core hosts, `2869db4` had four valid runs
+without a violation.
 
 ## 1,000 machines
 
 There is no result. One cluster of that size was started, but was shut down before a run had been collected, and it used much of
-the machine time that was available. The rest would have paid for one run on about 450 machines. It was kept, because the run on 100 is not clean yet.
+the machine time that was available. No smaller substitute was run, because the run on 100 is not clean yet.

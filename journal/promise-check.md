@@ -48,7 +48,7 @@ The driver's kill counts include the final shutdown. On `2869db4` the oracle ver
 - **A rolling upgrade disconnects an honest member.** `2869db4` adds a byte to `Position` and leaves `FORMAT_VERSION` at 1, so old and new
   builds complete the handshake and then blame each other for `malformed_frame`. In one trial, a group of four ran a slightly earlier
   build and one member restarted with `2869db4`. Ten seconds later it was `disconnected` with a blamable sanction. Both builds report 0.1.0, and the
-  operations guide lets releases with equal format versions share a group. No release is tagged, so this affects development builds. It was open when this was written.
+  operations guide lets releases with equal format versions share a group. No release is tagged, so this affects development builds. The version stays 1 for the first release, and a test now fails if the size of a status changes without it.
 - **A restarted replica denied earlier receipts, on `c73e76e`.** In 2 of 5 driver runs (`crashes` and the second `zero_payloads`), it answered
   `unknown` and an empty page about 0.25 s after its start, because it was ready while up to 64 blocks behind. `34b770c` makes it reach the group's height
   first. On `2869db4` this did not recur in 4 runs with 22,496 queries. At the earlier rate, four runs would pass by chance 13% of the time;

@@ -64,3 +64,19 @@ without another one, removes the doubt whenever the process stopped but the mach
 into the commit was considered and rejected: it triples their bytes and has the same residual case.
 
 The power-loss, damage and pruning tests passed 1,500 seeds each before zero-filling was added, and 400 after.
+
+### A sector that looked blank before and after its loss
+
+The power-loss test failed once in CI with a lost pending batch, and in about one seed run of 3,000 on contended cores. Its pruning
+height depends on the writer thread's progress, so the layout of the records varies for one seed.
+
+**Wrong guess:** a background thread triggers the simulated power loss, and the copy of the directory races with the writer. A log of
+the triggering thread showed no such case in 570,000 power losses, of which nine failed.
+
+**Cause.** "Blank" ignored a sector's first 16 bytes, to allow for the previous marker. A sector with data in those bytes and a
+payload's zeros after them counted as blank both when written and when lost, so recovery accepted a commit with a torn record.
+That sync had not been reported, so no receipt depended on it, but the signing state named a batch that did not exist.
+
+**Change.** Blank means entirely zero, and the previous marker is looked for only in the first sector, whose written content always
+starts with a record header. A test now loses each sector of such a payload in turn, and fails without the change. The unchanged
+power-loss test then passed 19,200 seed runs on contended cores.

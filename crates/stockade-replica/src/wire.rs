@@ -242,3 +242,14 @@ impl Status {
             && self.lane_credits.len() <= MAX_LANE_CREDITS
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Members with equal versions blame each other for a frame that does not decode.
+    #[test]
+    fn status_size_changes_only_with_the_format_version() {
+        assert_eq!((stockade_types::FORMAT_VERSION, encode(&Status::default()).len()), (1, 104));
+    }
+}

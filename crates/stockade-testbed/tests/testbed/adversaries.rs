@@ -122,11 +122,19 @@ fn burst_that_only_the_leader_gets_delays_no_other_lane() {
 /// The leader's pushes supply the victims for about a second, and each later batch would cost them a fetch.
 #[test]
 fn lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_is_spent() {
+    let outcome = simulate_attack(
+        "duration_s = 4",
+        "{ name = 'partial_adverts', start_s = 1.2, targets = 'busiest:c-1', votes = false, \
+           parameters = { hides_adverts = true, payload_bytes = 5000, rotate_s = 1 } }",
+    );
+    assert!(outcome.seconds[2..].iter().all(|second| second.p99_ms < 280.0), "{:?}", outcome.seconds);
+
     let scenario = "replicas = 10\nduration_s = 4\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nhostile.strategies = [\
         { name = 'partial_adverts', start_s = 1.2, targets = 'busiest:c-1', votes = false, \
           parameters = { hides_adverts = true, payload_bytes = 5000, rotate_s = 1 } }]";
     let outcome = simulate_run(&Scenario::from_toml(scenario, &[]).unwrap(), RunKind::Attack).unwrap();
-    assert!(outcome.missing_strategies.is_empty() && outcome.seconds[2].p99_ms < 290.0, "{outcome:?}");
+    assert_eq!((&outcome.missing_strategies[..], outcome.saved_share), (&[][..], 1.0));
+    assert!(outcome.seconds[2].p99_ms < 280.0, "{outcome:?}");
 }
 
 /// The other members restore each batch after two hops, so their relays are one hop too late for the three victims.
