@@ -205,7 +205,7 @@ of hostile entries raised the p99 over all messages from 297 ms to 959 ms in a 2
 
 ## Real processes: every run that was replaced
 
-`docs/performance.md` has the last run of each cell. These came first. They shared the machine with builds, seed sweeps or up to five other
+These runs preceded the table that `7fe20d3` published. They shared the machine with builds, seed sweeps or up to five other
 groups, and were invalid for CPU pressure unless noted. p99 in ms, of the group and of its worst entry replica.
 
 | Run | Earlier results |
@@ -224,7 +224,7 @@ groups, and were invalid for CPU pressure unless noted. p99 in ms, of the group 
 
 The lesson is that the ratio at 40 members is mostly a function of spare CPU: the same binary and scenario gave 1.5 at 30% CPU pressure and 2.6 at 43%.
 Three runs each on an idle machine compare `694fe1b` with `8097e58` at n = 40. `advert_flood` went from 2.66 (invalid) to 1.29 and `equivocation` from 1.19 to 1.09.
-`partial_adverts` went from 1.32 to 1.40, with overlapping ranges, a fifth less CPU, and one or two view changes that the older commit did not have. Their cause is not traced.
+`partial_adverts` went from 1.32 to 1.40, with overlapping ranges, a fifth less CPU, and one or two view changes that the older commit did not have. The next section has their cause.
 
 ## Forty real members: tracing each slow block
 
@@ -267,3 +267,18 @@ found that this shortened the time with a full table from 43 s to 5 s, so the sc
 **Replaced runs.** A first series without loss at `34b770c` was stopped to fix the first offence. Its p99 for the group and the worst entry were 297 / 301 all honest, 416 / 733 for
 `advert_flood`, 322 / 326 for `withholding`, 455 / 518 for `partial_adverts` and 334 / 348 for `hostile_lanes`. The flood's stall of 280 ms at its onset did not
 recur in seven short runs, so its cause is not known.
+
+At `2869db4` with 13 members and 1% loss, five runs were invalid for 9 to 12% steal time and were repeated: all honest 285 / 291, `advert_flood` 293 / 295, `withholding` 293 / 297,
+`partial_adverts` 291 / 293 and `complaint_abuse` 297 / 301. Shortened runs of the other stages of `hostile_lanes` at 40 members, all invalid, had 358 to 446 ms with the onset weighted fourfold.
+
+**All changes together**, except the first offence: `7fe20d3` and `34b770c` alternately on an idle machine, 40 members, 1% loss, p99 in ms.
+
+| Run | Before | After |
+|---|---|---|
+| All honest | 289, 287, 299 | 281, 285, 285 |
+| `advert_flood` | 391, 397, 457 | 412, 385, 416 |
+| `withholding` | 356, 373, 389 | 354, 340, 336 |
+| `partial_adverts` | 399, 369, 354 | 330, 324, 330 |
+| `hostile_lanes` | 856, 434, 475 | 344, 365, 350 |
+
+The flood gained nothing overall, although its worst second is gone.

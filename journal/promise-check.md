@@ -75,7 +75,8 @@ following comes from reading alone.
   members need another such answer, which that peer can give.
 - **`34b770c` also weakens an unrelated test without saying so.** In `lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_is_spent`,
   the limit rose from 280 to 290 ms, the scenario changed, only the third second is asserted instead of all from the third on, and
-  `saved_share == 1.0` is no longer asserted. The replacement is not as strict, and was not approved.
+  `saved_share == 1.0` is no longer asserted. The replacement is not as strict, and was not approved. It had been made because the first version also passed without the change
+  that it tests. The test now has the first version unchanged, and the second at 280 ms with `saved_share`.
 - **One request can keep the leader's adverts prompt for 30 s.** Since `2869db4`, a request with any digest for a sequence that nobody holds counts as scarce
   and needs no token. Exhausting the request budget already had that effect, which costs packets only.
 - **The closing-block test's replacement in `f3ebc15` was approved.** The tip of the removed member is the test's precondition. All four seeds, the
