@@ -167,7 +167,7 @@ fn has_unwritten_records(file: &File, commit: &Commit) -> bool {
     const CHUNK_BYTES: usize = 1 << 20;
     let mut bytes = vec![0; COMPLETION_MARKER.len()];
     read_lossy(file, &mut bytes, commit.synced_length);
-    if bytes.iter().any(|&byte| byte != 0) {
+    if !is_blank(&bytes) {
         return false;
     }
     // The first record replaces the previous sync's marker, and no record header equals it.

@@ -234,7 +234,7 @@ pub const MAX_PROTECTED_FRAME_BYTES: usize = 64 * 1024;
 pub enum Channel {
     /// One unreliable datagram: votes and adverts.
     Datagram,
-    /// Like [`Self::Datagram`], as which it arrives, but its packet is sent twice in one system call.
+    /// Like [`Self::Datagram`], as which it arrives, but its packet is sent twice.
     Duplicated,
     /// Unreliable datagrams with parity shards: proposals, and batches to the leader.
     Protected,

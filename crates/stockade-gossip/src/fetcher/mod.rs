@@ -41,7 +41,7 @@ pub const MAX_REQUEST_BURST: u64 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// A vote or a delivery waits: two holders are asked at once.
+    /// A vote or a delivery waits: two holders are asked at once, unless the need is large and many bytes are awaited.
     Blocking,
     /// One holder is asked, and another after a round trip without a response.
     Early,

@@ -40,7 +40,7 @@ pub(super) struct FetchState {
     /// The highest height that any peer claims, and that `f + 1` peers claim.
     highest_claim: u64,
     honest_claim: u64,
-    pub history_until: Instant,
+    history_until: Instant,
     has_history_buffers: bool,
     is_catching_up: bool,
     /// The final height, and since when a peer has claimed a higher one.
@@ -79,6 +79,11 @@ impl Replica {
     pub(super) fn is_lagging(&self) -> bool {
         self.get_group_height() > self.ledger.get_head().height + MAX_LIVE_LAG_BLOCKS
             || !self.is_in_newest_epoch()
+    }
+
+    /// Returns whether this replica's own catch-up may still be the reason that batches reach it indirectly.
+    pub(super) fn has_just_caught_up(&self) -> bool {
+        self.now.instant < self.fetching.history_until + Duration::from_secs(1)
     }
 
     /// A frame that is still in flight on another path arrives within this time.

@@ -6,7 +6,7 @@ use stockade_replica::{
     Role,
     wire::{Control, Frame},
 };
-use stockade_simulator::{Config, Fault, HostId, Simulation, Violation};
+use stockade_simulator::{Config, Fault, HostId, Simulation};
 use stockade_types::LogRecord;
 
 use crate::script::*;
@@ -183,7 +183,7 @@ fn reports_no_lane_as_late_after_an_outage_of_the_whole_group() -> TestResult {
 }
 
 #[test]
-fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() -> Result<(), Violation> {
+fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     simulation.apply_fault(Fault::Crash(3))?;
     for host in 0..3 {

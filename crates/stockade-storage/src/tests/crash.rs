@@ -168,14 +168,14 @@ fn keeps_synced_records_and_state_across_repeated_power_losses() {
 fn write_last_batch(config: &StorageConfig, history: &History, payload: &[u8]) -> (PathBuf, [Vec<u8>; 2]) {
     let fixture = Fixture::create_filled(config, history);
     fixture.sync_state(Some(create_state(500))).unwrap();
-    let path = list_paths(&config.directory.join("log")).pop().unwrap();
+    let path = get_newest_segment(config);
     let old_content = fs::read(&path).unwrap();
     let content = BatchContent::Messages(vec![Message::new(config.group_id, &[1], 1, payload).unwrap()]);
     let batch = Batch::seal(config.group_id, &history.group.keys[0], 0, LaneTip::empty(LaneId(0)), content);
     fixture.writer.append(LogRecord::Batch(Arc::new(batch)));
     fixture.sync_state(Some(create_state(1000))).unwrap();
     let mut new_content = fs::read(&path).unwrap();
-    let marker_end = new_content.iter().rposition(|&byte| byte != 0).unwrap() + 1;
+    let marker_end = get_written_length(&new_content);
     new_content[marker_end - COMPLETION_MARKER.len()..].fill(0);
     (path, [old_content, new_content])
 }

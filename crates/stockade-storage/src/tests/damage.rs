@@ -1,6 +1,6 @@
 //! Damage to synced data.
 
-use std::{fs, path::PathBuf};
+use std::fs;
 
 use fastrand::Rng;
 use stockade_types::{Digest, HistoryReader, encode};
@@ -11,14 +11,6 @@ use crate::{
     commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
     disk::{PAGE_BYTES, SECTOR_BYTES},
 };
-
-fn get_newest_segment(config: &StorageConfig) -> PathBuf {
-    list_paths(&config.directory.join("log")).pop().unwrap()
-}
-
-fn get_written_length(content: &[u8]) -> usize {
-    content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1)
-}
 
 #[test]
 fn survives_and_repairs_damage_anywhere() {

@@ -52,6 +52,14 @@ pub fn list_paths(directory: &Path) -> Vec<PathBuf> {
     paths
 }
 
+pub fn get_newest_segment(config: &StorageConfig) -> PathBuf {
+    list_paths(&config.directory.join("log")).pop().unwrap()
+}
+
+pub fn get_written_length(content: &[u8]) -> usize {
+    content.iter().rposition(|&byte| byte != 0).map_or(0, |offset| offset + 1)
+}
+
 pub fn mutate_file(path: &Path, mutate: impl FnOnce(&mut Vec<u8>)) {
     let mut content = fs::read(path).unwrap();
     mutate(&mut content);

@@ -16,8 +16,13 @@ fn create_scenario(settings: &str, strategies: &str) -> anyhow::Result<Scenario>
 }
 
 fn simulate_attack(settings: &str, strategies: &str) -> Outcome {
-    let outcome = simulate_run(&create_scenario(settings, strategies).unwrap(), RunKind::Attack).unwrap();
-    assert_eq!((&outcome.missing_strategies[..], outcome.saved_share), (&[][..], 1.0), "{strategies}");
+    simulate_scenario(&create_scenario(settings, strategies).unwrap(), strategies)
+}
+
+/// Asserts that every strategy took place and that every message was saved.
+fn simulate_scenario(scenario: &Scenario, description: &str) -> Outcome {
+    let outcome = simulate_run(scenario, RunKind::Attack).unwrap();
+    assert_eq!((&outcome.missing_strategies[..], outcome.saved_share), (&[][..], 1.0), "{description}");
     outcome
 }
 
@@ -132,8 +137,7 @@ fn lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_
     let scenario = "replicas = 10\nduration_s = 4\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nhostile.strategies = [\
         { name = 'partial_adverts', start_s = 1.2, targets = 'busiest:c-1', votes = false, \
           parameters = { hides_adverts = true, payload_bytes = 5000, rotate_s = 1 } }]";
-    let outcome = simulate_run(&Scenario::from_toml(scenario, &[]).unwrap(), RunKind::Attack).unwrap();
-    assert_eq!((&outcome.missing_strategies[..], outcome.saved_share), (&[][..], 1.0));
+    let outcome = simulate_scenario(&Scenario::from_toml(scenario, &[]).unwrap(), scenario);
     assert!(outcome.seconds[2].p99_ms < 280.0, "{outcome:?}");
 }
 

@@ -60,14 +60,13 @@ impl Replica {
 
     fn replace_relays(&mut self, lane: LaneId, have_stalled: bool) {
         let (now, owner) = (self.now.instant, lane.get_owner());
-        let has_just_caught_up = now < self.fetching.history_until + Duration::from_secs(1);
         let mut member = self.lane_watch.members[owner.to_index()];
         let is_relayed = now < member.relay.until;
         let is_settled =
             now - member.relays_chosen_at >= 4 * self.timing.round_trip + Duration::from_millis(200);
         if self.lane_watch.is_certified_lane(now, lane)
             || owner == self.id
-            || has_just_caught_up
+            || self.has_just_caught_up()
             || (is_relayed && !is_settled)
         {
             return;
@@ -116,7 +115,7 @@ impl Replica {
         }
         let is_excused = !self.is_ready
             || self.own_lanes.is_space_low
-            || now < self.fetching.history_until + Duration::from_secs(1)
+            || self.has_just_caught_up()
             || !self.get_peer(owner).is_responsive(now)
             || now < self.lane_watch.members[owner.to_index()].dispersed_until;
         let member = &mut self.lane_watch.members[owner.to_index()];
