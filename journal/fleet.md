@@ -118,7 +118,9 @@ batch, from two holders at once, for minutes.
 | An advert far below the newest retracts it, and large needs start with one holder while 300 kB are awaited; two seeds | 4,015; 4,006 | 0.5; 1.5 |
 | The same with the wait (dropped: no gain) | 4,008; 4,044 | 1.3; 0.6 |
 
-The last two changes were not measured apart. On 100 hosts the collapse did not recur in two runs: every message outside the partition was saved, and the longest gap was 1.5 s.
+The last two changes were not measured apart. A second model then found that one hostile lane could keep 300 kB awaited and so serialize every other need's requests.
+Needs of at most 8 kB, and those with a failed request, are now exempt. Three seeds then saved 3,980, 4,023 and 4,002 a second, and the first left over 1% unsaved.
+On 100 hosts the collapse did not recur in two runs: every message outside the partition was saved, and the longest gap was 1.5 s.
 
 **What remains is the ratio.** With regions 30 to 140 ms apart, 31 members behind the emulator had a p99 of 434 ms all honest, 598 ms with `f` silent and 594 ms under
 attack (that run had 16% steal time), which suggested geography. **That guess was wrong for the real hosts:** with all regions 100 ms apart their ratios were much the same. The busiest hosts were at 95 to 99% of
