@@ -24,6 +24,8 @@ pub enum RangeError {
 #[derive(Debug)]
 pub struct Lane {
     final_tip: LaneTip,
+    /// The tip of `chain`. Every advert is compared with it, and reading it from the batch costs two cache misses.
+    head: LaneTip,
     batches: BTreeMap<(u64, Digest), Arc<Batch>>,
     /// Batches that only blocks can still use. They count toward `stored_bytes`.
     suspended: BTreeMap<(u64, Digest), Arc<Batch>>,
@@ -36,6 +38,7 @@ impl Lane {
     pub fn new(final_tip: LaneTip) -> Self {
         Self {
             final_tip,
+            head: final_tip,
             batches: BTreeMap::new(),
             suspended: BTreeMap::new(),
             stored_bytes: 0,
@@ -49,7 +52,7 @@ impl Lane {
 
     /// Returns the tip of the chain.
     pub fn get_head(&self) -> LaneTip {
-        self.chain.back().map_or(self.final_tip, |batch| batch.to_tip())
+        self.head
     }
 
     pub fn get_stored_bytes(&self) -> u64 {
@@ -96,6 +99,7 @@ impl Lane {
         if self.stored_bytes <= limit_bytes {
             self.suspended.append(&mut self.batches);
             self.chain.clear();
+            self.head = self.final_tip;
         }
     }
 
@@ -104,6 +108,7 @@ impl Lane {
             let head = self.get_head();
             let child = self.get_batches_at(head.sequence + 1).find(|batch| batch.to_parent_tip() == head);
             let Some(child) = child.cloned() else { return };
+            self.head = child.to_tip();
             self.chain.push_back(child);
         }
     }
@@ -136,6 +141,7 @@ impl Lane {
             self.chain.drain(..(tip.sequence - self.final_tip.sequence) as usize);
         } else {
             self.chain.clear();
+            self.head = tip;
         }
         self.final_tip = tip;
         for batches in [&mut self.batches, &mut self.suspended] {

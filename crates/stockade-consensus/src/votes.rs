@@ -118,10 +118,13 @@ pub struct VoteTable {
 }
 
 impl VoteTable {
-    /// Drops all votes. The distrusted members stay distrusted.
-    pub fn enter_view(&mut self, view: u64) {
-        self.view = view;
-        self.rounds.clear();
+    /// Starts without votes, and returns the table of the previous view. The distrusted members stay distrusted.
+    pub fn enter_view(&mut self, view: u64) -> Self {
+        std::mem::replace(self, Self { view, rounds: BTreeMap::new(), distrusted: self.distrusted })
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.view
     }
 
     pub fn get_distrusted(&self) -> MemberSet {

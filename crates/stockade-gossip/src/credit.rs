@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use stockade_types::Instant;
 
-/// The rate at which a receiver grants frames. A correct sender needs about half of it at most.
+/// The highest rate at which a receiver grants frames. A correct sender needs about half of it at most.
 pub const FRAMES_PER_S: u64 = 400;
 /// Frames that may be in flight beyond the highest serial number seen, and the credit of a new link.
 pub const FRAME_BURST: u64 = 1_000;
-const FRAME_INTERVAL: Duration = Duration::from_micros(1_000_000 / FRAMES_PER_S);
+const MIN_FRAMES_PER_S: u64 = 125;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct CreditOverrun;
@@ -32,6 +32,7 @@ pub struct FrameCredit {
     send_limit: u64,
     granted: u64,
     granted_at: Instant,
+    frame_interval: Duration,
     highest_serial: u64,
     received_count: u64,
 }
@@ -43,9 +44,16 @@ impl FrameCredit {
             send_limit: FRAME_BURST,
             granted: FRAME_BURST,
             granted_at: now,
+            frame_interval: Duration::from_micros(1_000_000 / FRAMES_PER_S),
             highest_serial: 0,
             received_count: 0,
         }
+    }
+
+    /// Sets the rate of further grants, within the supported range. Credit that was granted stays valid.
+    pub fn set_rate(&mut self, frames_per_s: u64) {
+        self.frame_interval =
+            Duration::from_micros(1_000_000 / frames_per_s.clamp(MIN_FRAMES_PER_S, FRAMES_PER_S));
     }
 
     /// Spends credit on one frame. `None` if there is none; the caller then sends only [`Self::get_header`].
@@ -58,10 +66,13 @@ impl FrameCredit {
 
     /// Grants the credit that has accrued, and returns a header that spends none.
     pub fn get_header(&mut self, now: Instant) -> CreditHeader {
-        let accrued =
-            ((now - self.granted_at).as_micros() / FRAME_INTERVAL.as_micros()).min(FRAME_BURST.into()) as u32;
-        self.granted_at =
-            if u64::from(accrued) == FRAME_BURST { now } else { self.granted_at + FRAME_INTERVAL * accrued };
+        let accrued = ((now - self.granted_at).as_micros() / self.frame_interval.as_micros())
+            .min(FRAME_BURST.into()) as u32;
+        self.granted_at = if u64::from(accrued) == FRAME_BURST {
+            now
+        } else {
+            self.granted_at + self.frame_interval * accrued
+        };
         self.granted = (self.granted + u64::from(accrued)).min(self.highest_serial + FRAME_BURST);
         CreditHeader { serial: self.sent_serial, granted: self.granted }
     }

@@ -6,10 +6,12 @@
 use std::time::Duration;
 
 use stockade_consensus::{BlockId, VoteTable};
-use stockade_types::{Instant, Thresholds};
+use stockade_types::{Instant, MemberSet, Thresholds};
 
 /// A spare vote must arrive within this time of the certificate.
 const SPARE_VOTE_TIMEOUT: Duration = Duration::from_millis(8);
+/// A group that has stalled may need any member.
+const SIGNERS_LIFETIME: Duration = Duration::from_millis(500);
 const REQUIRED_SPARE_VOTES: usize = 2;
 /// Long enough that attackers gain nothing by alternating between voting and withholding.
 const LACKING_DURATION: Duration = Duration::from_secs(30);
@@ -21,11 +23,22 @@ pub(crate) struct SpareVotes {
     /// One bit per recent sample, newest lowest; set if the sample had too few votes.
     history: u8,
     lacking_until: Instant,
+    /// The signers of the newest certificate, and until when they count as needed.
+    signers: (MemberSet, Instant),
 }
 
 impl SpareVotes {
     pub fn is_lacking(&self, now: Instant) -> bool {
         now < self.lacking_until
+    }
+
+    /// Returns the signers of the newest certificate, while blocks are certified without spare votes.
+    pub fn get_needed_signers(&self, now: Instant) -> Option<MemberSet> {
+        (now < self.signers.1 && self.history == u8::MAX).then_some(self.signers.0)
+    }
+
+    pub fn record_signers(&mut self, now: Instant, signers: MemberSet) {
+        self.signers = (signers, now + SIGNERS_LIFETIME);
     }
 
     pub fn observe_certificate(&mut self, now: Instant, block: BlockId, noise: Duration) {

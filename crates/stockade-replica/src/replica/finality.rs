@@ -98,6 +98,7 @@ impl Replica {
         batches.into_iter().for_each(|batch| self.recent_batches.insert_batch(batch));
         self.blocks.prune_below(head.height);
         self.votes.prune_below(VoteTable::get_lowest_height(head.height));
+        self.previous_view_votes.prune_below(head.height + 1);
         self.publish_dissenting_votes(&block);
         self.measure_commit_latency();
         self.measure_queue_delay();

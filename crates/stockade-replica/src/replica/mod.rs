@@ -100,6 +100,8 @@ pub struct Replica {
     is_draining: bool,
     voter: Voter,
     votes: VoteTable,
+    /// Commit votes that were in flight when their view ended still form certificates.
+    previous_view_votes: VoteTable,
     blocks: BlockStore,
     pipeline: Pipeline,
     /// Verified certificates above the final height, by height; bounded like the vote table's heights.
@@ -242,6 +244,7 @@ impl Replica {
         self.update_group_clock();
         self.update_peer_heights();
         self.mark_late_voters();
+        self.update_frame_rates();
         self.update_role();
         self.watch_lanes();
         self.watch_leader();

@@ -67,10 +67,23 @@ impl Replica {
     }
 
     pub(super) fn watch_pipeline_age(&mut self) {
-        let allowed = self.timing.round_trip * 3 / 2 + Duration::from_millis(30) + 4 * self.timing.noise;
-        if self.pipeline.blocks.front().is_some_and(|block| {
-            block.proposal.view == self.voter.get_view() && self.now.instant - block.added_at > allowed
-        }) {
+        let Some(block) =
+            self.pipeline.blocks.front().filter(|block| block.proposal.view == self.voter.get_view())
+        else {
+            return;
+        };
+        let (age, round_trip, noise) =
+            (self.now.instant - block.added_at, self.timing.round_trip, self.timing.noise);
+        // A prepare vote arrives one hop after the proposal, so its absence shows a skipped voter despite the noise.
+        let lacks_needed_prepare = || {
+            let (timely, quorum) =
+                (self.get_timely_voters().with(self.id), self.membership.thresholds.quorum);
+            let preparers = self.votes.get_preparers(block.proposal.header.height, block.proposal.digest);
+            timely.len() >= quorum && (timely & preparers).len() < quorum
+        };
+        if age > round_trip * 3 / 2 + Duration::from_millis(30) + 4 * noise
+            || (age > round_trip + Duration::from_millis(15) + noise && lacks_needed_prepare())
+        {
             self.request_proposal_relays(self.get_other_members(), false);
         }
     }

@@ -57,10 +57,12 @@ impl Replica {
                 self.make_adverts_prompt();
             }
         }
+        let may_burst =
+            self.get_favored_members().contains(peer) && self.shared_response_budget.get_available(now) > 0;
         let quotas = &mut self.peers[peer.to_index()];
         let is_assured = quotas.assured_response_budget.get_available(now) > 0;
-        let has_quota = quotas.repair_budget.try_consume(now, REQUEST_CHARGE_BYTES)
-            && (is_assured || self.shared_response_budget.get_available(now) > 0);
+        let has_quota =
+            quotas.repair_budget.try_consume(now, REQUEST_CHARGE_BYTES) && (is_assured || may_burst);
         let (channel, body) = match artifact {
             Artifact::History(request) => {
                 return self.outputs.push_back(Output::ServeHistory { peer, request_id, request });

@@ -118,6 +118,7 @@ impl Replica {
                 recovered.signing_state.clone().unwrap_or_default(),
             ),
             votes: VoteTable::default(),
+            previous_view_votes: VoteTable::default(),
             blocks: BlockStore::default(),
             pipeline: Pipeline::new(&ledger),
             certificates: BTreeMap::new(),

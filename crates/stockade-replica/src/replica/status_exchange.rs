@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use stockade_gossip::FRAMES_PER_S;
 use stockade_types::{Channel, LaneId, MAX_DATAGRAM_FRAME_BYTES, MemberSet, ReplicaId};
 
 use super::Replica;
@@ -26,6 +27,8 @@ const LEADER_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(45);
 /// The interval at which the newest votes and all unordered tips are sent again, whatever was lost before.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(200);
 
+/// Two votes, a repeated prepare, a status for adverts and a request.
+const BASE_FRAMES_PER_BLOCK: u64 = 5;
 /// Encoded sizes: a status without votes and adverts at most, a vote at most, and an advert.
 const STATUS_PREFIX_BYTES: usize = 18 + 94 + 13 + 9 * MAX_LANE_CREDITS;
 const VOTE_BYTES: usize = 138;
@@ -85,8 +88,29 @@ impl Replica {
         for peer in self.peer_set.iter() {
             self.peers[peer.to_index()].is_late_voter = has_quorum && !timely.contains(peer);
         }
-        let late_voters = self.select_members(|peer| peer.is_late_voter);
-        self.fetcher.set_demoted(self.governance.get_demoted() | late_voters);
+        let unreliable = self.select_members(|peer| peer.is_late_voter || peer.is_hostile);
+        self.fetcher.set_demoted(self.governance.get_demoted() | unreliable);
+    }
+
+    /// Without spare votes, every block waits for the busiest honest host. Members whose votes are in no certificate
+    /// then get only the frame credit that a voter needs, so that they cannot both withhold votes and flood.
+    pub(super) fn update_frame_rates(&mut self) {
+        let favored = self.get_favored_members();
+        let base_rate = BASE_FRAMES_PER_BLOCK * 1_000 / self.membership.epoch.parameters.block_interval_ms;
+        // They share what one member that catches up needs beyond that.
+        let extra_rate =
+            FRAMES_PER_S.saturating_sub(base_rate) / (self.peer_set - favored).len().max(1) as u64;
+        for peer in self.peer_set.iter() {
+            if let Some(link) = &mut self.peers[peer.to_index()].link {
+                let frames_per_s = if favored.contains(peer) { FRAMES_PER_S } else { base_rate + extra_rate };
+                link.credit.set_rate(frames_per_s);
+            }
+        }
+    }
+
+    /// Returns the members that may exceed their base quotas.
+    pub(super) fn get_favored_members(&self) -> MemberSet {
+        self.spare_votes.get_needed_signers(self.now.instant).unwrap_or(self.peer_set).with(self.get_leader())
     }
 
     pub(super) fn send_statuses(&mut self) {
@@ -225,8 +249,8 @@ impl Replica {
         }
         for vote in votes {
             self.record_vote_statement(peer_id, position.epoch, position.view, vote);
-            if self.is_current_member(peer_id, position.epoch) && position.view == self.voter.get_view() {
-                self.insert_vote(peer_id, vote, false);
+            if self.is_current_member(peer_id, position.epoch) {
+                self.handle_vote(peer_id, position.view, vote);
             }
         }
     }

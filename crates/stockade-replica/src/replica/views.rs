@@ -116,7 +116,7 @@ impl Replica {
 
     /// Drops everything that belongs to the previous view.
     pub(super) fn reset_view_state(&mut self) {
-        self.votes.enter_view(self.voter.get_view());
+        self.previous_view_votes = self.votes.enter_view(self.voter.get_view());
         self.outbox.clear_votes();
         self.outbox.mark_urgent();
         self.pipeline.blocks.iter_mut().for_each(|block| block.commit_vote = CommitVote::Unsigned);

@@ -25,7 +25,18 @@ impl Replica {
         (VoteTable::get_lowest_height(base_height)..=base_height + MAX_HEIGHT_AHEAD).contains(&height)
     }
 
-    pub(super) fn insert_vote(&mut self, signer: ReplicaId, vote: Vote, is_verified: bool) {
+    pub(super) fn handle_vote(&mut self, signer: ReplicaId, view: u64, vote: Vote) {
+        if view == self.voter.get_view() {
+            self.insert_vote(signer, vote, false);
+        } else if view == self.previous_view_votes.get_view()
+            && vote.phase == Phase::Commit
+            && self.is_height_in_window(vote.height)
+        {
+            self.previous_view_votes.insert_vote(signer, vote, false);
+        }
+    }
+
+    fn insert_vote(&mut self, signer: ReplicaId, vote: Vote, is_verified: bool) {
         if self.is_height_in_window(vote.height)
             && let Some(stored) = self.votes.insert_vote(signer, vote, is_verified)
         {
@@ -132,8 +143,14 @@ impl Replica {
         let certified_height = self.certificates.last_key_value().map_or(final_height, |(&height, _)| height);
         if let Some(certificate) = self.votes.form_certificate(certified_height, &self.membership) {
             self.voter.observe_certified_block(certificate.block);
+            let signers = certificate.signatures.iter().map(|vote| vote.signer).collect();
+            self.spare_votes.record_signers(self.now.instant, signers);
             self.certificates.insert(certificate.block.height, Arc::new(certificate));
             self.suspicion.record_progress(self.now.instant);
+        } else if let Some(certificate) =
+            self.previous_view_votes.form_certificate(certified_height, &self.membership)
+        {
+            self.certificates.insert(certificate.block.height, Arc::new(certificate));
         }
     }
 

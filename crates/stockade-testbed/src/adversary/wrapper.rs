@@ -134,6 +134,12 @@ impl Adversary {
         if let (Some(status), Some(link)) = (outgoing.get_status_mut(), self.context.links.get_mut(&peer)) {
             link.status = Status { votes: Vec::new(), adverts: Vec::new(), ..status.clone() };
         }
+        // The replica does not know what the strategies have spent, and must not be the first to overrun the credit.
+        if let Frame::Control { credit, .. } = outgoing.frame
+            && self.context.links.get(&peer).is_some_and(|link| link.credit.serial == link.serial_limit)
+        {
+            (outgoing.frame, outgoing.channel) = (Frame::Credit(credit), Channel::Datagram);
+        }
         match &outgoing.frame {
             // All peers share the encoding of an unchanged batch.
             Frame::Batch(batch) if Some(batch.as_ptr()) == original_batch && outgoing.delay.is_zero() => {

@@ -66,6 +66,8 @@ impl Penalty {
 #[derive(Clone, Copy, Debug, Default)]
 struct MemberWatch {
     late_until: Instant,
+    /// Since when `f + 1` members report the lane as late.
+    reported_since: Option<Instant>,
     /// When the short delays that the lane has caused no longer count against it.
     delay_repaid_at: Instant,
     obstructing_until: Instant,
@@ -256,7 +258,13 @@ impl Replica {
             if owner != self.id && !self.peers[owner.to_index()].is_heard_within(now, ABSENCE_TIMEOUT) {
                 (member.certified_path, member.victims_penalty) = Default::default();
             }
-            if report_counts[owner.to_index()] >= self.membership.thresholds.one_honest {
+            // With the colluders' reports, one delay at one honest member reaches `f + 1`. So few reports must last.
+            let (report_count, thresholds) = (report_counts[owner.to_index()], self.membership.thresholds);
+            member.reported_since =
+                member.reported_since.or(Some(now)).filter(|_| report_count >= thresholds.one_honest);
+            if report_count > thresholds.one_honest + thresholds.max_faulty / 4
+                || member.reported_since.is_some_and(|since| now - since > 2 * LATE_REPORT_DURATION)
+            {
                 member.certified_path.impose_penalty(now, &CERTIFIED_PATH_BACKOFF);
             }
             if now < member.late_until {
@@ -288,6 +296,7 @@ impl Replica {
         for (voter, owners) in reports.chain([(self.id, watch.obstructing_lanes)]) {
             owners.iter().for_each(|owner| _ = victims.entry(owner).or_default().insert(voter));
         }
+        let has_victims = watch.has_optimistic_lane(now, victims.keys().copied().collect());
         for owner in self.membership.members.iter() {
             let member = &mut watch.members[owner.to_index()];
             if let Some(&victims) =
@@ -299,6 +308,10 @@ impl Replica {
             }
             member.has_needed_victim =
                 now < member.victims_penalty.until && (member.victims | absent_voters).len() >= one_honest;
+        }
+        // Victims that are too few for the certified path depend on backup pushes.
+        if has_victims && self.get_leader() == self.id {
+            self.make_adverts_prompt();
         }
     }
 }
