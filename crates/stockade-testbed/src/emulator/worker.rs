@@ -2,7 +2,7 @@
 
 use std::{
     cmp::Reverse,
-    collections::BinaryHeap,
+    collections::{BinaryHeap, VecDeque},
     io::{IoSlice, IoSliceMut},
     os::fd::{AsFd, AsRawFd},
     sync::{Arc, atomic::Ordering, mpsc},
@@ -32,7 +32,7 @@ const MAX_DATAGRAM_BYTES: usize = 1 << 16;
 /// Packets per segmented send, so that they fit one datagram.
 const MAX_SEGMENT_COUNT: usize = 44;
 /// Sleep between two passes that found no full batch.
-const TICK: Duration = Duration::from_micros(150);
+const TICK: Duration = Duration::from_micros(300);
 /// A second's statistics are reported this long after its end, when its packets have been read.
 const REPORT_DELAY_NS: u64 = 200_000_000;
 
@@ -41,6 +41,8 @@ struct Link {
     delay_ns: u64,
     is_blocked: bool,
     last_arrival_ns: u64,
+    /// Packets in flight, with their strictly increasing arrival times.
+    packets: VecDeque<(u64, Bytes)>,
     /// Payload bytes and packets, indexed by the parity of the second in which the kernel received them.
     traffic: [(u64, u64); 2],
 }
@@ -50,13 +52,12 @@ struct Destination {
     /// Indexed by source endpoint.
     links: Vec<Link>,
     downlink_idle_at_ns: u64,
+    /// In the order of `due_ns`.
+    downlink_queue: VecDeque<Packet>,
 }
 
-/// Ordered by `due_ns`, which increases strictly within one directed pair.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Packet {
     due_ns: u64,
-    has_passed_downlink: bool,
     source: usize,
     /// Index into [`Worker::destinations`].
     destination: usize,
@@ -67,7 +68,8 @@ pub(super) struct Worker<'a> {
     shared: &'a SharedState,
     destinations: Vec<Destination>,
     applied_rules: Arc<Vec<LinkRule>>,
-    packets: BinaryHeap<Reverse<Packet>>,
+    /// The arrival time, destination and source of the first packet of each link that has one.
+    arrivals: BinaryHeap<Reverse<(u64, u32, u32)>>,
     random: SmallRng,
     statistics: EmulatorSecond,
 }
@@ -80,12 +82,13 @@ impl<'a> Worker<'a> {
                 endpoint,
                 links: vec![Link::default(); config.endpoints.len()],
                 downlink_idle_at_ns: 0,
+                downlink_queue: VecDeque::new(),
             });
         Self {
             shared,
             destinations: destinations.collect(),
             applied_rules: Arc::default(),
-            packets: BinaryHeap::new(),
+            arrivals: BinaryHeap::new(),
             random: SmallRng::seed_from_u64(config.seed.wrapping_add(worker_index as u64)),
             statistics: EmulatorSecond::default(),
         }
@@ -99,7 +102,9 @@ impl<'a> Worker<'a> {
         let mut control_buffer = nix::cmsg_space!(TimeSpec, i32);
         let mut buffer = vec![0; MAX_DATAGRAM_BYTES];
         loop {
-            let timeout = if self.packets.is_empty() { PollTimeout::from(50u8) } else { PollTimeout::ZERO };
+            let is_idle = self.arrivals.is_empty()
+                && self.destinations.iter().all(|destination| destination.downlink_queue.is_empty());
+            let timeout = if is_idle { PollTimeout::from(50u8) } else { PollTimeout::ZERO };
             match poll(&mut poll_fds, timeout) {
                 Ok(_) | Err(Errno::EINTR) => {}
                 Err(error) => return Err(error.into()),
@@ -209,34 +214,46 @@ impl<'a> Worker<'a> {
         }
         let jitter_ns = self.random.random_range(0..=convert_ms_to_ns(network.jitter_ms));
         link.last_arrival_ns = (departure_ns + link.delay_ns + jitter_ns).max(link.last_arrival_ns + 1);
-        let due_ns = link.last_arrival_ns;
-        self.packets.push(Reverse(Packet {
-            due_ns,
-            has_passed_downlink: false,
-            source,
-            destination,
-            payload,
-        }));
+        if link.packets.is_empty() {
+            self.arrivals.push(Reverse((link.last_arrival_ns, destination as u32, source as u32)));
+        }
+        link.packets.push_back((link.last_arrival_ns, payload));
     }
 
-    fn send_due_packets(&mut self) {
-        let (now_ns, config) = (get_unix_ns(), &self.shared.config);
-        let mut due_packets = Vec::new();
-        while self.packets.peek().is_some_and(|Reverse(packet)| packet.due_ns <= now_ns) {
-            let Reverse(mut packet) = self.packets.pop().expect("the heap is not empty");
-            if packet.has_passed_downlink {
-                due_packets.push(packet);
-                continue;
-            }
-            let idle_at_ns = &mut self.destinations[packet.destination].downlink_idle_at_ns;
-            match config.network.get_departure_ns(*idle_at_ns, packet.due_ns, packet.payload.len()) {
-                Some(departure_ns) => {
-                    (*idle_at_ns, packet.due_ns, packet.has_passed_downlink) =
-                        (departure_ns, departure_ns, true);
-                    self.packets.push(Reverse(packet));
+    /// Moves the packets that have crossed their link into their destination's downlink queue.
+    fn queue_arrived_packets(&mut self, now_ns: u64) {
+        while let Some(&Reverse((_, destination, source))) =
+            self.arrivals.peek().filter(|first| first.0.0 <= now_ns)
+        {
+            self.arrivals.pop();
+            let Destination { links, downlink_idle_at_ns, downlink_queue, .. } =
+                &mut self.destinations[destination as usize];
+            let packets = &mut links[source as usize].packets;
+            let (arrival_ns, payload) = packets.pop_front().expect("a link in the heap has a packet");
+            self.arrivals.extend(packets.front().map(|next| Reverse((next.0, destination, source))));
+            match self.shared.config.network.get_departure_ns(*downlink_idle_at_ns, arrival_ns, payload.len())
+            {
+                Some(due_ns) => {
+                    *downlink_idle_at_ns = due_ns;
+                    downlink_queue.push_back(Packet {
+                        due_ns,
+                        source: source as usize,
+                        destination: destination as usize,
+                        payload,
+                    });
                 }
                 None => self.statistics.queue_drop_count += 1,
             }
+        }
+    }
+
+    fn send_due_packets(&mut self) {
+        let now_ns = get_unix_ns();
+        self.queue_arrived_packets(now_ns);
+        let mut due_packets = Vec::new();
+        for Destination { downlink_queue, .. } in &mut self.destinations {
+            due_packets
+                .extend(std::iter::from_fn(|| downlink_queue.pop_front_if(|packet| packet.due_ns <= now_ns)));
         }
         // The sort is stable, so each pair keeps its order.
         due_packets.sort_by_key(|packet| (packet.destination, packet.source));
