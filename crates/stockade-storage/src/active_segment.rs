@@ -5,9 +5,8 @@
 //! Rationale: a sync that allocates blocks must also write metadata. While syncs are small, the file is therefore
 //! zero-filled a short distance ahead. See `journal/storage-sync.md`.
 
-use std::{fs::File, num::NonZeroU64, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
-use rustix::fs::{Advice, fadvise};
 use stockade_types::SigningState;
 
 use crate::{
@@ -23,10 +22,6 @@ pub const WRITE_BUFFER_BYTES: usize = 256 << 10;
 static ZEROS: [u8; 256 << 10] = [0; _];
 /// Zero-filling doubles the written bytes, so it pauses while syncs exceed this size.
 const MAX_ZERO_FILLED_SYNC_BYTES: u64 = 64 << 10;
-/// Synced records leave the page cache once they are this far behind, in steps of [`EVICTION_STEP_BYTES`]. The log
-/// then reuses a few pages instead of filling all memory. In a virtual machine a page's first use is very slow.
-const CACHED_TAIL_BYTES: u64 = 8 << 20;
-const EVICTION_STEP_BYTES: u64 = 2 << 20;
 /// Room for the last write's padding and for the completion marker.
 const TRAILER_BYTES: usize = 2 * SECTOR_BYTES;
 
@@ -38,9 +33,6 @@ pub struct ActiveSegment {
     capacity_bytes: u64,
     written_length: u64,
     zero_filled_length: u64,
-    evicted_length: u64,
-    /// The previous segment, while its tail is cached.
-    previous_path: Option<PathBuf>,
     /// Records that follow `written_length`.
     buffer: Vec<u8>,
     /// Blank sectors written since `commit`.
@@ -87,8 +79,6 @@ impl ActiveSegment {
             capacity_bytes,
             written_length: length,
             zero_filled_length: length,
-            evicted_length: 0,
-            previous_path: None,
             buffer: Vec::new(),
             blank_sector_count: 0,
             commit,
@@ -146,24 +136,6 @@ impl ActiveSegment {
         self.next_sequence += 1;
         disk::sync_file(&self.file, &self.path)?;
         self.disk.write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
-    }
-
-    /// Makes `next` the active segment.
-    pub fn replace_segment(&mut self, next: Self) {
-        self.previous_path = Some(std::mem::replace(self, next).path);
-    }
-
-    /// Drops old records from the page cache. Called between syncs. A failure only leaves them cached.
-    pub fn evict_old_pages(&mut self) {
-        let length = self.commit.synced_length.saturating_sub(CACHED_TAIL_BYTES) / EVICTION_STEP_BYTES
-            * EVICTION_STEP_BYTES;
-        let start = std::mem::replace(&mut self.evicted_length, length).max(COMMIT_AREA_BYTES as u64);
-        if start < length {
-            fadvise(&self.file, start, NonZeroU64::new(length - start), Advice::DontNeed).ok();
-            if let Some(file) = self.previous_path.take().and_then(|path| File::open(path).ok()) {
-                fadvise(file, 0, None, Advice::DontNeed).ok();
-            }
-        }
     }
 
     /// Writes zeros beyond the completion marker if few are left. Called between syncs.

@@ -79,9 +79,8 @@ impl Appender {
     fn switch_segment(&mut self, next_body_bytes: usize) -> Result<(), StorageError> {
         self.sync_records(None)?;
         let (base, state) = (self.active.get_written_position(), self.active.get_signing_state());
-        let next =
+        self.active =
             start_segment(&self.blocks, base, &self.manifest, state, self.segment_bytes, next_body_bytes)?;
-        self.active.replace_segment(next);
         Ok(())
     }
 
@@ -201,8 +200,7 @@ impl Appender {
         Ok(())
     }
 
-    pub fn prepare_next_sync(&mut self) -> Result<(), StorageError> {
-        self.active.evict_old_pages();
+    pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
         self.active.zero_fill_ahead()
     }
 

@@ -188,7 +188,7 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                 Command::Sync { token, signing_state } => {
                     appender.sync_records(signing_state)?;
                     (shared.on_event)(StorageEvent::Synced { token });
-                    appender.prepare_next_sync()?;
+                    appender.zero_fill_ahead()?;
                 }
                 Command::Repair { block, batches } => appender.repair_block(block, &batches)?,
                 Command::Prune { height } => appender.prune_below(height)?,
