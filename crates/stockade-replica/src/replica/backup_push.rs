@@ -6,15 +6,17 @@
 //! An advert that arrives before the push could have caused it shows that the member was only slow, and lengthens
 //! its timeout. Otherwise ordinary jitter makes the leader send every lane to every member (`journal/fleet.md`).
 //! Invariant: each pair of lane and receiver has its own byte budget, so colluders cannot spend that of an honest pair.
+//! Large batches also spend a budget that all pairs share, because their bursts together would stall the leader.
 //! Memory: one entry per pair, and one per batch of the last [`MAX_ADVERT_TIMEOUT`].
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    sync::Arc,
     time::Duration,
 };
 
 use stockade_gossip::TokenBucket;
-use stockade_types::{Batch, Channel, Instant, LaneId, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Batch, Channel, Instant, LaneId, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use super::Replica;
 use crate::wire::Frame;
@@ -28,6 +30,10 @@ const MAX_EXTRA_SLACK: Duration = Duration::from_millis(60);
 const MAX_ADVERT_TIMEOUT: Duration = Duration::from_millis(500);
 const PAIR_BYTES_PER_S: u64 = 8_000;
 const PAIR_BURST_BYTES: u64 = 128_000;
+const MAX_SMALL_BATCH_BYTES: u64 = 4_000;
+const SHARED_BYTES_PER_S: u64 = 3_000_000;
+/// One full batch for the honest members of a group of 40.
+const SHARED_BURST_BYTES: u64 = 2_000_000;
 
 #[derive(Debug)]
 struct Pair {
@@ -50,6 +56,9 @@ pub(super) struct BackupPush {
     /// The number of arrivals, expired ones included, that were offered to the eager pairs.
     eager_count: usize,
     pairs: BTreeMap<(LaneId, ReplicaId), Pair>,
+    shared_budget: TokenBucket,
+    /// The pushes of one call, by batch.
+    pending: BTreeMap<(LaneId, u64), (Arc<Batch>, MemberSet)>,
 }
 
 impl Default for BackupPush {
@@ -61,6 +70,8 @@ impl Default for BackupPush {
             extra_slacks: [Duration::ZERO; MAX_MEMBERS],
             eager_count: 0,
             pairs: BTreeMap::new(),
+            shared_budget: TokenBucket::new(SHARED_BYTES_PER_S, SHARED_BURST_BYTES),
+            pending: BTreeMap::new(),
         }
     }
 }
@@ -134,6 +145,13 @@ impl Replica {
                 self.backup_push.checked_counts[peer.to_index()] = number + 1;
             }
         }
+        // The receivers of a batch share its frame, so that the transport computes its parity once.
+        for (batch, receivers) in std::mem::take(&mut self.backup_push.pending).into_values() {
+            if self.verify_relayed_batch(&batch) {
+                let frame = Frame::Batch(batch.encoding.clone()).encode();
+                receivers.iter().for_each(|peer| self.send_frame(peer, Channel::Protected, frame.clone()));
+            }
+        }
     }
 
     /// Ends the pair's eager period, and returns true, if `peer` got the batch that started it from elsewhere.
@@ -152,13 +170,14 @@ impl Replica {
         true
     }
 
-    /// Sends `peer` the batches of `lane` that it has not advertised. Returns their pair if there was any.
+    /// Queues for `peer` the batches of `lane` that it has not advertised. Returns their pair if there was any.
     fn push_lane(&mut self, lane_id: LaneId, peer_id: ReplicaId) -> Option<&mut Pair> {
         let (now, peer, lane) =
             (self.now.instant, &self.peers[peer_id.to_index()], &self.lanes[lane_id.to_index()]);
         // A status that names this replica as the leader is the standing request.
         let is_requested = peer.link.as_ref()?.status_serial > 0
             && !peer.is_congested()
+            && !peer.is_late_voter
             && peer.position.epoch == self.membership.epoch.number
             && self.membership.get_leader(peer.position.view) == self.id;
         let pair = self.backup_push.pairs.entry((lane_id, peer_id)).or_insert_with(|| Pair {
@@ -168,17 +187,21 @@ impl Replica {
             trigger: (0, now),
         });
         let known_sequence = pair.sent_sequence.max(peer.get_advertised_sequence(&lane.get_final_tip()));
-        let batches: Vec<_> = (lane.get_chain_after(known_sequence))
-            .take_while(|batch| is_requested && pair.budget.try_consume(now, batch.charge_bytes))
-            .cloned()
-            .collect();
-        pair.sent_sequence = batches.last()?.header.sequence;
+        let (shared_budget, mut last_sequence) = (&mut self.backup_push.shared_budget, None);
+        let batches = lane.get_chain_after(known_sequence).take_while(|batch| {
+            let shared_bytes =
+                if batch.charge_bytes > MAX_SMALL_BATCH_BYTES { batch.charge_bytes } else { 0 };
+            is_requested
+                && shared_budget.get_available(now) >= shared_bytes
+                && pair.budget.try_consume(now, batch.charge_bytes)
+                && shared_budget.try_consume(now, shared_bytes)
+        });
         for batch in batches {
-            if !self.verify_relayed_batch(&batch) {
-                return None;
-            }
-            self.send_frame(peer_id, Channel::Protected, Frame::Batch(batch.encoding.clone()).encode());
+            let entry = self.backup_push.pending.entry((lane_id, batch.header.sequence));
+            entry.or_insert_with(|| (batch.clone(), MemberSet::EMPTY)).1.insert(peer_id);
+            last_sequence = Some(batch.header.sequence);
         }
-        self.backup_push.pairs.get_mut(&(lane_id, peer_id))
+        pair.sent_sequence = last_sequence?;
+        Some(pair)
     }
 }

@@ -80,14 +80,13 @@ impl Replica {
         let light_bytes = (self.membership.epoch.parameters.lane_window_bytes / 4)
             .min(MAX_LIGHT_BYTES_PER_MS * commit_time.as_millis() as u64);
         let is_light = self.get_unordered_bytes(LaneId::main_of(self.id)) < light_bytes;
-        let is_calm =
-            is_light && !self.are_adverts_prompt() && self.get_unordered_bytes(LaneId::bulk_of(self.id)) == 0;
+        let is_calm = is_light && self.get_unordered_bytes(LaneId::bulk_of(self.id)) == 0;
         if is_calm && now >= self.relaying_until && !self.is_due(self.push_due_at) {
             return;
         }
         self.push_due_at = Instant(u64::MAX);
         let (leader_round_trip, interval) = (self.get_leader_round_trip(), self.get_block_interval());
-        let is_parity_affordable = self.is_parity_affordable();
+        let (is_parity_affordable, is_prompt) = (self.is_parity_affordable(), self.are_adverts_prompt());
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
@@ -101,7 +100,8 @@ impl Replica {
             let send_by = self.own_lanes.published_at + slack.min(interval * 3 / 4);
             let Some(link) = &mut peer.link else { continue };
             let is_relay = link.standing_requests.len() > 2;
-            if is_calm && !is_relay && peer_id != leader && link.status_sent_at != now && now < send_by {
+            let may_wait = is_calm && !is_relay && (!is_prompt || peer.is_late_voter);
+            if may_wait && peer_id != leader && link.status_sent_at != now && now < send_by {
                 self.push_due_at = self.push_due_at.min(send_by);
                 continue;
             }

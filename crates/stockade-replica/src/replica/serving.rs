@@ -52,7 +52,7 @@ impl Replica {
             // Loss does not explain a proposed batch that most members lack.
             let is_scarce = digest.is_some()
                 && self.get_leader() == self.id
-                && self.get_lane_holders(lane, last).len() < self.membership.thresholds.majority;
+                && self.get_lane_holders(lane, last).len() + 1 < self.membership.thresholds.majority;
             if is_scarce || !self.occasional_requests.try_consume(now, 1) {
                 self.make_adverts_prompt();
             }

@@ -10,7 +10,7 @@ use std::time::Duration;
 use stockade_consensus::{Lane, select_largest};
 use stockade_types::{Instant, LaneId, MemberSet, Parameters};
 
-use super::{LaneWatch, Unproposed};
+use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
 use crate::{peer::Peer, replica::Replica};
 
 /// What a member that the owner skipped can be expected to fetch.
@@ -202,7 +202,8 @@ impl Replica {
             let waiting_bytes = waiting.map_or(0, |batch| {
                 batch.header.offset.saturating_sub(proposed_offset + self.get_exempt_bytes())
             });
-            let half_trip_count = if self.lane_watch.is_certified_lane(now, lane_id) { 4 } else { 1 };
+            let half_trip_count =
+                if self.lane_watch.is_certified_lane(now, lane_id) { 4 + COALESCING_HALF_TRIPS } else { 1 };
             half_trip_count * self.timing.round_trip / 2 + self.get_fetch_duration(waiting_bytes)
         };
         // Colluders may advertise without voting. Then the block would wait for the members that are still fetching.

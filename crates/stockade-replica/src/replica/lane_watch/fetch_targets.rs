@@ -15,6 +15,8 @@ use crate::replica::Replica;
 
 /// Upper bound on the further wait for a lane that is on the certified path and skips this replica.
 pub(super) const MAX_DEFERRAL: Duration = Duration::from_secs(1);
+/// One-way delays for which the fetch still waits after a quorum's adverts, so that a request covers several batches.
+pub(super) const COALESCING_HALF_TRIPS: u32 = 3;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct FetchTarget {
@@ -53,6 +55,7 @@ impl Replica {
         self.lane_watch
             .fetch_targets
             .retain(|lane, target| target.sequence > lanes[lane.to_index()].get_head().sequence);
+        let is_leader = self.get_leader() == self.id;
         // `f` members must not be able to cause a scan of all advert tables.
         let advertised = self
             .lane_watch
@@ -78,10 +81,11 @@ impl Replica {
                 && self.lane_watch.is_certified_lane(now, lane_id);
             // The leader counts itself toward the quorum.
             let quorum_sequence = is_skipping.then(|| select_sequence(thresholds.quorum - 1)).flatten();
+            let (sequence, has_quorum) = (quorum_sequence.unwrap_or(sequence), quorum_sequence.is_some());
             let delay = if lane_id.is_bulk() {
                 // The owner's copies of a large message finish at different times, so the own one may still be coming.
                 self.timing.round_trip + Duration::from_millis(100)
-            } else if is_skipping && self.get_leader() != self.id {
+            } else if is_skipping && !is_leader {
                 let seed = self.config.seed[lane_id.get_owner().to_index() % self.config.seed.len()];
                 MAX_DEFERRAL * u32::from(seed) / 256
             } else {
@@ -93,10 +97,12 @@ impl Replica {
                 due_at: due_at + delay,
                 urgency: Urgency::Early,
             });
-            if let Some(sequence) = quorum_sequence.filter(|_| target.urgency == Urgency::Early) {
-                *target =
-                    FetchTarget { sequence, due_at: due_at.min(target.due_at), urgency: Urgency::Blocking };
-            } else if is_skipping && now < target.due_at && target.urgency == Urgency::Early {
+            if has_quorum && target.urgency == Urgency::Early {
+                let coalescing_delay = COALESCING_HALF_TRIPS * self.timing.round_trip / 2;
+                let delay = if is_leader { Duration::ZERO } else { coalescing_delay };
+                (target.due_at, target.urgency) = (target.due_at.min(due_at + delay), Urgency::Blocking);
+                target.sequence = sequence;
+            } else if is_skipping && now < target.due_at {
                 target.sequence = sequence;
             }
         }
