@@ -250,3 +250,14 @@ fn stops_hedging_while_most_peers_are_overdue() {
         assert_eq!(requests.len(), if is_hedged { 2 } else { 1 });
     }
 }
+
+#[test]
+fn large_needs_start_with_one_holder_while_300_kb_are_awaited() {
+    let mut fetcher = create_fetcher(1, 39);
+    let small_spec = create_spec(create_set(0..39), Urgency::Blocking);
+    let large_spec = FetchSpec { expected_bytes: 70_000, ..small_spec };
+    fetcher.set_needs(at_ms(0), (0..4).map(|key| (key, large_spec)).chain([(4, small_spec)]));
+    let requests = drain_requests(&mut fetcher, 0);
+    let count_requests = |key| requests.iter().filter(|request| request.2 == key).count();
+    assert_eq!([0, 1, 2, 3, 4].map(count_requests), [2, 2, 1, 1, 2]);
+}
