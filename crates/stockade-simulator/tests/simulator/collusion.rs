@@ -56,9 +56,7 @@ fn reaches_an_honest_leader_while_colluders_pass_leadership_among_themselves() -
 
 /// Starts four members with a round trip of 100 ms. Host 3 sends the leader no adverts, and suspects nobody.
 fn start_with_hidden_adverts(skips_leader: bool) -> Result<Simulation, Violation> {
-    let mut config = create_idle_config(4);
-    config.parameters.block_interval_ms = 40;
-    config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
+    let mut config = create_wide_area_config(4);
     let hide_from_leader = create_editor(move |_, peer, mut frame| {
         let is_leader = peer == to_replica(0);
         if let Some(status) = get_status_mut(&mut frame) {
@@ -70,10 +68,7 @@ fn start_with_hidden_adverts(skips_leader: bool) -> Result<Simulation, Violation
         if is_dropped { Vec::new() } else { vec![frame] }
     });
     config.adversaries.insert(3, hide_from_leader);
-    let mut simulation = start_group(config)?;
-    // New links count as lossy, and no lane is reported just after a start.
-    simulation.run_for(Duration::from_secs(5))?;
-    Ok(simulation)
+    start_steady_group(config)
 }
 
 /// Returns whether an honest member accuses the leader before a block orders the lane of host 3 up to `offset`.

@@ -14,6 +14,7 @@ mod fuzzing;
 mod hostile_lane;
 mod hostile_leader;
 mod leader_changes;
+mod missing_votes;
 mod model;
 mod power_loss;
 mod resource_use;

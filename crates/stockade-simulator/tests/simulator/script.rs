@@ -4,12 +4,15 @@ use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use stockade_consensus::Phase;
 use stockade_gossip::CreditHeader;
-use stockade_replica::wire::{Control, Frame, Status};
+use stockade_replica::{
+    ReplicaStatus,
+    wire::{Control, Frame, Status},
+};
 use stockade_simulator::{
     Config, HostId, Simulation, Violation,
     adversaries::{Context, Outgoing, Strategy, StrategyFactory},
 };
-use stockade_types::{BlockHeader, Digest, LaneTip, ReplicaId};
+use stockade_types::{Batch, BlockHeader, Digest, LaneTip, ReplicaId};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -27,6 +30,14 @@ pub fn create_idle_config(member_count: usize) -> Config {
     config
 }
 
+/// Returns an idle configuration with round trips of 100 ms and a block interval of 40 ms.
+pub fn create_wide_area_config(member_count: usize) -> Config {
+    let mut config = create_idle_config(member_count);
+    config.parameters.block_interval_ms = 40;
+    config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
+    config
+}
+
 /// Starts a simulation and runs until every host is ready and has delivered the same second block or a later one.
 pub fn start_group(config: Config) -> Result<Simulation, Violation> {
     let member_count = config.member_count;
@@ -40,16 +51,46 @@ pub fn start_group(config: Config) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
+/// Like [`start_group`], and runs past the period in which links count as lossy and no lane is reported.
+pub fn start_steady_group(config: Config) -> Result<Simulation, Violation> {
+    let mut simulation = start_group(config)?;
+    simulation.run_for(Duration::from_secs(5))?;
+    Ok(simulation)
+}
+
+/// Submits a new message to `entry` and returns the index of the request.
+pub fn submit_payload(simulation: &mut Simulation, entry: HostId, payload_bytes: usize) -> usize {
+    let message = simulation.create_message(payload_bytes, LIFETIME);
+    simulation.submit_message(entry, message)
+}
+
+/// Submits a new message to `entry` and returns the time until its receipt.
+pub fn measure_save_latency(simulation: &mut Simulation, entry: HostId) -> Result<Duration, Violation> {
+    let request_index = submit_payload(simulation, entry, 16);
+    wait_for_index(simulation, request_index)?;
+    Ok(simulation.get_completion(request_index).unwrap().latency)
+}
+
 /// Submits a new message to `entry` and returns its index.
 pub fn save_message(simulation: &mut Simulation, entry: HostId) -> Result<u64, Violation> {
-    let message = simulation.create_message(16, LIFETIME);
-    let request_index = simulation.submit_message(entry, message);
+    let request_index = submit_payload(simulation, entry, 16);
     wait_for_index(simulation, request_index)
 }
 
 pub fn wait_for_index(simulation: &mut Simulation, request_index: usize) -> Result<u64, Violation> {
     simulation.run_until(TIMEOUT, |simulation| simulation.get_completion(request_index).is_some())?;
     Ok(simulation.get_completion(request_index).unwrap().index)
+}
+
+/// Runs until `condition` holds for every honest member.
+pub fn wait_for_honest_members(
+    simulation: &mut Simulation,
+    condition: impl Fn(ReplicaStatus) -> bool,
+) -> TestResult {
+    simulation.run_until(TIMEOUT, |simulation| {
+        let mut hosts = simulation.get_honest_members().into_iter();
+        hosts.all(|host| simulation.get_status(host).is_some_and(&condition))
+    })
 }
 
 pub fn get_epoch_number(simulation: &Simulation) -> u64 {
@@ -98,6 +139,16 @@ pub fn has_vote(frame: &Frame, is_match: impl Fn(Phase, Digest) -> bool) -> bool
         if status.votes.iter().any(|vote| is_match(vote.phase, vote.digest)))
 }
 
+/// Returns whether `frame` is a pushed batch or shard of a lane of `owner`.
+pub fn is_lane_push(frame: &Frame, owner: HostId) -> bool {
+    let lane = match frame {
+        Frame::Batch(encoding) => Batch::decode_header(encoding).unwrap().lane,
+        Frame::Shard(shard) => shard.lane,
+        _ => return false,
+    };
+    lane.get_owner() == to_replica(owner)
+}
+
 /// Every frame sent since its creation, with its sender.
 pub struct FrameLog(Rc<RefCell<Vec<(HostId, Frame)>>>);
 
@@ -129,6 +180,12 @@ impl FrameLog {
         self.0.borrow().iter().any(|(sender, frame)| is_match(*sender, frame))
     }
 
+    pub fn has_status(&self, is_match: impl Fn(HostId, &Status) -> bool) -> bool {
+        self.has_frame(|sender, frame| {
+            matches!(frame, Frame::Control { body: Control::Status(status), .. } if is_match(sender, status))
+        })
+    }
+
     /// Returns whether a host other than `leader` has prepared `header`.
     pub fn is_prepared(&self, leader: HostId, header: &BlockHeader) -> bool {
         let expected = (Phase::Prepare, header.compute_digest());
@@ -153,6 +210,14 @@ pub fn create_editor(
     edit: impl Fn(&Context, ReplicaId, Frame) -> Vec<Frame> + Clone + 'static,
 ) -> StrategyFactory {
     Rc::new(move || Box::new(FrameEditor(edit.clone())))
+}
+
+/// Returns a strategy that applies `edit`, which also gets the receiver, to each status.
+pub fn create_status_editor(edit: impl Fn(HostId, &mut Status) + Clone + 'static) -> StrategyFactory {
+    create_editor(move |_, peer, mut frame| {
+        get_status_mut(&mut frame).into_iter().for_each(|status| edit(peer.to_index(), status));
+        vec![frame]
+    })
 }
 
 /// Returns `false` for the frames with which a replica leads or votes, so that a script can take its place.
