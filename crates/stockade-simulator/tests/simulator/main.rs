@@ -13,6 +13,7 @@ mod epochs;
 mod fuzzing;
 mod hostile_lane;
 mod hostile_leader;
+mod lane_paths;
 mod leader_changes;
 mod missing_votes;
 mod model;

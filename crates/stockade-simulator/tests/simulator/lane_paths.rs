@@ -1,0 +1,125 @@
+//! When the leader (host 0) proposes a lane at once, and when it waits for adverts. All times are simulated.
+
+use std::time::Duration;
+
+use stockade_replica::wire::{Frame, SuspicionKind};
+use stockade_simulator::{HostId, Simulation};
+use stockade_types::{Batch, BatchContent, LaneId, LaneTip};
+
+use crate::script::*;
+
+/// Makes host 2 fetch a batch of host 1, and asserts that it then reports that lane as late.
+fn delay_one_vote(simulation: &mut Simulation) -> TestResult {
+    let frames = FrameLog::install(simulation, |_, receiver, frame| {
+        receiver != 2 || !matches!(frame, Frame::Batch(_))
+    });
+    save_message(simulation, 1)?;
+    simulation.run_for(Duration::from_millis(500))?;
+    assert!(
+        frames.has_status(|sender, status| sender == 2 && status.position.late_lanes.contains(to_replica(1)))
+    );
+    simulation.set_frame_filter(|_| true);
+    Ok(())
+}
+
+/// Host 3 always reports the lane of host 1. It sends no adverts, so the certified path adds over two round trips.
+#[test]
+fn false_late_reports_slow_a_lane_only_together_with_lasting_honest_reports() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    let report_falsely = create_status_editor(|_, status| {
+        status.position.late_lanes.insert(to_replica(1));
+        status.adverts.clear();
+    });
+    config.adversaries.insert(3, report_falsely);
+    let mut simulation = start_steady_group(config)?;
+    let latency_limit = measure_save_latency(&mut simulation, 1)? + Duration::from_millis(100);
+    for (delay_count, is_slow_expected) in [(1, false), (1, false), (5, true)] {
+        (0..delay_count).try_for_each(|_| delay_one_vote(&mut simulation))?;
+        simulation.run_for(Duration::from_secs(4))?;
+        let latency = measure_save_latency(&mut simulation, 1)?;
+        assert_eq!(
+            latency > latency_limit,
+            is_slow_expected,
+            "delay_count={delay_count}, latency={latency:?}"
+        );
+    }
+    Ok(())
+}
+
+/// The lane of host 6 skips hosts 3 and 4, and the colluders advertise only to hosts 1 and 2. Those two see a quorum
+/// hold each batch at once, while the leader's quorum needs the members that defer their fetch.
+#[test]
+fn keeps_a_leader_that_waits_for_deferred_fetches() -> TestResult {
+    let mut config = create_idle_config(7);
+    // Each replica derives its deferral from the seed. With this one, hosts 3 and 4 both defer for nearly 1 s.
+    config.seed = 48;
+    let editor = create_status_editor(|receiver, status| {
+        status.position.late_lanes.insert(to_replica(6));
+        status.adverts.retain(|_| [1, 2].contains(&receiver));
+    });
+    config.adversaries.extend([5, 6].map(|host| (host, editor.clone())));
+    let mut simulation = start_steady_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |_, receiver, frame| {
+        ![3, 4].contains(&receiver) || !is_lane_push(frame, 6)
+    });
+    let (message_interval, mut max_latency) = (Duration::from_millis(100), Duration::ZERO);
+    for submitted_count in 1..=60 {
+        submit_payload(&mut simulation, 6, 16);
+        simulation.run_for(message_interval)?;
+        let unordered_count = submitted_count - simulation.get_status(0).unwrap().message_count as u32;
+        max_latency = max_latency.max(unordered_count * message_interval);
+    }
+    let is_accused = frames.has_status(|sender, status| {
+        sender < 5 && status.position.suspicion_kind == SuspicionKind::Accusation
+    });
+    assert!(!is_accused, "an honest member accused the leader");
+    assert!(
+        max_latency >= Duration::from_millis(1_200),
+        "config.seed gives short deferrals: max_latency={max_latency:?}"
+    );
+    Ok(())
+}
+
+/// Returns the frames of `batch_count` batches of 25 kB that extend `tip`, and advances `tip`.
+fn seal_burst(simulation: &mut Simulation, tip: &mut LaneTip, batch_count: usize) -> Vec<Frame> {
+    let (group_id, owner) = (simulation.get_epochs().get_group_id(), tip.lane.get_owner().to_index());
+    let seal_batch = |_| {
+        let content = BatchContent::Messages(vec![simulation.create_message(25_000, LIFETIME)]);
+        let batch = Batch::seal(group_id, simulation.get_key(owner), 0, *tip, content);
+        *tip = batch.to_tip();
+        Frame::Batch(batch.encoding)
+    };
+    (0..batch_count).map(seal_batch).collect()
+}
+
+/// A burst of 250 kB reaches the followers at once or late. Then the leader alone gets 100 kB, which exceeds the
+/// optimistic window of an idle lane. A proposal of those batches would make every receipt wait for their fetch.
+#[test]
+fn bytes_that_reach_a_quorum_late_earn_no_optimistic_window() -> TestResult {
+    let push_burst = |simulation: &mut Simulation, burst: &[Frame], receiver: HostId| {
+        burst.iter().for_each(|frame| simulation.inject_frame(3, receiver, frame.encode()));
+    };
+    for (follower_delay_ms, is_proposal_expected) in [(0, true), (800, false)] {
+        let mut simulation = start_steady_group(create_wide_area_config(4))?;
+        let mut tip = LaneTip::empty(LaneId::main_of(to_replica(3)));
+        let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+        let is_proposed = |tip: LaneTip| {
+            frames.has_frame(
+                |_, frame| matches!(frame, Frame::Proposal(block) if block.header.cut.contains(&tip)),
+            )
+        };
+        let burst = seal_burst(&mut simulation, &mut tip, 10);
+        push_burst(&mut simulation, &burst, 0);
+        simulation.run_for(Duration::from_millis(follower_delay_ms))?;
+        (1..=2).for_each(|follower| push_burst(&mut simulation, &burst, follower));
+        // Covers the followers' adverts and one sample of the lane's rate.
+        simulation.run_for(Duration::from_millis(320))?;
+        assert!(is_proposed(tip), "follower_delay_ms={follower_delay_ms}");
+
+        let burst = seal_burst(&mut simulation, &mut tip, 4);
+        push_burst(&mut simulation, &burst, 0);
+        simulation.run_for(Duration::from_millis(500))?;
+        assert_eq!(is_proposed(tip), is_proposal_expected, "follower_delay_ms={follower_delay_ms}");
+    }
+    Ok(())
+}
