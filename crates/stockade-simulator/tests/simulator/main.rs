@@ -18,6 +18,7 @@ mod leader_changes;
 mod missing_votes;
 mod model;
 mod power_loss;
+mod repairs;
 mod resource_use;
 mod script;
 mod view_change;

@@ -1,0 +1,96 @@
+//! Requests for batches: their budgets, and the pushes and complaints that they cause. Host 0 leads.
+
+use std::time::Duration;
+
+use stockade_replica::wire::{Artifact, Control, Frame};
+use stockade_simulator::{Fault, HostId, Simulation, Violation};
+use stockade_types::{LaneId, Reason, Record};
+
+use crate::script::*;
+
+/// Sends host 1 twenty requests at once, and returns how many of them it serves.
+fn count_served_requests(
+    simulation: &mut Simulation,
+    requester: HostId,
+    artifact: Artifact,
+) -> Result<usize, Violation> {
+    let frames = FrameLog::install(simulation, |_, _, frame| !matches!(frame, Frame::Response { .. }));
+    for request_id in 0..20 {
+        let request = create_control_frame(Control::Request { request_id, artifact });
+        simulation.inject_frame(requester, 1, request.encode());
+    }
+    simulation.run_for(Duration::from_millis(3))?;
+    Ok(frames
+        .list_frames()
+        .iter()
+        .filter(|frame| matches!(frame, Frame::Response { body: Some(_), .. }))
+        .count())
+}
+
+/// Each response has 240 kB. A member's own quota allows 17 of them, and the shared budget 11 beyond the assured one.
+#[test]
+fn request_bursts_share_one_budget_and_each_member_is_assured_of_one_response() -> TestResult {
+    let mut simulation = start_group(create_idle_config(7))?;
+    simulation.apply_fault(Fault::SubmitBurst { entry: 1, message_count: 8, payload_bytes: 30_000 })?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_completion_count() == 8)?;
+    let last = get_final_header(&simulation).cut[0].sequence;
+    let artifact = Artifact::Batches { lane: LaneId::main_of(to_replica(1)), first: 1, last, digest: None };
+    assert_eq!(count_served_requests(&mut simulation, 5, artifact)?, 12);
+    assert_eq!(count_served_requests(&mut simulation, 6, artifact)?, 1);
+    simulation.run_for(Duration::from_millis(500))?;
+    assert_eq!(count_served_requests(&mut simulation, 6, artifact)?, 12);
+    Ok(())
+}
+
+/// A batch of host 6 skips some members, which fetch it from the leader. Then a batch of host 5 can reach host 1 only
+/// in a backup push.
+#[test]
+fn starts_backup_pushes_after_the_first_batch_that_most_members_lack() -> TestResult {
+    for (skipped_count, expected_message_count) in [(1, 1), (4, 2)] {
+        let mut simulation = start_steady_group(create_wide_area_config(7))?;
+        FrameLog::install(&mut simulation, move |sender, receiver, frame| match frame {
+            Frame::Response { .. } => sender == 0,
+            _ => !is_lane_push(frame, 6) || !(1..=skipped_count).contains(&receiver),
+        });
+        submit_payload(&mut simulation, 6, 16);
+        wait_for_honest_members(&mut simulation, |status| status.message_count == 1)?;
+
+        FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
+            Frame::Response { .. } => false,
+            _ => !is_lane_push(frame, 5) || receiver != 1 || sender == 0,
+        });
+        save_message(&mut simulation, 5)?;
+        simulation.run_for(Duration::from_millis(300))?;
+        let message_count = simulation.get_status(1).unwrap().message_count;
+        assert_eq!(message_count, expected_message_count, "skipped_count={skipped_count}");
+    }
+    Ok(())
+}
+
+/// Host 3 gives its large batches only to the leader and answers no request, so the leader's uplink is saturated.
+#[test]
+fn files_no_withholding_complaint_about_a_timely_voter_that_serves_large_batches_late() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.network.uplink_bytes_per_s = Some(200_000);
+    let mut simulation = start_steady_group(config)?;
+    simulation.mark_hostile(3);
+    FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
+        Frame::Response { .. } => sender != 3,
+        _ => receiver == 0 || !is_lane_push(frame, 3),
+    });
+    for message_count in 1..=20 {
+        submit_payload(&mut simulation, 3, 25_000);
+        wait_for_honest_members(&mut simulation, |status| status.message_count == message_count)?;
+    }
+    // Stalls during the fetches must not count after them either.
+    simulation.run_for(Duration::from_secs(8))?;
+    let stall_count = simulation.get_status(1).unwrap().peers[0].stalled_request_count;
+    assert!(stall_count >= 15, "stall_count={stall_count} is too low to cause a complaint");
+    for (_, record) in simulation.get_blocks().iter().flat_map(|block| &block.records) {
+        if let Ok(Record::Complaint(complaint)) = Record::decode(record) {
+            let statement = complaint.statement;
+            assert_ne!((statement.accused, statement.reason), (to_replica(0), Reason::Withholding));
+        }
+    }
+    Ok(())
+}
