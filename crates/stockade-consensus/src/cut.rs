@@ -31,12 +31,7 @@ impl Default for CutScheduler {
 }
 
 /// Returns the max-min fair share of `total_bytes`: what the smaller lanes do not need goes to the others.
-fn compute_fair_share(lanes: &[LaneCandidates], mut total_bytes: u64) -> u64 {
-    let get_demand = |lane: &LaneCandidates| {
-        let sizes = lane.tips.iter().map(|tip| tip.offset - lane.previous.offset);
-        sizes.take_while(|&size_bytes| size_bytes <= total_bytes).last().unwrap_or(0)
-    };
-    let mut demands: Vec<u64> = lanes.iter().map(get_demand).collect();
+pub fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
     demands.sort_unstable();
     for (index, &demand) in demands.iter().enumerate() {
         let share = total_bytes / (demands.len() - index) as u64;
@@ -60,8 +55,12 @@ impl CutScheduler {
         let (soft_limit, hard_limit) =
             (get_soft_backlog_limit(parameters), get_hard_backlog_limit(parameters));
         // Half of the capacity, so that the backlog drains even if every lane uses its guaranteed share.
-        let guaranteed_bytes =
-            compute_fair_share(lanes, parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000);
+        let total_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000;
+        let get_demand = |lane: &LaneCandidates| {
+            let sizes = lane.tips.iter().map(|tip| tip.offset - lane.previous.offset);
+            sizes.take_while(|&size_bytes| size_bytes <= total_bytes).last().unwrap_or(0)
+        };
+        let guaranteed_bytes = compute_fair_share(lanes.iter().map(get_demand).collect(), total_bytes);
         let mut chosen: Vec<LaneTip> = lanes.iter().map(|lane| lane.previous).collect();
         let mut queue: BinaryHeap<_> = (lanes.iter().enumerate())
             .map(|(index, lane)| {

@@ -7,7 +7,7 @@
 
 use std::time::Duration;
 
-use stockade_consensus::{Lane, select_largest};
+use stockade_consensus::{Lane, compute_fair_share, select_largest};
 use stockade_types::{Instant, LaneId, MemberSet, Parameters};
 
 use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
@@ -19,6 +19,8 @@ const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
 const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
 /// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
 const MIN_OPTIMISTIC_WINDOW_BYTES: u64 = 64 << 10;
+const MIN_HEAVY_LANE_BYTES: u64 = 4 * MIN_OPTIMISTIC_WINDOW_BYTES;
+const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
@@ -31,6 +33,7 @@ impl LaneWatch {
             || self.forgers.contains(owner)
             || self.members[owner.to_index()].has_needed_victim
             || now < self.members[owner.to_index()].bursting_until
+            || now < self.members[owner.to_index()].heavy_until
             || now < self.members[owner.to_index()].certified_path.until
     }
 
@@ -85,11 +88,11 @@ impl Replica {
             + bytes_per_s * advert_delay.as_millis() as u64 / 1_000
     }
 
-    /// Returns the offset up to which this replica holds a lane and a quorum advertises it.
+    /// Returns the offset up to which this replica holds a lane and a quorum of timely voters advertises it.
     fn find_quorum_offset(&self, lane: LaneId) -> u64 {
         let lane = self.get_lane(lane);
         let final_tip = lane.get_final_tip();
-        let advertised = (self.get_other_members().iter())
+        let advertised = (self.select_members(|peer| !peer.is_late_voter).iter())
             .map(|member| self.get_peer(member).get_advertised_sequence(&final_tip));
         let sequence = select_largest(advertised, self.membership.thresholds.quorum - 1).unwrap_or(0);
         lane.get_chain_batch(sequence.min(lane.get_head().sequence))
@@ -133,6 +136,30 @@ impl Replica {
         if !lane.is_bulk() {
             self.lane_watch.members[lane.get_owner().to_index()].optimistic_sequence =
                 if self.get_leader() == self.id { self.find_optimistic_sequence(lane) } else { u64::MAX };
+        }
+    }
+
+    /// Repairs cannot keep up with the group's whole capacity. While members lack batches, the main lanes therefore
+    /// share half of it max-min fairly, and a lane with more unordered bytes takes the certified path.
+    pub(super) fn update_heavy_lanes(&mut self) {
+        let is_leader = self.get_leader() == self.id;
+        if !self.are_adverts_prompt() && !self.get_peer(self.get_leader()).position.are_adverts_prompt {
+            return;
+        }
+        let owners = self.membership.members;
+        let get_demand = |owner| {
+            let lane = &self.lanes[LaneId::main_of(owner).to_index()];
+            lane.get_head().offset.saturating_sub(lane.get_final_tip().offset)
+        };
+        let half_commit_time = self.timing.round_trip + self.get_block_interval();
+        let total_bytes = (self.membership.epoch.parameters.capacity_bytes_per_s / 1_000)
+            .saturating_mul(half_commit_time.as_millis() as u64);
+        // Voters excuse a wait somewhat before the leader imposes it.
+        let total_bytes = if is_leader { total_bytes } else { total_bytes / 4 * 3 };
+        let share_bytes = compute_fair_share(owners.iter().map(get_demand).collect(), total_bytes);
+        for owner in owners.iter().filter(|&owner| get_demand(owner) > share_bytes.max(MIN_HEAVY_LANE_BYTES))
+        {
+            self.lane_watch.members[owner.to_index()].heavy_until = self.now.instant + HEAVY_LANE_DURATION;
         }
     }
 

@@ -102,6 +102,8 @@ struct MemberWatch {
     batch_bytes: u64,
     /// Set only for this replica while it follows: until when the leader may delay its lane for a burst.
     bursting_until: Instant,
+    /// Until when the main lane counts as above its fair share of the group's optimistic bytes.
+    heavy_until: Instant,
 }
 
 /// A lane with tips that no block in the pipeline names.
@@ -233,6 +235,7 @@ impl Replica {
     pub(super) fn watch_lanes(&mut self) {
         self.update_penalties();
         self.update_needed_victims();
+        self.update_heavy_lanes();
         self.update_fetch_targets();
         self.update_optimistic_windows();
         (self.lane_watch.is_any_lane_omitted, self.lane_watch.overdue_lanes) = Default::default();
