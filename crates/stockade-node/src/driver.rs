@@ -299,7 +299,6 @@ impl<P: Protocol> Driver<P> {
             service: self.service.refresh_status(now, &mut self.protocol),
         };
         snapshot.status.is_ready &= !self.state.is_space_exhausted;
-        self.transport.set_priority_peer(snapshot.status.leader);
         self.state.status_log.log_changes(now, &snapshot);
         let interval =
             if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };

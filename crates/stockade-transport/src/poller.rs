@@ -2,7 +2,7 @@
 //!
 //! Invariant: packets cause at most one wake-up per tick on average, and a readable socket waits at most one
 //! tick. Rationale: a wake-up costs several times as much CPU as a packet. An idle thread has saved up
-//! wake-ups, so it reacts at once. One socket may cause half as many again.
+//! wake-ups, so it reacts at once.
 
 use std::{
     io,
@@ -60,7 +60,6 @@ pub(crate) struct Poller {
     epoll: Epoll,
     waker: Waker,
     wakeups: TokenBucket,
-    priority_wakeups: TokenBucket,
     events: Vec<EpollEvent>,
 }
 
@@ -74,7 +73,6 @@ impl Poller {
             epoll,
             waker: Waker(Arc::new(state)),
             wakeups: TokenBucket::new(1.0 / tick.as_secs_f64(), tick * MAX_SAVED_WAKEUPS, 1.0, now),
-            priority_wakeups: TokenBucket::new(0.5 / tick.as_secs_f64(), tick * MAX_SAVED_WAKEUPS, 1.0, now),
             events: vec![EpollEvent::empty(); MAX_MEMBERS + 2],
         })
     }
@@ -94,28 +92,12 @@ impl Poller {
 
     /// Waits for a readable socket, a wake-up or `deadline`. With `is_immediate`, it does not wait for the tick.
     ///
-    /// Input on `priority_socket` does not wait for the tick either, once per two ticks on average.
     /// Returns when the wait was due to end, which is earlier than its end if the thread then waited for a processor.
-    pub fn wait(
-        &mut self,
-        deadline: Instant,
-        is_immediate: bool,
-        priority_socket: Option<&Socket>,
-        ready_tokens: &mut Vec<usize>,
-    ) -> Instant {
+    pub fn wait(&mut self, deadline: Instant, is_immediate: bool, ready_tokens: &mut Vec<usize>) -> Instant {
         let now = Instant::now();
         let tick_delay = self.wakeups.get_refill_delay(1.0, now).min(deadline.saturating_duration_since(now));
         if !is_immediate && !tick_delay.is_zero() {
-            let socket = priority_socket.filter(|_| self.priority_wakeups.get_tokens(now) >= 1.0);
-            let descriptors = [Some(self.waker.0.event.as_fd()), socket.map(Socket::as_fd)];
-            let is_woken = wait_until_readable(descriptors.into_iter().flatten(), tick_delay);
-            let is_early = now.elapsed() < tick_delay;
-            // A vote whose sync has finished does not wait for a read pass that is not due.
-            if is_early && is_woken && self.waker.0.event.read().is_ok() {
-                ready_tokens.clear();
-                return Instant::now();
-            }
-            self.priority_wakeups.charge_tokens(is_early.into());
+            wait_until_readable(self.waker.0.event.as_fd(), tick_delay);
         }
         let mut due_at = now + tick_delay;
         let is_woken = self.poll_ready(ready_tokens);
@@ -124,7 +106,7 @@ impl Poller {
             self.waker.0.is_blocked.store(true, SeqCst);
             let has_input = !timeout.is_zero()
                 && !self.waker.0.is_wake_requested.load(SeqCst)
-                && wait_until_readable([self.epoll.0.as_fd()], timeout);
+                && wait_until_readable(self.epoll.0.as_fd(), timeout);
             self.waker.0.is_blocked.store(false, SeqCst);
             due_at = due_at.max(deadline);
             if has_input {
@@ -154,9 +136,7 @@ impl Poller {
     }
 }
 
-/// Returns whether the first descriptor is readable. Unlike `epoll_wait`, `ppoll` takes a timeout finer than a millisecond.
-fn wait_until_readable<'a>(descriptors: impl IntoIterator<Item = BorrowedFd<'a>>, timeout: Duration) -> bool {
-    let mut polled: Vec<_> =
-        descriptors.into_iter().map(|descriptor| PollFd::new(descriptor, PollFlags::POLLIN)).collect();
-    ppoll(&mut polled, Some(timeout.into()), None).is_ok() && polled[0].any() == Some(true)
+/// Unlike `epoll_wait`, `ppoll` takes a timeout finer than a millisecond.
+fn wait_until_readable(descriptor: BorrowedFd<'_>, timeout: Duration) -> bool {
+    ppoll(&mut [PollFd::new(descriptor, PollFlags::POLLIN)], Some(timeout.into()), None) == Ok(1)
 }

@@ -51,7 +51,6 @@ pub struct Transport {
     /// Index into `peers` by replica id.
     peer_indexes: [Option<u8>; MAX_MEMBERS],
     poller: Poller,
-    priority_peer: Option<ReplicaId>,
     scheduler: Scheduler,
     encoder: DatagramEncoder,
     listen_quota: ReadQuota,
@@ -92,7 +91,6 @@ impl Transport {
             peers: Vec::new(),
             peer_indexes: [None; MAX_MEMBERS],
             poller,
-            priority_peer: None,
             scheduler: Scheduler::new(&limits, now),
             encoder: DatagramEncoder::default(),
             listen_quota: ReadQuota::new(&limits, true, now),
@@ -158,11 +156,6 @@ impl Transport {
         if let Some(index) = self.get_peer_index(peer) {
             self.peers[index].account.read_quota.set_throttled(&self.context.limits, is_throttled);
         }
-    }
-
-    /// Reads the packets of `peer` without waiting for the tick, within a budget.
-    pub fn set_priority_peer(&mut self, peer: ReplicaId) {
-        self.priority_peer = Some(peer);
     }
 
     /// Raises `max_frame_bytes` on all links. A lower value is ignored.
@@ -231,17 +224,8 @@ impl Transport {
         let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
         let now = Instant::now();
         self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, now);
-        let priority_index = self.priority_peer.and_then(|peer| self.get_peer_index(peer));
-        let priority_socket = priority_index
-            .map(|index| &self.peers[index])
-            .filter(|peer| peer.resume_reading_at.is_none())
-            .and_then(|peer| peer.account.socket.as_ref());
-        self.iteration_due_at = self.poller.wait(
-            deadline.min(self.next_flush_at),
-            is_immediate,
-            priority_socket,
-            &mut ready_tokens,
-        );
+        self.iteration_due_at =
+            self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
         let mut now = Instant::now();
         self.resume_reading(now);
         self.last_pass_bytes = 0;
