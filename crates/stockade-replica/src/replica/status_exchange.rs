@@ -93,10 +93,13 @@ impl Replica {
     }
 
     /// Without spare votes, every block waits for the busiest honest host. Members whose votes are in no certificate
-    /// then get only the frame credit that a voter needs, so that they cannot both withhold votes and flood.
+    /// then get little more than the frame credit that a voter needs.
     pub(super) fn update_frame_rates(&mut self) {
         let favored = self.get_favored_members();
-        let base_rate = BASE_FRAMES_PER_BLOCK * 1_000 / self.membership.epoch.parameters.block_interval_ms;
+        let gets_prompt_adverts = self.get_leader() == self.id
+            || self.lane_watch.has_optimistic_lane(self.now.instant, self.lane_watch.late_lanes);
+        let base_rate = BASE_FRAMES_PER_BLOCK * 1_000 / self.membership.epoch.parameters.block_interval_ms
+            + if gets_prompt_adverts { 1_000 / PROMPT_ADVERT_DELAY.as_millis() as u64 } else { 0 };
         // They share what one member that catches up needs beyond that.
         let extra_rate =
             FRAMES_PER_S.saturating_sub(base_rate) / (self.peer_set - favored).len().max(1) as u64;

@@ -42,6 +42,8 @@ pub(super) struct Succession {
     replaced_leaders: VecDeque<(ReplicaId, Instant)>,
     /// Whether at most `f` members had a cause of their own against the newest of `replaced_leaders`.
     is_predecessor_disputed: bool,
+    /// After a leader was replaced for an omission, every lane has the longest omission timeout until then.
+    pub omissions_excused_until: Instant,
 }
 
 fn get_slack(level: usize) -> Duration {
@@ -77,6 +79,9 @@ impl Replica {
         state.replaced_leaders.retain(|entry| entry.0 != leader);
         state.replaced_leaders.push_back((leader, now));
         state.is_predecessor_disputed = is_disputed;
+        if self.suspicion.omitted_at.is_some_and(|omitted_at| now - omitted_at < SUCCESSOR_TRIAL) {
+            state.omissions_excused_until = now + AVOID_DURATION;
+        }
         (state.short_view_count, state.stable_at) = (state.short_view_count + 1, now + STABLE_VIEW_DURATION);
         state.slow_leader = is_slow.then_some((leader, now + SUCCESSOR_TRIAL));
         if has_failed {

@@ -94,6 +94,8 @@ pub(super) struct SuspicionState {
     /// Since when the replica has known of work that should lead to a certificate.
     pub waiting_since: Option<Instant>,
     closing_since: Option<Instant>,
+    /// When a leader was last suspected of omitting a lane.
+    pub omitted_at: Option<Instant>,
     /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
     pub failed_view_count: u32,
     failed_view_decay_at: Instant,
@@ -118,6 +120,7 @@ impl Default for SuspicionState {
             progress_at: Instant::default(),
             waiting_since: None,
             closing_since: None,
+            omitted_at: None,
             failed_view_count: 0,
             failed_view_decay_at: Instant::default(),
             accusers: [Accuser::default(); MAX_MEMBERS],
@@ -230,6 +233,7 @@ impl Replica {
         {
             Some(Cause::NoProgress)
         } else if self.lane_watch.is_any_lane_omitted {
+            self.suspicion.omitted_at = Some(now);
             Some(Cause::OmittedLane)
         } else if state.closing_since.is_some_and(|since| now - since > CLOSING_TIMEOUT + progress_timeout) {
             Some(Cause::UnclosedEpoch)

@@ -5,10 +5,10 @@
 //! has advertised. The window follows the lane's rate, so a sudden burst to the leader alone waits by itself. Bytes that
 //! reach a quorum only slowly were fetched, not sent by their owner, so they never enlarge the window.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use stockade_consensus::{Lane, compute_fair_share, select_largest};
-use stockade_types::{Instant, LaneId, MemberSet, Parameters};
+use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters, ReplicaId};
 
 use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
 use crate::{peer::Peer, replica::Replica};
@@ -24,6 +24,16 @@ const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
+
+const MAX_QUORUM_WAITS: usize = 16;
+
+/// The time that the other members get to fetch a tip that a quorum holds.
+#[derive(Debug)]
+pub(super) struct QuorumWait {
+    tip: LaneTip,
+    since: Instant,
+    until: Instant,
+}
 
 impl LaneWatch {
     /// Returns whether the rules let the leader wait for adverts of `lane`.
@@ -147,17 +157,25 @@ impl Replica {
             return;
         }
         let owners = self.membership.members;
-        let get_demand = |owner| {
+        // The certified path itself adds unordered bytes, so only those count that the lane's rate explains.
+        let unordered_ms = (self.timing.round_trip * 3 / 2 + self.get_block_interval()).as_millis() as u64;
+        let get_demand = |owner: ReplicaId| {
             let lane = &self.lanes[LaneId::main_of(owner).to_index()];
-            lane.get_head().offset.saturating_sub(lane.get_final_tip().offset)
+            let bytes_per_s = self.lane_watch.members[owner.to_index()].advertised_bytes_per_s;
+            lane.get_head()
+                .offset
+                .saturating_sub(lane.get_final_tip().offset)
+                .min(bytes_per_s * unordered_ms / 1_000)
         };
+        let demands: Vec<_> = owners.iter().map(get_demand).collect();
         let half_commit_time = self.timing.round_trip + self.get_block_interval();
         let total_bytes = (self.membership.epoch.parameters.capacity_bytes_per_s / 1_000)
             .saturating_mul(half_commit_time.as_millis() as u64);
         // Voters excuse a wait somewhat before the leader imposes it.
         let total_bytes = if is_leader { total_bytes } else { total_bytes / 4 * 3 };
-        let share_bytes = compute_fair_share(owners.iter().map(get_demand).collect(), total_bytes);
-        for owner in owners.iter().filter(|&owner| get_demand(owner) > share_bytes.max(MIN_HEAVY_LANE_BYTES))
+        let share_bytes = compute_fair_share(demands.clone(), total_bytes);
+        for (owner, _) in
+            owners.iter().zip(demands).filter(|&(_, demand)| demand > share_bytes.max(MIN_HEAVY_LANE_BYTES))
         {
             self.lane_watch.members[owner.to_index()].heavy_until = self.now.instant + HEAVY_LANE_DURATION;
         }
@@ -206,7 +224,37 @@ impl Replica {
 
     /// Returns the time that `size_bytes` of a main lane add to a fetch.
     pub(super) fn get_fetch_duration(&self, size_bytes: u64) -> Duration {
-        (2 * size_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32 * self.timing.round_trip / 2
+        self.timing.round_trip.mul_f64(size_bytes as f64 / FETCHED_BYTES_PER_ROUND_TRIP as f64)
+    }
+
+    /// Waits overlap, because a lane must keep its throughput while a member withholds its adverts.
+    fn start_quorum_wait(&self, tip: LaneTip, waits: &mut VecDeque<QuorumWait>) {
+        let (now, round_trip) = (self.now.instant, self.timing.round_trip);
+        if waits.len() >= MAX_QUORUM_WAITS
+            || waits
+                .back()
+                .is_some_and(|last| last.tip.sequence >= tip.sequence || now < last.since + round_trip / 2)
+        {
+            return;
+        }
+        let until = if tip.lane.is_bulk() {
+            // A member that the owner skipped fetches the message in several round trips.
+            let lane = self.get_lane(tip.lane);
+            let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
+            now + (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * round_trip
+                + Duration::from_millis(100)
+        } else {
+            let half_trip_count =
+                if self.lane_watch.is_certified_lane(now, tip.lane) { 4 + COALESCING_HALF_TRIPS } else { 1 };
+            let exempt_offset =
+                self.pipeline.end.lane_tips[tip.lane.to_index()].offset + self.get_exempt_bytes();
+            let (start_offset, previous_until) =
+                waits.back().map_or((0, now), |last| (last.tip.offset, last.until));
+            let added_bytes = tip.offset.saturating_sub(start_offset.max(exempt_offset));
+            (now + half_trip_count * round_trip / 2).max(previous_until)
+                + self.get_fetch_duration(added_bytes)
+        };
+        waits.push_back(QuorumWait { tip, since: now, until });
     }
 
     /// A sequence is certified once every responsive member holds it, or a quorum has held it for a bounded wait.
@@ -218,36 +266,26 @@ impl Replica {
         let quorum_sequence =
             select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
         let unanimous_sequence = matched.iter().copied().min().unwrap_or(0).min(quorum_sequence);
-        let wait = if lane_id.is_bulk() {
-            // A member that the owner skipped fetches the message in several round trips.
-            let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
-            (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * self.timing.round_trip
-                + Duration::from_millis(100)
-        } else {
-            let waiting = state.quorum.and_then(|(sequence, _)| lane.get_chain_batch(sequence));
-            let proposed_offset = self.pipeline.end.lane_tips[lane_id.to_index()].offset;
-            let waiting_bytes = waiting.map_or(0, |batch| {
-                batch.header.offset.saturating_sub(proposed_offset + self.get_exempt_bytes())
-            });
-            let half_trip_count =
-                if self.lane_watch.is_certified_lane(now, lane_id) { 4 + COALESCING_HALF_TRIPS } else { 1 };
-            half_trip_count * self.timing.round_trip / 2 + self.get_fetch_duration(waiting_bytes)
-        };
+        state.certified_sequence = state.certified_sequence.max(unanimous_sequence);
         // Colluders may advertise without voting. Then the block would wait for the members that are still fetching.
         let timely_voters = self.get_timely_voters();
-        let is_needed_voter_fetching = state.quorum.is_some_and(|(sequence, _)| {
-            let holders = responsive.iter().zip(&matched).filter(|(_, matched)| **matched >= sequence);
+        let has_ended = |wait: &mut QuorumWait| {
+            let holders =
+                responsive.iter().zip(&matched).filter(|(_, matched)| **matched >= wait.tip.sequence);
             let missing_voters = timely_voters - holders.map(|(member, _)| member).collect::<MemberSet>();
-            !missing_voters.is_empty()
-                && (timely_voters - missing_voters).len() + 1 < self.membership.thresholds.quorum
-        });
-        let wait = wait
-            + if is_needed_voter_fetching { NEEDED_VOTER_ROUND_TRIPS } else { 0 } * self.timing.round_trip;
-        let aged =
-            state.quorum.take_if(|(_, since)| now - *since >= wait).map_or(0, |(sequence, _)| sequence);
-        state.certified_sequence = state.certified_sequence.max(unanimous_sequence).max(aged);
-        if quorum_sequence > state.certified_sequence {
-            state.quorum.get_or_insert((quorum_sequence, now));
+            let is_needed_voter_fetching = !missing_voters.is_empty()
+                && (timely_voters - missing_voters).len() + 1 < self.membership.thresholds.quorum;
+            let round_trip_count = if is_needed_voter_fetching { NEEDED_VOTER_ROUND_TRIPS } else { 0 };
+            wait.tip.sequence <= unanimous_sequence
+                || now >= wait.until + round_trip_count * self.timing.round_trip
+        };
+        while let Some(wait) = state.waits.pop_front_if(has_ended) {
+            state.certified_sequence = state.certified_sequence.max(wait.tip.sequence);
+        }
+        if let Some(batch) =
+            lane.get_chain_batch(quorum_sequence).filter(|_| quorum_sequence > state.certified_sequence)
+        {
+            self.start_quorum_wait(batch.to_tip(), &mut state.waits);
         }
         // Adverts that contradict the own chain mean a fork, and the other version completes a proof.
         let contradicted = responsive.iter().zip(&matched).map(|(member, &matched_sequence)| {

@@ -2,7 +2,7 @@
 //! lanes that delay voters, and lanes that the leader omits.
 //!
 //! Invariant: every conclusion needs `f + 1` members that report or do not vote, so colluders alone can neither
-//! start a fetch nor move an honest lane to the certified path.
+//! start a fetch nor move an honest lane to the certified path. One member can make adverts prompt, which costs only packets.
 //! Memory: O(1) per lane.
 
 mod certified_path;
@@ -19,7 +19,7 @@ use stockade_types::{
     BatchHeader, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, ReplicaId, Signature,
 };
 
-use self::fetch_targets::FetchTarget;
+use self::{certified_path::QuorumWait, fetch_targets::FetchTarget};
 use super::Replica;
 use crate::{pipeline::Entry, timing::Timing};
 
@@ -107,7 +107,7 @@ struct MemberWatch {
 }
 
 /// A lane with tips that no block in the pipeline names.
-#[derive(Clone, Copy, Debug)]
+#[derive(Debug)]
 struct Unproposed {
     /// The lane's sequence at the end of the pipeline, and the start of the omission timeout.
     proposed: (u64, Instant),
@@ -117,8 +117,8 @@ struct Unproposed {
     may_wait: bool,
     /// What the omission timeout grows by, for the leader's fetch of the tips and its wait for the other members.
     fetch_allowance: Duration,
-    /// A sequence that a quorum holds, and since when.
-    quorum: Option<(u64, Instant)>,
+    /// In ascending order of their tips.
+    waits: VecDeque<QuorumWait>,
     /// The highest sequence that the certified path allows.
     certified_sequence: u64,
 }

@@ -29,16 +29,18 @@ impl Replica {
             waiting_since: now,
             may_wait: false,
             fetch_allowance: Duration::ZERO,
-            quorum: None,
+            waits: Default::default(),
             certified_sequence: 0,
         };
-        let mut state = self.lane_watch.unproposed.get(&lane_id).copied().unwrap_or(initial);
+        let mut state = self.lane_watch.unproposed.remove(&lane_id).unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
-            (state.proposed, state.waiting_since, state.may_wait) = (initial.proposed, now, false);
+            (state.proposed, state.waiting_since, state.may_wait) = ((proposed_sequence, now), now, false);
             state.fetch_allowance = Duration::ZERO;
         }
         let (round_trip, owner) = (self.timing.round_trip, lane_id.get_owner());
         let is_certified_lane = self.lane_watch.is_certified_lane(now, lane_id);
+        // Colluders can report a lane to the leader alone, whose wait then looks like an omission. That works once.
+        let has_long_timeout = is_certified_lane || now < self.succession.omissions_excused_until;
         let is_overdue =
             now - state.proposed.1 > round_trip + self.get_block_interval() + 2 * self.timing.noise;
         if is_overdue || (self.get_leader() == self.id && !self.is_head_optimistic(lane_id)) {
@@ -46,7 +48,7 @@ impl Replica {
         }
         if is_overdue && !lane_id.is_bulk() {
             // Colluders may advertise to all but the leader, whose quorum then needs the members that defer their fetch.
-            let deferral = if is_certified_lane { MAX_DEFERRAL } else { Duration::ZERO };
+            let deferral = if has_long_timeout { MAX_DEFERRAL } else { Duration::ZERO };
             state.fetch_allowance =
                 state.fetch_allowance.max(self.get_fetch_allowance(lane_id, &state) + deferral);
         }
@@ -58,7 +60,7 @@ impl Replica {
         let may_wait = state.may_wait;
         let timeout = if lane_id.is_bulk() {
             BULK_OMISSION_TIMEOUT
-        } else if may_wait {
+        } else if may_wait || has_long_timeout {
             self.scale_timeout(6 * round_trip + Duration::from_millis(700) + 2 * self.timing.noise)
         } else {
             self.scale_timeout(round_trip * 7 / 2 + 2 * self.get_block_interval() + 2 * self.timing.noise)
