@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stockade_replica::wire::{Frame, SuspicionKind};
-use stockade_simulator::{HostId, Simulation};
+use stockade_simulator::{Fault, HostId, Simulation};
 use stockade_types::{Batch, BatchContent, LaneId, LaneTip};
 
 use crate::script::*;
@@ -121,5 +121,64 @@ fn bytes_that_reach_a_quorum_late_earn_no_optimistic_window() -> TestResult {
         simulation.run_for(Duration::from_millis(500))?;
         assert_eq!(is_proposed(tip), is_proposal_expected, "follower_delay_ms={follower_delay_ms}");
     }
+    Ok(())
+}
+
+/// The colluders report a lane to the leader alone, hide their adverts of it, and second every suspicion.
+#[test]
+fn false_omissions_replace_at_most_one_leader() -> TestResult {
+    let (mut config, owner, victim) = (create_wide_area_config(13), 12, 8);
+    let editor = create_status_editor(move |receiver, status| {
+        let position = &mut status.position;
+        (position.suspected_until, position.suspicion_kind) = (position.view + 1, SuspicionKind::Indirect);
+        let is_leader = receiver == position.view as usize % 13;
+        if is_leader {
+            position.late_lanes.insert(to_replica(owner));
+        }
+        if is_leader || receiver == victim {
+            status.adverts.retain(|advert| advert.slot != LaneId::main_of(to_replica(owner)).0);
+        }
+    });
+    config.adversaries.extend([9, 10, 11, 12].map(|host| (host, editor.clone())));
+    let mut simulation = start_steady_group(config)?;
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        sender < 9 || receiver != victim || !is_lane_push(frame, owner)
+    });
+    for _ in 0..24 {
+        submit_payload(&mut simulation, owner, 16);
+        run_constant_load(&mut simulation, 16, Duration::from_secs(1))?;
+    }
+    let mut views: Vec<_> = simulation.get_blocks().iter().map(|block| block.header.view).collect();
+    views.dedup();
+    assert!(views.len() <= 2, "views are {views:?}");
+    Ok(())
+}
+
+/// Submits `payload_bytes` to host 2 every 10 ms.
+fn run_constant_load(simulation: &mut Simulation, payload_bytes: usize, duration: Duration) -> TestResult {
+    for _ in 0..duration.as_millis() / 10 {
+        submit_payload(simulation, 2, payload_bytes);
+        simulation.run_for(Duration::from_millis(10))?;
+    }
+    Ok(())
+}
+
+#[test]
+fn busy_lane_loses_its_backlog_while_a_member_withholds_adverts() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.parameters.capacity_bytes_per_s = 8_000_000;
+    let editor = create_status_editor(|_, status| {
+        status.adverts.clear();
+        status.position.obstructing_lanes.insert(to_replica(3));
+    });
+    config.adversaries.insert(3, editor);
+    let mut simulation = start_steady_group(config)?;
+    run_constant_load(&mut simulation, 20_000, Duration::from_secs(1))?;
+    simulation.apply_fault(Fault::Partition(vec![2, 3]))?;
+    run_constant_load(&mut simulation, 20_000, Duration::from_millis(600))?;
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    run_constant_load(&mut simulation, 20_000, Duration::from_secs(8))?;
+    let unordered_bytes = simulation.get_status(2).unwrap().unordered_bytes;
+    assert!(unordered_bytes < 600_000, "unordered_bytes {unordered_bytes} exceeds 300 ms of the load");
     Ok(())
 }
