@@ -253,11 +253,16 @@ impl Replica {
                 named_lanes.push(lane);
             }
         }
-        for (lane, target, urgency) in self.lane_watch.get_fetch_targets(now) {
-            if lane.is_bulk() || !named_lanes.contains(&lane) {
-                let urgency = if named_lanes.contains(&lane) { Urgency::Blocking } else { urgency };
-                self.collect_sequence_needs(lane, target, urgency, needs);
-            }
+        for (lane, target, urgency) in self.lane_watch.get_fetch_targets(now, &self.lanes) {
+            // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
+            let lowest = (self.get_lane(lane).get_head().sequence + 1).min(target);
+            let (lowest, urgency) = match named_lanes.contains(&lane) {
+                false => (lowest, urgency),
+                true if lane.is_bulk() => (lowest, Urgency::Blocking),
+                // A replica that fetched only what blocks name would be late for every further block.
+                true => (lowest.max(self.pipeline.end.lane_tips[lane.to_index()].sequence + 1), urgency),
+            };
+            self.collect_sequence_needs(lane, (lowest, target), urgency, needs);
         }
         if let Some(due_at) = next_due_at {
             self.is_due(due_at);
@@ -265,16 +270,21 @@ impl Replica {
     }
 
     /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
-    fn collect_sequence_needs(&self, lane: LaneId, target: u64, urgency: Urgency, needs: &mut Vec<Need>) {
+    fn collect_sequence_needs(
+        &self,
+        lane: LaneId,
+        (lowest, target): (u64, u64),
+        urgency: Urgency,
+        needs: &mut Vec<Need>,
+    ) {
         let batch_bytes = self.lane_watch.estimate_batch_bytes(lane);
         let range_length =
             if batch_bytes > MAX_BATCH_BODY_BYTES as u64 / 2 { FRAGMENTS_PER_REQUEST } else { 16 };
         let stored = self.get_lane(lane);
-        // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
-        let lowest = (stored.get_head().sequence + 1).min(target);
-        // Likewise, a stored batch that directly follows the chain without extending it is on a fork.
-        let is_absent =
-            |sequence: &u64| *sequence == lowest || stored.get_batches_at(*sequence).next().is_none();
+        // A stored batch that directly follows the chain without extending it is on a fork.
+        let is_absent = |sequence: &u64| {
+            *sequence <= stored.get_head().sequence + 1 || stored.get_batches_at(*sequence).next().is_none()
+        };
         for range_index in (lowest / range_length..=target / range_length).take(10) {
             let range =
                 (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);

@@ -94,3 +94,23 @@ fn files_no_withholding_complaint_about_a_timely_voter_that_serves_large_batches
     }
     Ok(())
 }
+
+#[test]
+fn requests_a_fetched_batch_no_second_time() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(13))?;
+    let frames =
+        FrameLog::install(&mut simulation, |_, receiver, frame| receiver > 3 || !is_lane_push(frame, 6));
+    save_message(&mut simulation, 6)?;
+    let frames = frames.list_frames();
+    let is_request = |frame: &&Frame| {
+        matches!(
+            frame,
+            Frame::Control {
+                body: Control::Request { artifact: Artifact::Batches { first: 1, .. }, .. },
+                ..
+            }
+        )
+    };
+    assert_eq!(frames.iter().filter(is_request).count(), 4);
+    Ok(())
+}

@@ -24,6 +24,8 @@ pub(super) struct FetchTarget {
     due_at: Instant,
     /// [`Urgency::Blocking`] once a quorum advertises the sequence, since a proposal of it follows.
     urgency: Urgency,
+    /// Whether the target is the other version of a stored batch.
+    is_fork: bool,
 }
 
 impl LaneWatch {
@@ -33,9 +35,16 @@ impl LaneWatch {
         }
     }
 
-    pub fn get_fetch_targets(&self, now: Instant) -> impl Iterator<Item = (LaneId, u64, Urgency)> {
+    pub fn get_fetch_targets(
+        &self,
+        now: Instant,
+        lanes: &[Lane],
+    ) -> impl Iterator<Item = (LaneId, u64, Urgency)> {
         (self.fetch_targets.iter())
             .filter(move |(_, target)| now >= target.due_at)
+            .filter(|(lane, target)| {
+                target.is_fork || target.sequence > lanes[lane.to_index()].get_head().sequence
+            })
             .map(|(&lane, target)| (lane, target.sequence, target.urgency))
     }
 
@@ -44,6 +53,7 @@ impl LaneWatch {
         self.fetch_targets.entry(lane).or_insert(FetchTarget {
             sequence,
             due_at: now,
+            is_fork: true,
             urgency: Urgency::Early,
         });
     }
@@ -96,6 +106,7 @@ impl Replica {
             let target = (self.lane_watch.fetch_targets.entry(lane_id)).or_insert(FetchTarget {
                 sequence,
                 due_at: due_at + delay,
+                is_fork: false,
                 urgency: Urgency::Early,
             });
             if has_quorum && target.urgency == Urgency::Early {
@@ -105,6 +116,9 @@ impl Replica {
                 target.sequence = sequence;
             } else if is_skipping && now < target.due_at {
                 target.sequence = sequence;
+            } else if target.due_at > due_at + delay && !lane_id.is_bulk() {
+                // The reason for the deferral has ended, and a quorum's adverts would no longer shorten it.
+                (target.sequence, target.due_at) = (sequence, due_at);
             }
         }
     }
