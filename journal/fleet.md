@@ -135,4 +135,7 @@ without a violation.
 ## 1,000 machines
 
 There is no result. One cluster of that size was started, but was shut down before a run had been collected, and it used much of
-the machine time that was available. No smaller substitute was run, because the run on 100 is not clean yet.
+the machine time that was available.
+
+`fleet_outages.toml` on 100 hosts later had no violation at 1.06 replicas per core. At 1.41, three of six groups had not recovered 30 s after the region's
+return, with the busiest hosts at 100% of their core. The machine time that was left then could not pay for a larger fleet.

@@ -52,3 +52,44 @@ A second model attacked the new rules in the simulator. It found no safety fault
 
 The second is only partly fixed: those lanes stay on streams without parity. It, and the shared push budget that colluders can spend, are in the threat model.
 Letting the leader announce its certified lanes was rejected, because a censoring leader would always claim the long timeout.
+
+## Filler with loss: not solved
+
+Its first run at n = 40 collapsed with the machine 62% busy. Voters wait seconds for data, and send 1,400 to 5,000 requests a second. Shortened to 35 s:
+
+| Build | p50 | p99 |
+|---|---|---|
+| `4a78cb9` | 1,679 | 6,619 |
+| `37c8ab6` | 1,909 | 7,340 |
+| The same, waiting up to 12 round trips for a needed voter, without overlap (dropped) | 1,909 | 7,799 |
+
+The longer wait was a wrong guess. The trace shows the leader proposing about 2 MB a second from lanes that it treats as optimistic, before all voters hold them.
+They rarely count as heavy, since stalls lower the rate by which they are judged. Above 6 MB/s the honest lanes can lose their parity too.
+Next to try: on lossy links, propose at once only what could have had parity, and give a lane that stalls a backoff.
+
+## All other runs
+
+`4a78cb9` and `a31f172` alternately on a second machine, n = 40, p99 in ms. Each commit ran behind its own emulator. Runs with * were invalid, with up to 27% steal time.
+
+| Run, with 1% loss unless stated | Before | After |
+|---|---|---|
+| All honest | 315, 279, 279 | 276, 283, 287 |
+| `advert_flood` | 362, 385, 383 | 334, 326, 348 |
+| `withholding` | 338, 1,229*, 360* | 297, 301, 375* |
+| `partial_adverts` | 344*, 1,376*, 346* | 299, 467*, 354* |
+| `hostile_lanes` | 367, 322, 385* | 311, 627*, 385* |
+| `equivocation` | 358, 299, 358* | 305, 393*, 328* |
+| `slow_leader`, no loss | 324, 309, 360* | 274, 287, 295 |
+
+Replaced in the published table, at `a31f172` without loss: `withholding` 326, `partial_adverts` 299, `hostile_lanes` 285, `slow_leader` 324* and `filler` 2,073*; all honest with loss, 297*.
+
+The other stages, at `35ba383` with 1% loss. A run of 24 s weights the onset 2.7 times, so one view change decides its p99.
+
+| Scenario | p99 from stage 1 on |
+|---|---|
+| `hostile_lanes` | 360, 332, 342*, 369* |
+| `withholding` | 307, 463*, 432*, 299 |
+| `slow_leader` | 328, 532, 496, 498, 326 |
+
+A run without a baseline is judged against its own first 3 s. Against those, five local runs of attacks other than `filler` had a throughput ratio of 0.94 to 0.95 at one entry replica,
+while the group saved all that it was offered.
