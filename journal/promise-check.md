@@ -1,8 +1,24 @@
 # Independent check of the promises
 
-In five checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
+In six checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
 failed, and checked the record against what the documents promise. Three of the models listed the promises and wrote their own driver and
 oracle in Python, which are not in the repository. The list, with repository commands, is in `docs/threat-model.md` and `docs/testing.md`.
+
+## Check of `37c8ab6`
+
+A model ran the twelve schedules below once, unchanged, plus two rolling upgrades and `burst.toml`. Twelve runs held, **three failed**, and none was
+invalid or repeated. No run lost, reordered or duplicated a saved message, exceeded a resource cap, or expelled an honest member.
+
+| Schedule | Verdict |
+|---|---|
+| `withholding_bursts` | **Failed** promise 2 in the checker's window of 2 to 6 s: p99 361 against 260 ms (1.39; worst entry 1.46). All 28 messages above 310 ms were sent within 0.2 s of the attack's start. The testbed's pooled ratios passed: 1.04, worst entry 1.19. That window had 1.02 on `2869db4`, and 1.40 (invalid run) and 1.00 on `c73e76e` |
+| `burst.toml` | **Failed** its p99 limit: 387 against 380 ms, with 574 busy replies. All 223,863 messages were saved. One control run of `2869db4` directly afterwards passed: 373 ms, 275 busy replies |
+| `complaint_abuse` | **Failed** as before: it exceeds `f` faults, and the group stalled after 5,884 messages |
+| `crashes`, `disks`, `zero_payloads`, `overload` | Held: 56,619 messages saved, 78,436 receipts verified, peak RSS 82 MiB |
+| `partitions`, `floods_that_end`, `flood_removal`, `censoring_leader`, `complaint_intact`, `complaint_empty` | Held. `partitions` again demoted one honest member. In `floods_that_end` the asserted CPU ratio was 1.84; the worst entry replica's, which is not asserted, was 2.21 |
+| Upgrade of 4 replicas from `2869db4` under load, by drain and by SIGKILL | Held under old and new leaders: 21,097 and 21,955 messages saved; no complaint, sanction or rejected frame |
+
+Not exercised: rollback, filler, groups above 13, and the changelog's claims of lower p99 and about lane backlogs, false omissions and repeated requests.
 
 ## Checks of `2869db4` and `c73e76e`
 
