@@ -55,6 +55,11 @@ impl Lane {
         self.head
     }
 
+    /// Returns the charged bytes of the chain above the final tip.
+    pub fn get_chain_bytes(&self) -> u64 {
+        self.head.offset.saturating_sub(self.final_tip.offset)
+    }
+
     pub fn get_stored_bytes(&self) -> u64 {
         self.stored_bytes
     }

@@ -7,6 +7,7 @@
 //! its timeout. Otherwise ordinary jitter makes the leader send every lane to every member (`journal/fleet.md`).
 //! Invariant: each pair of lane and receiver has its own byte budget, so colluders cannot spend that of an honest pair.
 //! Large batches also spend a budget that all pairs share, because their bursts together would stall the leader.
+//! Colluders can spend that one.
 //! Memory: one entry per pair, and one per batch of the last [`MAX_ADVERT_TIMEOUT`].
 
 use std::{

@@ -160,12 +160,8 @@ impl Replica {
         // The certified path itself adds unordered bytes, so only those count that the lane's rate explains.
         let unordered_ms = (self.timing.round_trip * 3 / 2 + self.get_block_interval()).as_millis() as u64;
         let get_demand = |owner: ReplicaId| {
-            let lane = &self.lanes[LaneId::main_of(owner).to_index()];
             let bytes_per_s = self.lane_watch.members[owner.to_index()].advertised_bytes_per_s;
-            lane.get_head()
-                .offset
-                .saturating_sub(lane.get_final_tip().offset)
-                .min(bytes_per_s * unordered_ms / 1_000)
+            self.get_lane(LaneId::main_of(owner)).get_chain_bytes().min(bytes_per_s * unordered_ms / 1_000)
         };
         let demands: Vec<_> = owners.iter().map(get_demand).collect();
         let half_commit_time = self.timing.round_trip + self.get_block_interval();
@@ -239,8 +235,7 @@ impl Replica {
         }
         let until = if tip.lane.is_bulk() {
             // A member that the owner skipped fetches the message in several round trips.
-            let lane = self.get_lane(tip.lane);
-            let unordered_bytes = lane.get_head().offset.saturating_sub(lane.get_final_tip().offset);
+            let unordered_bytes = self.get_lane(tip.lane).get_chain_bytes();
             now + (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * round_trip
                 + Duration::from_millis(100)
         } else {

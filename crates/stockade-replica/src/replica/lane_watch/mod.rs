@@ -2,7 +2,8 @@
 //! lanes that delay voters, and lanes that the leader omits.
 //!
 //! Invariant: every conclusion needs `f + 1` members that report or do not vote, so colluders alone can neither
-//! start a fetch nor move an honest lane to the certified path. One member can make adverts prompt, which costs only packets.
+//! start a fetch nor move an honest lane to the certified path. The exception is a heavy lane: one member can make
+//! adverts prompt, and filler can lower the fair share.
 //! Memory: O(1) per lane.
 
 mod certified_path;
