@@ -14,13 +14,21 @@ minutes, and the runs above 5% are left out. [Performance](../docs/performance.m
 | `complaint_abuse`: one entry at 1.47 | Inferred, since that is the certified path's latency: `f` false reports and one delay at one honest member | So few reports must last 3 s | Simulated, n = 4: 494 | 215 |
 | Blocks before a view change were 220 ms late | Their commit votes arrived after the receiver had dropped the view's table | The previous view's table still forms certificates | 4 late blocks | 3 |
 | One iteration of the leader's loop took 96 to 186 ms | Backup pushes to 13 reconnected members, or of 13 new heavy lanes, each with its own parity | None to late voters; one frame per batch; a shared budget | The leader was suspected as silent | Longest iteration 27 at the filler's onset |
-| Floods within quota | Members that withheld their votes still had 400 frames a second | Less credit outside the newest certificate | Not measured by itself | |
+| Floods within quota | Members that withheld their votes still had 400 frames a second | Less credit outside the newest certificate | 13.0 million adverts/s over all links | 6.7 million; p99 not measured by itself |
 | `filler`: commits waited 100 to 300 ms for data | The fillers overran their own uplinks, and the leader proposed up to 1.4 MB that 14 voters held | Heavy lanes take the certified path; only voters' adverts count | First stage: p50 340 to 470 | 299 to 315 |
 | 4,500 requests a second from victims | One fetch per round trip and lane | Wait 1.5 round trips for more batches | 4,500 | 2,700; p99 unchanged |
 | Each fetch was followed by a request for its last batch | Until the next tick, a reached target looked like a request for a fork | Targets say whether they are forks | 2,400 requests a second | 1,700 |
 | `withholding`: every block δ late for seconds | A deferral outlived its reason; once behind, the victim fetched only what each block named | End the deferral; fetch beyond the named tips | p99 326 and 332 | 283 |
 
-**Wrong guess.** The filler's miss had been put down to the machine alone. About a third of it was the protocol. The rest is the machine: syncs take
+Kept without a measurement of their own:
+
+- A lane caches its head, because comparing adverts with it was 4% of a flooded replica's loop. All-honest CPU did not change measurably.
+- Prompt adverts no longer cause a scan of all standing requests in every iteration, and a late voter's batch shares a packet with a vote.
+- Blamed members rank last as holders, and one victim's report starts backup pushes. The stage with invalid signatures still has about 900 requests a second.
+- The leader counts itself as a holder when it decides whether most members lack a batch.
+- An adversary's own statuses stop at its frame credit, so that a flood within quota is not removed for the lower rate.
+
+**Wrong guess.** The filler's miss had been put down to the machine alone. Much of it is the protocol, and [some still is](#filler-with-loss-not-solved). The machine adds to it: syncs take
 4 to 6 ms instead of 1 to 2, and 12% of all CPU time goes to the first use of page-cache pages.
 
 ## What failed
