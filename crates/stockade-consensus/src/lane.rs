@@ -64,6 +64,11 @@ impl Lane {
         self.stored_bytes
     }
 
+    /// Returns whether a stored batch does not extend the chain.
+    pub fn has_gap(&self) -> bool {
+        self.get_stored_bytes() > self.get_chain_bytes()
+    }
+
     pub fn get_batch(&self, sequence: u64, digest: Digest) -> Option<&Arc<Batch>> {
         self.batches.get(&(sequence, digest)).or_else(|| self.suspended.get(&(sequence, digest)))
     }

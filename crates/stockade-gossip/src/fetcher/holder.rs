@@ -25,6 +25,8 @@ const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(20);
 const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to each response time, so that differences of a few milliseconds do not concentrate the load.
 const COST_OFFSET: Duration = Duration::from_millis(20);
+/// With 1% loss, a fifth of the responses behind this many bytes wait for a retransmission.
+const MAX_IDLE_BYTES: u64 = 32_000;
 /// Timed-out requests whose ids are remembered. A response to an older one is always `Late`.
 const MAX_EXPIRED_REQUESTS: usize = 64;
 
@@ -34,6 +36,8 @@ pub(super) enum Tier {
     /// It has delivered since its last failure.
     Proven,
     Untested,
+    /// It is proven, but has large responses to send first.
+    Busy,
     /// Its backoff has ended, and it has not delivered since.
     Probation,
     /// It is in backoff or has an overdue request.
@@ -154,6 +158,11 @@ impl<K: Clone> Holder<K> {
                 request.stalled_at = request.stalled_at.max(until);
             }
         }
+    }
+
+    /// Returns whether a further response would queue behind the requested ones, or wait for their retransmissions.
+    pub fn is_busy(&self) -> bool {
+        self.requests.iter().map(|request| request.expected_bytes).sum::<u64>() > MAX_IDLE_BYTES
     }
 
     pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {

@@ -100,7 +100,11 @@ impl LatencyModel {
 
     /// Returns the time after which another holder is asked. An inflated `round_trip` does not extend it.
     pub fn get_hedge_delay(&self, round_trip: Duration, spec: &FetchSpec) -> Duration {
-        self.estimate_response_time(round_trip.min(self.round_trip_cap), spec)
+        self.estimate_response_time(self.cap_round_trip(round_trip), spec)
+    }
+
+    pub fn cap_round_trip(&self, round_trip: Duration) -> Duration {
+        round_trip.min(self.round_trip_cap)
     }
 
     /// Returns the time after which a response counts as a stall. It allows for one retransmission.

@@ -121,6 +121,8 @@ pub struct Fetcher<K> {
     holders: Vec<Holder<K>>,
     connected: MemberSet,
     demoted: MemberSet,
+    /// Whether the urgent needs were too large for duplicate requests in the last scheduling pass.
+    is_behind: bool,
     latency: LatencyModel,
     outbox: VecDeque<(ReplicaId, u64, K)>,
     deadline: Option<Instant>,
@@ -136,6 +138,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             holders: (0..MAX_MEMBERS).map(|_| Holder::new()).collect(),
             connected: MemberSet::EMPTY,
             demoted: MemberSet::EMPTY,
+            is_behind: false,
             latency: LatencyModel::new(),
             outbox: VecDeque::new(),
             deadline: None,

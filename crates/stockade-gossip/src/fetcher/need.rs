@@ -89,7 +89,11 @@ impl Need {
 
     /// Returns whether a further request would repeat a large one to a holder that may well deliver.
     pub fn is_duplicate_optional(&self) -> bool {
-        !self.awaited.is_empty() && self.failure_count == 0 && self.spec.expected_bytes > MAX_SMALL_BYTES
+        !self.awaited.is_empty() && self.failure_count <= 1 && !self.is_small()
+    }
+
+    pub fn is_small(&self) -> bool {
+        self.spec.expected_bytes <= MAX_SMALL_BYTES
     }
 
     pub fn record_overdue(&mut self, peer: ReplicaId) {

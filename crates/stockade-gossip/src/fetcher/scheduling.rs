@@ -1,6 +1,6 @@
 //! One scheduling pass: it runs the timers, then assigns holders to the needs that lack a request.
 //!
-//! Invariant: a holder that is not proven is asked only if no proven one can be, or as a *probe*: an additional
+//! Invariant: a holder that is not proven is asked only if every proven one is busy, or as a *probe*: an additional
 //! request on which the need does not wait. Background requests also go to untested holders, one at a time.
 //! Cost: O(requests + needs), plus O(members) for each need that lacks a request.
 
@@ -17,8 +17,8 @@ use super::{
 
 /// A need without an available holder is examined again after this time, in which a request token accrues.
 const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
-/// While more bytes than this are awaited, a need starts with one request. A replica that lacks that much is behind,
-/// and duplicate responses would keep it there.
+/// A replica that lacks more bytes than this is behind, and duplicate responses would keep it there. A large need then
+/// has one request at a time, whose hedge allows for a retransmission.
 const MAX_BYTES_WITH_DUPLICATES: u64 = 300_000;
 
 impl<K: Ord + Clone> Fetcher<K> {
@@ -28,6 +28,9 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.latency.set_round_trips(round_trips.collect());
 
         let mut needs = std::mem::take(&mut self.needs);
+        let urgent_needs = needs.values().filter(|need| need.spec.urgency != Urgency::Background);
+        self.is_behind =
+            urgent_needs.map(|need| need.spec.expected_bytes).sum::<u64>() > MAX_BYTES_WITH_DUPLICATES;
         let is_congested = self.is_congested();
         let is_deferred =
             |need: &Need| is_congested && (need.spec.urgency == Urgency::Early || !need.asked.is_empty());
@@ -106,7 +109,7 @@ impl<K: Ord + Clone> Fetcher<K> {
     ) -> Option<Instant> {
         let mut is_served_by_proven_holder = false;
         while need.lacks_request() && self.has_budget(&need.spec, *active_bytes) {
-            if need.is_duplicate_optional() && *active_bytes > MAX_BYTES_WITH_DUPLICATES {
+            if need.is_duplicate_optional() && self.is_behind {
                 break;
             }
             let unasked = ((need.spec.holders | need.spec.fallback) & self.connected) - need.asked;
@@ -159,9 +162,13 @@ impl<K: Ord + Clone> Fetcher<K> {
         for peer in candidates.iter() {
             let tier = match self.get_tier(now, peer) {
                 Tier::Untested if urgency == Urgency::Background => Tier::Proven,
+                // Every replica has the same few proven holders at first, and would overload them.
+                Tier::Proven if urgency != Urgency::Background && self.holders[peer.to_index()].is_busy() => {
+                    Tier::Busy
+                }
                 tier => tier,
             };
-            let is_trusted = tier <= Tier::Untested;
+            let is_trusted = tier <= Tier::Busy;
             has_trusted_candidate |= is_trusted && holders.contains(peer);
             // One request goes to an advertiser even if all of them have failed before, since nobody else may
             // have the artifact. The others go to fallbacks, since all of those advertisers may be lying.
@@ -205,6 +212,9 @@ impl<K: Ord + Clone> Fetcher<K> {
         let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
         let holder = &mut self.holders[peer.to_index()];
         let id = holder.allocate_request_id(now);
+        let may_retransmit = self.is_behind && urgency != Urgency::Background && !need.is_small();
+        let retransmission_delay =
+            if may_retransmit { self.latency.cap_round_trip(holder.round_trip) } else { Duration::ZERO };
         holder.requests.push(Request {
             id,
             key: key.clone(),
@@ -213,8 +223,12 @@ impl<K: Ord + Clone> Fetcher<K> {
             is_bulk: is_bulk(&need.spec),
             was_advertised: holders.contains(peer),
             sent_at: now,
-            overdue_at: now + self.latency.get_hedge_delay(holder.round_trip, &need.spec),
-            stalled_at: now + self.latency.get_stall_delay(holder.round_trip, &need.spec),
+            overdue_at: now
+                + retransmission_delay
+                + self.latency.get_hedge_delay(holder.round_trip, &need.spec),
+            stalled_at: now
+                + retransmission_delay
+                + self.latency.get_stall_delay(holder.round_trip, &need.spec),
             is_overdue: false,
             is_answered: false,
         });

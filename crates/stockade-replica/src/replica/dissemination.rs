@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_types::{Batch, Channel, Instant, LaneId, LogRecord, Proof, Reason, ReplicaId};
 
-use super::{Replica, ingress::Verdict};
+use super::{Replica, ingress::Verdict, lane_watch::MAX_RELAYED_LANE_BYTES};
 use crate::{
     Output,
     wire::{Frame, MAX_LANE_CREDITS},
@@ -127,6 +127,7 @@ impl Replica {
                             batch.header.sequence <= published_sequence
                         } else {
                             !self.lane_watch.forgers.contains(owner)
+                                && lane.get_chain_bytes() <= MAX_RELAYED_LANE_BYTES
                                 && peer.repair_budget.get_available(now) > RESERVED_REPAIR_BYTES
                                 && peer
                                     .repair_budget

@@ -10,17 +10,24 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_consensus::{Lane, compute_fair_share, select_largest};
 use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters, ReplicaId};
 
-use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
+use super::{Backoff, LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
 use crate::{peer::Peer, replica::Replica};
 
 /// What a member that the owner skipped can be expected to fetch.
 const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
+/// More lanes than this share that rate.
+const CONCURRENT_LANE_FETCHES: u64 = 4;
 /// The further wait for voters without which no quorum is timely. Each stalling holder costs them one.
 const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
 /// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
 const MIN_OPTIMISTIC_WINDOW_BYTES: u64 = 64 << 10;
 const MIN_HEAVY_LANE_BYTES: u64 = 4 * MIN_OPTIMISTIC_WINDOW_BYTES;
 const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
+const MIN_STALLED_BYTES: u64 = 2 * MIN_OPTIMISTIC_WINDOW_BYTES;
+const STALL_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(1), factor: 4, maximum: Duration::from_secs(16) };
+/// Bounds what the backlog of a stalled or reported lane adds to the wait for each of its tips.
+const MAX_BACKLOG_ROUND_TRIPS: u32 = 7;
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
@@ -43,7 +50,7 @@ impl LaneWatch {
             || self.forgers.contains(owner)
             || self.members[owner.to_index()].has_needed_victim
             || now < self.members[owner.to_index()].bursting_until
-            || now < self.members[owner.to_index()].heavy_until
+            || self.members[owner.to_index()].is_heavy(now)
             || now < self.members[owner.to_index()].certified_path.until
     }
 
@@ -173,7 +180,8 @@ impl Replica {
         for (owner, _) in
             owners.iter().zip(demands).filter(|&(_, demand)| demand > share_bytes.max(MIN_HEAVY_LANE_BYTES))
         {
-            self.lane_watch.members[owner.to_index()].heavy_until = self.now.instant + HEAVY_LANE_DURATION;
+            let heavy_until = &mut self.lane_watch.members[owner.to_index()].heavy_until;
+            *heavy_until = (self.now.instant + HEAVY_LANE_DURATION).max(*heavy_until);
         }
     }
 
@@ -182,6 +190,7 @@ impl Replica {
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
             let stall_timeout = 2 * (self.timing.round_trip + self.get_block_interval() + self.timing.noise);
+            let exempt_bytes = self.get_exempt_bytes();
             for owner in self.membership.members.iter() {
                 let lane = LaneId::main_of(owner);
                 let (offset, head_offset) =
@@ -194,6 +203,9 @@ impl Replica {
                     member.awaited_offset = (head_offset, self.now.instant);
                 } else if self.now.instant - since > stall_timeout {
                     member.stalled_offset = head_offset;
+                    if head_offset.saturating_sub(offset) > MIN_STALLED_BYTES + exempt_bytes {
+                        member.stall_penalty.prolong_penalty(self.now.instant, &STALL_BACKOFF);
+                    }
                 }
                 // The head falls if a block orders another fork.
                 member.stalled_offset = member.stalled_offset.min(head_offset);
@@ -220,6 +232,13 @@ impl Replica {
 
     /// Returns the time that `size_bytes` of a main lane add to a fetch.
     pub(super) fn get_fetch_duration(&self, size_bytes: u64) -> Duration {
+        let lanes = self.membership.members.iter().flat_map(LaneId::both_of);
+        let get_competing_bytes = |lane: LaneId| {
+            let proposed_offset = self.pipeline.end.lane_tips[lane.to_index()].offset;
+            self.get_lane(lane).get_head().offset.saturating_sub(proposed_offset).min(size_bytes)
+        };
+        let size_bytes =
+            size_bytes.max(lanes.map(get_competing_bytes).sum::<u64>() / CONCURRENT_LANE_FETCHES);
         self.timing.round_trip.mul_f64(size_bytes as f64 / FETCHED_BYTES_PER_ROUND_TRIP as f64)
     }
 
@@ -236,8 +255,7 @@ impl Replica {
         let until = if tip.lane.is_bulk() {
             // A member that the owner skipped fetches the message in several round trips.
             let unordered_bytes = self.get_lane(tip.lane).get_chain_bytes();
-            now + (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * round_trip
-                + Duration::from_millis(100)
+            now + 2 * round_trip + self.get_fetch_duration(unordered_bytes) + Duration::from_millis(100)
         } else {
             let half_trip_count =
                 if self.lane_watch.is_certified_lane(now, tip.lane) { 4 + COALESCING_HALF_TRIPS } else { 1 };
@@ -246,7 +264,15 @@ impl Replica {
             let (start_offset, previous_until) =
                 waits.back().map_or((0, now), |last| (last.tip.offset, last.until));
             let added_bytes = tip.offset.saturating_sub(start_offset.max(exempt_offset));
-            (now + half_trip_count * round_trip / 2).max(previous_until)
+            // Colluders cannot cause either penalty, so they cannot prolong the wait for a correct lane.
+            let member = &self.lane_watch.members[tip.lane.get_owner().to_index()];
+            let backlog_delay = if now < member.stall_penalty.until.max(member.certified_path.until) {
+                let backlog_bytes = self.get_lane(tip.lane).get_head().offset.saturating_sub(exempt_offset);
+                self.get_fetch_duration(backlog_bytes).min(MAX_BACKLOG_ROUND_TRIPS * round_trip)
+            } else {
+                Duration::ZERO
+            };
+            (now + half_trip_count * round_trip / 2 + backlog_delay).max(previous_until)
                 + self.get_fetch_duration(added_bytes)
         };
         waits.push_back(QuorumWait { tip, since: now, until });

@@ -88,7 +88,7 @@ impl Replica {
             };
             let is_skipping = !lane_id.is_bulk()
                 && (self.lane_watch.late_lanes.contains(lane_id.get_owner())
-                    || now < self.lane_watch.members[lane_id.get_owner().to_index()].heavy_until)
+                    || self.lane_watch.members[lane_id.get_owner().to_index()].is_heavy(now))
                 && self.lane_watch.is_certified_lane(now, lane_id);
             // The leader counts itself toward the quorum.
             let quorum_sequence = is_skipping.then(|| select_sequence(thresholds.quorum - 1)).flatten();
@@ -111,7 +111,9 @@ impl Replica {
             });
             if has_quorum && target.urgency == Urgency::Early {
                 let coalescing_delay = COALESCING_HALF_TRIPS * self.timing.round_trip / 2;
-                let delay = if is_leader { Duration::ZERO } else { coalescing_delay };
+                // The batch that a later one has overtaken is lost, and the later ones are stored only up to a limit.
+                let has_gap = self.lanes[lane_id.to_index()].has_gap();
+                let delay = if is_leader || has_gap { Duration::ZERO } else { coalescing_delay };
                 (target.due_at, target.urgency) = (target.due_at.min(due_at + delay), Urgency::Blocking);
                 target.sequence = sequence;
             } else if is_skipping && now < target.due_at {

@@ -34,6 +34,8 @@ const MAX_COUNTED_DELAY: Duration = Duration::from_millis(36);
 /// The first stay on the certified path, short enough for recovery after a partition. It grows eightfold.
 const CERTIFIED_PATH_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(20), factor: 8, maximum: Duration::from_secs(1_280) };
+/// A lane with more unordered bytes exceeds a relay's quota, and its batches would delay that member's responses.
+pub(super) const MAX_RELAYED_LANE_BYTES: u64 = 256 << 10;
 /// Penalties start anew for a member that was not heard for this long.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -61,6 +63,14 @@ impl Penalty {
             };
             self.until = now + self.duration;
         }
+    }
+
+    /// Imposes the penalty, or adds its initial duration while it lasts.
+    fn prolong_penalty(&mut self, now: Instant, backoff: &Backoff) {
+        if now < self.until {
+            self.until = (self.until + backoff.initial).min(now + backoff.maximum);
+        }
+        self.impose_penalty(now, backoff);
     }
 }
 
@@ -105,6 +115,14 @@ struct MemberWatch {
     bursting_until: Instant,
     /// Until when the main lane counts as above its fair share of the group's optimistic bytes.
     heavy_until: Instant,
+    /// For a main lane whose backlog reached a quorum too slowly.
+    stall_penalty: Penalty,
+}
+
+impl MemberWatch {
+    fn is_heavy(&self, now: Instant) -> bool {
+        now < self.heavy_until.max(self.stall_penalty.until)
+    }
 }
 
 /// A lane with tips that no block in the pipeline names.
@@ -275,7 +293,11 @@ impl Replica {
                 watch.late_lanes.insert(owner);
             }
             // A lane on the certified path leaves time for fetches, which need fewer packets and no signature checks.
-            if now < member.relay.until && !watch.is_certified_lane(now, LaneId::main_of(owner)) {
+            let lane = LaneId::main_of(owner);
+            if now < member.relay.until
+                && !watch.is_certified_lane(now, lane)
+                && self.lanes[lane.to_index()].get_stored_bytes() <= MAX_RELAYED_LANE_BYTES
+            {
                 watch.relayed_members.insert(owner);
             }
         }

@@ -32,6 +32,7 @@ impl Replica {
             waits: Default::default(),
             certified_sequence: 0,
         };
+        let capacity_allowance = self.get_capacity_allowance();
         let mut state = self.lane_watch.unproposed.remove(&lane_id).unwrap_or(initial);
         if state.proposed.0 != proposed_sequence || state.proposed.1 < self.suspicion.view_started_at {
             (state.proposed, state.waiting_since, state.may_wait) = ((proposed_sequence, now), now, false);
@@ -67,9 +68,7 @@ impl Replica {
         };
         // The leader may hold another fork of a convicted lane, and cannot fetch a batch with an invalid signature.
         let is_excused = (self.lane_watch.forgers | self.complaints.convicted).contains(owner);
-        if state.certified_sequence < first_tip.sequence
-            || now - state.waiting_since < self.get_capacity_allowance()
-        {
+        if state.certified_sequence < first_tip.sequence || now - state.waiting_since < capacity_allowance {
             // The timeout counts from when a quorum held the tip and the group had capacity for it.
             state.proposed.1 =
                 state.proposed.1.max(Instant(now.0.saturating_sub((timeout * 2 / 5).as_micros() as u64)));
