@@ -57,6 +57,8 @@ pub(crate) struct Dispatcher {
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
     newest_saved_sent_at: Instant,
+    /// When receipts last resumed after all pending ones were overdue.
+    resumed_at: Instant,
     hedge_budget: HedgeBudget,
 }
 
@@ -108,6 +110,7 @@ impl Dispatcher {
             failures: BTreeMap::new(),
             has_reached_group: false,
             newest_saved_sent_at: now,
+            resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
         }
     }
@@ -194,10 +197,16 @@ impl Dispatcher {
         let final_refusers =
             pending.get_refusers(&[ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge]);
         let all_refusers = pending.refusals.iter().map(|&(replica, _)| replica).collect();
-        let candidates = match pending.last_attempt.filter(|_| !pending.outstanding.is_empty()) {
-            Some((_, sent_at)) => self.candidates.prefer_members(self.selector.get_serving_members(sent_at)),
-            None => self.candidates,
-        };
+        let mut candidates = self.candidates;
+        if let Some(entry) = options.entry.filter(|&entry| !candidates.is_trusted(entry)) {
+            // A third of the members that this client has never used may be hostile.
+            let recent_start = self.now.checked_sub(3 * self.selector.get_hedge_delay(entry));
+            let recent_start = recent_start.unwrap_or(self.started_at).max(self.started_at);
+            candidates = candidates.prefer_members(self.selector.get_serving_members(recent_start));
+        }
+        if let Some((_, sent_at)) = pending.last_attempt.filter(|_| !pending.outstanding.is_empty()) {
+            candidates = candidates.prefer_members(self.selector.get_serving_members(sent_at));
+        }
         let replica = [all_refusers, final_refusers]
             .into_iter()
             .find_map(|excluded| candidates.choose_entry(options.entry, pending.outstanding | excluded))?;
@@ -268,6 +277,11 @@ impl Dispatcher {
             pending.last_attempt.filter(|&(last, _)| pending.outstanding.contains(last))
         {
             let hedge_delay = self.selector.get_hedge_delay(replica);
+            // After a stall of the group, the first replica to answer seems to overtake all others.
+            let grace = (self.resumed_at + hedge_delay / 3).saturating_duration_since(self.now);
+            if !grace.is_zero() && sent_at < self.resumed_at {
+                return self.wait_for_timer(pending, grace);
+            }
             // The margin covers messages that merely caught an earlier block.
             let is_overtaken = self.newest_saved_sent_at > sent_at + hedge_delay / 8;
             let is_small = pending.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
@@ -300,12 +314,20 @@ impl Dispatcher {
         match event {
             LinkEvent::Opened => self.has_reached_group = true,
             LinkEvent::Saved { replica, messages, latency, newest_sent_at } => {
+                let hedge_delay = self.selector.get_hedge_delay(replica);
                 self.windows[replica.to_index()].release_attempts(messages.len());
                 self.windows[replica.to_index()].record_receipts(messages.len());
                 self.hedge_budget.refill_balance(self.now, messages.len());
                 self.selector.record_receipts(self.now, replica, newest_sent_at);
                 if let Some(latency) = latency {
                     self.selector.record_latency(self.now, replica, latency);
+                }
+                if newest_sent_at > Some(self.newest_saved_sent_at)
+                    && self.now - self.newest_saved_sent_at > hedge_delay
+                    && self.pending.get_count() >= SPARSE_PENDING_COUNT
+                    && self.now - self.resumed_at > 2 * hedge_delay
+                {
+                    self.resumed_at = self.now;
                 }
                 self.newest_saved_sent_at =
                     self.newest_saved_sent_at.max(newest_sent_at.unwrap_or(self.started_at));

@@ -250,6 +250,10 @@ pub(crate) struct Candidates {
 }
 
 impl Candidates {
+    pub fn is_trusted(&self, replica: ReplicaId) -> bool {
+        self.trusted.contains(replica)
+    }
+
     /// Prefers the trusted members among `serving`, so that colluders that stall together do not get the hedge.
     pub fn prefer_members(self, serving: MemberSet) -> Self {
         let tiers = [self.adequate & serving, self.trusted & serving];

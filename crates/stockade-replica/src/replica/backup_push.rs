@@ -17,7 +17,9 @@ use std::{
 };
 
 use stockade_gossip::TokenBucket;
-use stockade_types::{Batch, Channel, Instant, LaneId, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{
+    BATCH_CHARGE_BYTES, Batch, Channel, Instant, LaneId, MAX_MEMBERS, MemberSet, ReplicaId,
+};
 
 use super::Replica;
 use crate::wire::Frame;
@@ -188,13 +190,18 @@ impl Replica {
             trigger: (0, now),
         });
         let known_sequence = pair.sent_sequence.max(peer.get_advertised_sequence(&lane.get_final_tip()));
+        // The rest of a burst takes the certified path, and must not spend the budget of the other receivers.
+        let proposable_sequence = (self.lane_watch.get_proposable_sequence(now, lane_id))
+            .max(self.pipeline.end.lane_tips[lane_id.to_index()].sequence);
         let (shared_budget, mut last_sequence) = (&mut self.backup_push.shared_budget, None);
         let batches = lane.get_chain_after(known_sequence).take_while(|batch| {
-            let shared_bytes =
-                if batch.charge_bytes > MAX_SMALL_BATCH_BYTES { batch.charge_bytes } else { 0 };
+            // The charge of a record is mostly for its verification, which a push does not repeat.
+            let size_bytes = batch.charge_bytes.min(batch.encoding.len() as u64 + BATCH_CHARGE_BYTES);
+            let shared_bytes = if size_bytes > MAX_SMALL_BATCH_BYTES { size_bytes } else { 0 };
             is_requested
+                && batch.header.sequence <= proposable_sequence
                 && shared_budget.get_available(now) >= shared_bytes
-                && pair.budget.try_consume(now, batch.charge_bytes)
+                && pair.budget.try_consume(now, size_bytes)
                 && shared_budget.try_consume(now, shared_bytes)
         });
         for batch in batches {

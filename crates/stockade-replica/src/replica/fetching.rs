@@ -119,8 +119,9 @@ impl Replica {
         self.fetcher.set_needs(self.now.instant, needs);
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
             tracing::debug!(%peer, ?artifact, "requested an artifact");
-            if let Artifact::Batches { lane, .. } = artifact {
+            if let Artifact::Batches { lane, last, .. } = artifact {
                 self.record_batch_request(lane);
+                self.record_early_holders(lane, last);
             }
             if !self.send_control(peer, Control::Request { request_id, artifact }) {
                 self.fetcher.record_outcome(self.now.instant, peer, request_id, Outcome::Missing);

@@ -90,7 +90,7 @@ impl Replica {
     /// Returns the bytes of a main lane that never count as a burst: half of what its window exceeds the default.
     ///
     /// Such a group is set up for heavy lanes, whose waits would end in blocks so large that every member falls behind.
-    fn get_exempt_bytes(&self) -> u64 {
+    pub(in crate::replica) fn get_exempt_bytes(&self) -> u64 {
         let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
         window_bytes.saturating_sub(Parameters::default().lane_window_bytes) / 2
     }

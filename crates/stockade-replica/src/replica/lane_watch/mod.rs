@@ -36,6 +36,8 @@ const CERTIFIED_PATH_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(20), factor: 8, maximum: Duration::from_secs(1_280) };
 /// A lane with more unordered bytes exceeds a relay's quota, and its batches would delay that member's responses.
 pub(super) const MAX_RELAYED_LANE_BYTES: u64 = 256 << 10;
+/// The burst of backup pushes for one lane and receiver.
+const MAX_REPAIRED_ENTRY_BYTES: u64 = 128_000;
 /// Penalties start anew for a member that was not heard for this long.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -92,6 +94,8 @@ struct MemberWatch {
     relay: Penalty,
     relays: MemberSet,
     relays_chosen_at: Instant,
+    /// The highest requested sequence of the main lane, and the members that advertised it before the request.
+    early_holders: (u64, MemberSet),
     /// The sequence whose absence started the relays, and `relay` before that.
     relay_trigger: Option<(u64, Penalty)>,
     /// The highest sequence of the main lane that was stored from a response, whose signatures a holder may have altered.
@@ -241,6 +245,19 @@ impl LaneWatch {
         }
         if is_repeated && delay > 2 * short_delay {
             member.obstructing_until = now + LATE_REPORT_DURATION;
+        }
+    }
+
+    /// Notes that the batches of `entry` arrived `delay` after its proposal. Adverts replace them in a vote, but the
+    /// receipts wait, and repairs cannot sustain entries this large.
+    pub fn record_entry_delay(&mut self, now: Instant, entry: &Entry, delay: Duration, timing: &Timing) {
+        if !entry.tip.lane.is_bulk()
+            && entry.tip.offset - entry.previous.offset > MAX_REPAIRED_ENTRY_BYTES
+            && delay > timing.round_trip / 2 + Duration::from_millis(20) + 2 * timing.noise
+        {
+            let member = &mut self.members[entry.tip.lane.get_owner().to_index()];
+            (member.late_until, member.obstructing_until) =
+                (now + LATE_REPORT_DURATION, now + LATE_REPORT_DURATION);
         }
     }
 

@@ -39,6 +39,14 @@ impl LaneWatch {
 }
 
 impl Replica {
+    /// Called for each request. By the time of its response, the adverts of other skipped members may have arrived too.
+    pub(in crate::replica) fn record_early_holders(&mut self, lane: LaneId, sequence: u64) {
+        let index = lane.get_owner().to_index();
+        if !lane.is_bulk() && sequence > self.lane_watch.members[index].early_holders.0 {
+            self.lane_watch.members[index].early_holders = (sequence, self.get_lane_holders(lane, sequence));
+        }
+    }
+
     /// Called after a response with batches of `lane`. If one was new, the standing requests have failed.
     pub(in crate::replica) fn handle_fetched_lane(&mut self, lane: LaneId, is_any_new: bool) {
         if is_any_new {
@@ -93,6 +101,9 @@ impl Replica {
                 .filter(|&peer| self.lane_watch.get_relayed_lanes(peer).count() < MAX_LANES_PER_RELAY)
                 .collect::<MemberSet>()
         });
+        let earliest = others & member.early_holders.1;
+        let is_known = member.early_holders.0 >= head.sequence && !earliest.is_empty();
+        let early = if is_known { earliest } else { early };
         // Early adverts may be lies, so one relay is the best-ranked of all holders.
         let first =
             self.fetcher.choose_holders(now, early, RELAY_COUNT - usize::from(have_stalled && is_relayed));
