@@ -26,7 +26,9 @@ const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
 /// Added to each response time, so that differences of a few milliseconds do not concentrate the load.
 const COST_OFFSET: Duration = Duration::from_millis(20);
 /// With 1% loss, a fifth of the responses behind this many bytes wait for a retransmission.
-const MAX_IDLE_BYTES: u64 = 32_000;
+const MIN_BUSY_BYTES: u64 = 32_000;
+/// A holder may refuse more than this at once.
+const MIN_OVERLOADED_BYTES: u64 = 200_000;
 /// Timed-out requests whose ids are remembered. A response to an older one is always `Late`.
 const MAX_EXPIRED_REQUESTS: usize = 64;
 
@@ -36,10 +38,11 @@ pub(super) enum Tier {
     /// It has delivered since its last failure.
     Proven,
     Untested,
-    /// It is proven, but has large responses to send first.
+    /// It has large responses to send first.
     Busy,
     /// Its backoff has ended, and it has not delivered since.
     Probation,
+    Overloaded,
     /// It is in backoff or has an overdue request.
     Failing,
     Demoted,
@@ -160,9 +163,14 @@ impl<K: Clone> Holder<K> {
         }
     }
 
-    /// Returns whether a further response would queue behind the requested ones, or wait for their retransmissions.
-    pub fn is_busy(&self) -> bool {
-        self.requests.iter().map(|request| request.expected_bytes).sum::<u64>() > MAX_IDLE_BYTES
+    /// Returns the best tier that the requested responses allow. A further one waits for them and their retransmissions.
+    pub fn get_load_tier(&self) -> Tier {
+        let urgent_requests = self.requests.iter().filter(|request| request.urgency != Urgency::Background);
+        match urgent_requests.map(|request| request.expected_bytes).sum::<u64>() {
+            ..MIN_BUSY_BYTES => Tier::Proven,
+            MIN_BUSY_BYTES..MIN_OVERLOADED_BYTES => Tier::Busy,
+            _ => Tier::Overloaded,
+        }
     }
 
     pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {

@@ -109,7 +109,7 @@ impl<K: Ord + Clone> Fetcher<K> {
     ) -> Option<Instant> {
         let mut is_served_by_proven_holder = false;
         while need.lacks_request() && self.has_budget(&need.spec, *active_bytes) {
-            if need.is_duplicate_optional() && self.is_behind {
+            if need.is_duplicate_optional() && (self.is_behind || *active_bytes > MAX_BYTES_WITH_DUPLICATES) {
                 break;
             }
             let unasked = ((need.spec.holders | need.spec.fallback) & self.connected) - need.asked;
@@ -162,11 +162,9 @@ impl<K: Ord + Clone> Fetcher<K> {
         for peer in candidates.iter() {
             let tier = match self.get_tier(now, peer) {
                 Tier::Untested if urgency == Urgency::Background => Tier::Proven,
+                tier if urgency == Urgency::Background => tier,
                 // Every replica has the same few proven holders at first, and would overload them.
-                Tier::Proven if urgency != Urgency::Background && self.holders[peer.to_index()].is_busy() => {
-                    Tier::Busy
-                }
-                tier => tier,
+                tier => tier.max(self.holders[peer.to_index()].get_load_tier()),
             };
             let is_trusted = tier <= Tier::Busy;
             has_trusted_candidate |= is_trusted && holders.contains(peer);

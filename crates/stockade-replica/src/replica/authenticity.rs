@@ -76,8 +76,10 @@ impl Replica {
         lane.get_chain_after(0).next_back().filter(|head| !head.is_message_boundary())?;
         let advertised = (self.get_other_members().iter())
             .map(|member| self.get_peer(member).get_advertised_sequence(&lane.get_final_tip()));
-        select_largest(advertised, self.membership.thresholds.one_honest).filter(|&sequence| {
+        // A member that is merely ahead must not count, or the colluders could have every fragment fetched again.
+        let contradicted = advertised.filter(|&sequence| {
             lane.get_chain_batch(sequence).is_some_and(|batch| !batch.is_message_boundary())
-        })
+        });
+        select_largest(contradicted, self.membership.thresholds.one_honest)
     }
 }
