@@ -16,7 +16,7 @@ const SIGNATURE_CHECK_BURST: u64 = 400;
 const DISCARDED_BYTES_PER_S: u64 = 1_000_000;
 const DISCARDED_BURST_BYTES: u64 = 4_000_000;
 /// Bytes of responses with unordered or recent batches, and of lanes that are relayed under a standing request.
-const REPAIR_BYTES_PER_S: u64 = 1_000_000;
+pub(crate) const REPAIR_BYTES_PER_S: u64 = 1_000_000;
 const REPAIR_BURST_BYTES: u64 = 4_000_000;
 /// The part of that burst that does not depend on the other members' requests.
 const ASSURED_RESPONSE_BURST_BYTES: u64 = 200_000;
@@ -33,6 +33,11 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(2);
 const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
 /// A link whose round trip exceeds its base by more than this has a standing queue.
 const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
+
+/// A link counts as lossy for this long after a lost frame.
+const LOSSY_DURATION: Duration = Duration::from_secs(10);
+/// That time passes more slowly with fewer frames than this, or a burst would start without parity on an idle link.
+const LOADED_FRAMES_PER_S: u64 = 50;
 
 /// The peer's standing request for one lane.
 #[derive(Debug, Default)]
@@ -64,7 +69,9 @@ pub(crate) struct Link {
     pub status_sent_at: Instant,
     /// When the last report, view start or query was sent.
     pub repeated_at: Option<Instant>,
-    pub missing_frame_count: u64,
+    missing_frame_count: u64,
+    /// `status_serial` at the last check for loss.
+    watched_serial: u64,
 }
 
 impl Link {
@@ -81,6 +88,7 @@ impl Link {
             status_sent_at: now,
             repeated_at: None,
             missing_frame_count: 0,
+            watched_serial: 0,
         }
     }
 }
@@ -163,6 +171,22 @@ impl Peer {
 
     pub fn is_responsive(&self, now: Instant) -> bool {
         self.is_heard_within(now, RESPONSIVE_TIMEOUT)
+    }
+
+    /// Returns whether the link lost a frame in the `interval` since the last call.
+    pub fn detect_loss(&mut self, now: Instant, interval: Duration) -> bool {
+        let Some(link) = &mut self.link else { return false };
+        let missing_count = link.credit.get_missing_count();
+        let frame_count =
+            link.status_serial - std::mem::replace(&mut link.watched_serial, link.status_serial);
+        let has_lost_frame = missing_count > link.missing_frame_count;
+        if has_lost_frame {
+            (link.missing_frame_count, self.lossy_until) = (missing_count, now + LOSSY_DURATION);
+        } else if now < self.lossy_until {
+            let measured = Duration::from_millis(frame_count.saturating_mul(1_000) / LOADED_FRAMES_PER_S);
+            self.lossy_until = self.lossy_until + interval.saturating_sub(measured);
+        }
+        has_lost_frame
     }
 
     pub fn is_lossy(&self, now: Instant) -> bool {

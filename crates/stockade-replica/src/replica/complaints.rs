@@ -12,8 +12,6 @@ use super::Replica;
 use crate::{Output, wire::Control};
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(1);
-/// A link counts as lossy for this long after a lost frame.
-const LOSSY_DURATION: Duration = Duration::from_secs(10);
 /// A responsive voter whose commit votes are absent for this many blocks is reported.
 const MAX_VOTE_LAG_BLOCKS: u64 = 400;
 /// A responsive member is reported once its stalled requests exceed its delivered ones by this number.
@@ -212,13 +210,7 @@ impl Replica {
                 }
             }
             let peer = &mut self.peers[member.to_index()];
-            if let Some(link) =
-                peer.link.as_mut().filter(|link| link.credit.get_missing_count() > link.missing_frame_count)
-            {
-                link.missing_frame_count = link.credit.get_missing_count();
-                peer.lossy_until = now + LOSSY_DURATION;
-                lossy_count += 1;
-            }
+            lossy_count += usize::from(peer.detect_loss(now, WATCH_INTERVAL));
             let (excused_height, stall_baseline) = &mut self.complaints.baselines[member.to_index()];
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
             if !self.is_ready || !peer.is_responsive(now) || !peer.position.is_voter {

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_types::{Batch, Channel, Instant, LaneId, LogRecord, Proof, Reason, ReplicaId};
 
-use super::{Replica, ingress::Verdict, lane_watch::MAX_RELAYED_LANE_BYTES};
+use super::{Replica, ingress::Verdict};
 use crate::{
     Output,
     wire::{Frame, MAX_LANE_CREDITS},
@@ -87,6 +87,7 @@ impl Replica {
         self.push_due_at = Instant(u64::MAX);
         let (leader_round_trip, interval) = (self.get_leader_round_trip(), self.get_block_interval());
         let (is_parity_affordable, is_prompt) = (self.is_parity_affordable(), self.are_adverts_prompt());
+        let max_relayed_bytes = self.get_max_relayed_bytes();
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
@@ -127,7 +128,7 @@ impl Replica {
                             batch.header.sequence <= published_sequence
                         } else {
                             !self.lane_watch.forgers.contains(owner)
-                                && lane.get_chain_bytes() <= MAX_RELAYED_LANE_BYTES
+                                && lane.get_chain_bytes() <= max_relayed_bytes
                                 && peer.repair_budget.get_available(now) > RESERVED_REPAIR_BYTES
                                 && peer
                                     .repair_budget

@@ -188,7 +188,7 @@ impl Replica {
         let route = self.choose_route();
         let kept_count =
             self.pipeline.follow_route(self.now.instant, route, &mut self.ledger, &self.membership);
-        let (parameters, exempt_bytes) = (&self.membership.epoch.parameters, self.get_exempt_bytes());
+        let parameters = &self.membership.epoch.parameters;
         for (index, block) in self.pipeline.blocks.iter_mut().enumerate() {
             if index >= kept_count {
                 self.outputs.push_back(Output::Append(LogRecord::Proposal(block.proposal.clone())));
@@ -201,11 +201,7 @@ impl Replica {
                     parameters.get_window_bytes(lane),
                 );
                 if entry.batches.is_ok() {
-                    let now = self.now.instant;
-                    self.lane_watch.end_blocking(now, entry, &self.timing);
-                    if entry.tip.offset - entry.previous.offset > exempt_bytes {
-                        self.lane_watch.record_entry_delay(now, entry, now - block.added_at, &self.timing);
-                    }
+                    self.lane_watch.end_blocking(self.now.instant, entry, &self.timing);
                 }
             }
         }

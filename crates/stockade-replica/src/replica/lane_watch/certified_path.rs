@@ -10,24 +10,20 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_consensus::{Lane, compute_fair_share, select_largest};
 use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters, ReplicaId};
 
-use super::{Backoff, LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
+use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
 use crate::{peer::Peer, replica::Replica};
 
 /// What a member that the owner skipped can be expected to fetch.
 const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
-/// More lanes than this share that rate.
-const CONCURRENT_LANE_FETCHES: u64 = 4;
 /// The further wait for voters without which no quorum is timely. Each stalling holder costs them one.
 const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
 /// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
 const MIN_OPTIMISTIC_WINDOW_BYTES: u64 = 64 << 10;
 const MIN_HEAVY_LANE_BYTES: u64 = 4 * MIN_OPTIMISTIC_WINDOW_BYTES;
 const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
+/// A lane is also heavy if more than this many of its bytes reach a quorum late.
 const MIN_STALLED_BYTES: u64 = 2 * MIN_OPTIMISTIC_WINDOW_BYTES;
-const STALL_BACKOFF: Backoff =
-    Backoff { initial: Duration::from_secs(1), factor: 4, maximum: Duration::from_secs(16) };
-/// Bounds what the backlog of a stalled or reported lane adds to the wait for each of its tips.
-const MAX_BACKLOG_ROUND_TRIPS: u32 = 7;
+const STALLED_LANE_DURATION: Duration = Duration::from_secs(2);
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
@@ -40,6 +36,8 @@ pub(super) struct QuorumWait {
     tip: LaneTip,
     since: Instant,
     until: Instant,
+    /// Replaces `until` while a voter that the quorum needs lacks the tip, which colluders alone cannot cause.
+    needed_until: Instant,
 }
 
 impl LaneWatch {
@@ -50,7 +48,7 @@ impl LaneWatch {
             || self.forgers.contains(owner)
             || self.members[owner.to_index()].has_needed_victim
             || now < self.members[owner.to_index()].bursting_until
-            || self.members[owner.to_index()].is_heavy(now)
+            || now < self.members[owner.to_index()].heavy_until
             || now < self.members[owner.to_index()].certified_path.until
     }
 
@@ -90,7 +88,7 @@ impl Replica {
     /// Returns the bytes of a main lane that never count as a burst: half of what its window exceeds the default.
     ///
     /// Such a group is set up for heavy lanes, whose waits would end in blocks so large that every member falls behind.
-    pub(in crate::replica) fn get_exempt_bytes(&self) -> u64 {
+    fn get_exempt_bytes(&self) -> u64 {
         let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
         window_bytes.saturating_sub(Parameters::default().lane_window_bytes) / 2
     }
@@ -190,6 +188,9 @@ impl Replica {
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
             let stall_timeout = 2 * (self.timing.round_trip + self.get_block_interval() + self.timing.noise);
+            // While the whole group waits or recovers, a stall says nothing about a lane.
+            let is_group_timely =
+                self.get_paced_interval() == self.get_block_interval() && !self.is_recovering_from_outage();
             let exempt_bytes = self.get_exempt_bytes();
             for owner in self.membership.members.iter() {
                 let lane = LaneId::main_of(owner);
@@ -203,8 +204,10 @@ impl Replica {
                     member.awaited_offset = (head_offset, self.now.instant);
                 } else if self.now.instant - since > stall_timeout {
                     member.stalled_offset = head_offset;
-                    if head_offset.saturating_sub(offset) > MIN_STALLED_BYTES + exempt_bytes {
-                        member.stall_penalty.prolong_penalty(self.now.instant, &STALL_BACKOFF);
+                    if is_group_timely
+                        && head_offset.saturating_sub(offset) > MIN_STALLED_BYTES + exempt_bytes
+                    {
+                        member.heavy_until = self.now.instant + STALLED_LANE_DURATION;
                     }
                 }
                 // The head falls if a block orders another fork.
@@ -232,13 +235,6 @@ impl Replica {
 
     /// Returns the time that `size_bytes` of a main lane add to a fetch.
     pub(super) fn get_fetch_duration(&self, size_bytes: u64) -> Duration {
-        let lanes = self.membership.members.iter().flat_map(LaneId::both_of);
-        let get_competing_bytes = |lane: LaneId| {
-            let proposed_offset = self.pipeline.end.lane_tips[lane.to_index()].offset;
-            self.get_lane(lane).get_head().offset.saturating_sub(proposed_offset).min(size_bytes)
-        };
-        let size_bytes =
-            size_bytes.max(lanes.map(get_competing_bytes).sum::<u64>() / CONCURRENT_LANE_FETCHES);
         self.timing.round_trip.mul_f64(size_bytes as f64 / FETCHED_BYTES_PER_ROUND_TRIP as f64)
     }
 
@@ -252,10 +248,14 @@ impl Replica {
         {
             return;
         }
-        let until = if tip.lane.is_bulk() {
+        let (until, backlog_until) = if tip.lane.is_bulk() {
             // A member that the owner skipped fetches the message in several round trips.
             let unordered_bytes = self.get_lane(tip.lane).get_chain_bytes();
-            now + 2 * round_trip + self.get_fetch_duration(unordered_bytes) + Duration::from_millis(100)
+            let until = now
+                + (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * round_trip
+                + Duration::from_millis(100);
+            // Other messages compete for the same holders.
+            (until, until + 2 * self.get_fetch_duration(unordered_bytes))
         } else {
             let half_trip_count =
                 if self.lane_watch.is_certified_lane(now, tip.lane) { 4 + COALESCING_HALF_TRIPS } else { 1 };
@@ -264,21 +264,19 @@ impl Replica {
             let (start_offset, previous_until) =
                 waits.back().map_or((0, now), |last| (last.tip.offset, last.until));
             let added_bytes = tip.offset.saturating_sub(start_offset.max(exempt_offset));
-            // Colluders cannot cause either penalty, so they cannot prolong the wait for a correct lane.
-            let member = &self.lane_watch.members[tip.lane.get_owner().to_index()];
-            let backlog_delay = if now < member.stall_penalty.until.max(member.certified_path.until) {
-                let backlog_bytes = self.get_lane(tip.lane).get_head().offset.saturating_sub(exempt_offset);
-                self.get_fetch_duration(backlog_bytes).min(MAX_BACKLOG_ROUND_TRIPS * round_trip)
-            } else {
-                Duration::ZERO
-            };
-            (now + half_trip_count * round_trip / 2 + backlog_delay).max(previous_until)
-                + self.get_fetch_duration(added_bytes)
+            // A member fetches this tip together with the rest of the lane's backlog.
+            let backlog_bytes = self.get_lane(tip.lane).get_head().offset.saturating_sub(exempt_offset);
+            let earliest = now + half_trip_count * round_trip / 2;
+            (
+                earliest.max(previous_until) + self.get_fetch_duration(added_bytes),
+                earliest + self.get_fetch_duration(backlog_bytes),
+            )
         };
-        waits.push_back(QuorumWait { tip, since: now, until });
+        let needed_until = until.max(backlog_until) + NEEDED_VOTER_ROUND_TRIPS * round_trip;
+        waits.push_back(QuorumWait { tip, since: now, until, needed_until });
     }
 
-    /// A sequence is certified once every responsive member holds it, or a quorum has held it for a bounded wait.
+    /// A sequence is certified once every timely voter holds it, or a quorum has held it for a bounded wait.
     pub(super) fn update_certified_sequence(&mut self, lane_id: LaneId, state: &mut Unproposed) {
         let (now, lane) = (self.now.instant, self.get_lane(lane_id));
         let responsive = self.select_members(|peer| peer.is_responsive(now));
@@ -286,7 +284,11 @@ impl Replica {
             responsive.iter().map(|member| get_matched_sequence(self.get_peer(member), lane)).collect();
         let quorum_sequence =
             select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
-        let unanimous_sequence = matched.iter().copied().min().unwrap_or(0).min(quorum_sequence);
+        // A late voter is lagging or hostile, so a wait would not help it.
+        let awaited =
+            responsive.iter().zip(&matched).filter(|&(member, _)| !self.get_peer(member).is_late_voter);
+        let unanimous_sequence =
+            awaited.map(|(_, &sequence)| sequence).min().unwrap_or(0).min(quorum_sequence);
         state.certified_sequence = state.certified_sequence.max(unanimous_sequence);
         // Colluders may advertise without voting. Then the block would wait for the members that are still fetching.
         let timely_voters = self.get_timely_voters();
@@ -296,9 +298,8 @@ impl Replica {
             let missing_voters = timely_voters - holders.map(|(member, _)| member).collect::<MemberSet>();
             let is_needed_voter_fetching = !missing_voters.is_empty()
                 && (timely_voters - missing_voters).len() + 1 < self.membership.thresholds.quorum;
-            let round_trip_count = if is_needed_voter_fetching { NEEDED_VOTER_ROUND_TRIPS } else { 0 };
             wait.tip.sequence <= unanimous_sequence
-                || now >= wait.until + round_trip_count * self.timing.round_trip
+                || now >= if is_needed_voter_fetching { wait.needed_until } else { wait.until }
         };
         while let Some(wait) = state.waits.pop_front_if(has_ended) {
             state.certified_sequence = state.certified_sequence.max(wait.tip.sequence);

@@ -88,7 +88,7 @@ impl Replica {
             };
             let is_skipping = !lane_id.is_bulk()
                 && (self.lane_watch.late_lanes.contains(lane_id.get_owner())
-                    || self.lane_watch.members[lane_id.get_owner().to_index()].is_heavy(now))
+                    || now < self.lane_watch.members[lane_id.get_owner().to_index()].heavy_until)
                 && self.lane_watch.is_certified_lane(now, lane_id);
             // The leader counts itself toward the quorum.
             let quorum_sequence = is_skipping.then(|| select_sequence(thresholds.quorum - 1)).flatten();

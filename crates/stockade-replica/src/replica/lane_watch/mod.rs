@@ -34,10 +34,6 @@ const MAX_COUNTED_DELAY: Duration = Duration::from_millis(36);
 /// The first stay on the certified path, short enough for recovery after a partition. It grows eightfold.
 const CERTIFIED_PATH_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(20), factor: 8, maximum: Duration::from_secs(1_280) };
-/// A lane with more unordered bytes exceeds a relay's quota, and its batches would delay that member's responses.
-pub(super) const MAX_RELAYED_LANE_BYTES: u64 = 256 << 10;
-/// The burst of backup pushes for one lane and receiver.
-const MAX_REPAIRED_ENTRY_BYTES: u64 = 128_000;
 /// Penalties start anew for a member that was not heard for this long.
 const ABSENCE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -65,14 +61,6 @@ impl Penalty {
             };
             self.until = now + self.duration;
         }
-    }
-
-    /// Imposes the penalty, or adds its initial duration while it lasts.
-    fn prolong_penalty(&mut self, now: Instant, backoff: &Backoff) {
-        if now < self.until {
-            self.until = (self.until + backoff.initial).min(now + backoff.maximum);
-        }
-        self.impose_penalty(now, backoff);
     }
 }
 
@@ -117,16 +105,8 @@ struct MemberWatch {
     batch_bytes: u64,
     /// Set only for this replica while it follows: until when the leader may delay its lane for a burst.
     bursting_until: Instant,
-    /// Until when the main lane counts as above its fair share of the group's optimistic bytes.
+    /// Until when the main lane counts as too heavy for repairs.
     heavy_until: Instant,
-    /// For a main lane whose backlog reached a quorum too slowly.
-    stall_penalty: Penalty,
-}
-
-impl MemberWatch {
-    fn is_heavy(&self, now: Instant) -> bool {
-        now < self.heavy_until.max(self.stall_penalty.until)
-    }
 }
 
 /// A lane with tips that no block in the pipeline names.
@@ -248,19 +228,6 @@ impl LaneWatch {
         }
     }
 
-    /// Notes that the batches of `entry` arrived `delay` after its proposal. Adverts replace them in a vote, but the
-    /// receipts wait, and repairs cannot sustain entries this large.
-    pub fn record_entry_delay(&mut self, now: Instant, entry: &Entry, delay: Duration, timing: &Timing) {
-        if !entry.tip.lane.is_bulk()
-            && entry.tip.offset - entry.previous.offset > MAX_REPAIRED_ENTRY_BYTES
-            && delay > timing.round_trip / 2 + Duration::from_millis(20) + 2 * timing.noise
-        {
-            let member = &mut self.members[entry.tip.lane.get_owner().to_index()];
-            (member.late_until, member.obstructing_until) =
-                (now + LATE_REPORT_DURATION, now + LATE_REPORT_DURATION);
-        }
-    }
-
     /// Notes that a run of `owner`'s main lane was restored from shards.
     pub fn record_restored_run(&mut self, now: Instant, owner: ReplicaId) {
         self.members[owner.to_index()].dispersed_until = now + LATE_REPORT_DURATION;
@@ -289,7 +256,7 @@ impl Replica {
             .map(|member| self.get_peer(member).position.late_lanes)
             .chain([self.lane_watch.late_lanes]);
         reports.flat_map(MemberSet::iter).for_each(|owner| report_counts[owner.to_index()] += 1);
-        let watch = &mut self.lane_watch;
+        let (max_relayed_bytes, watch) = (self.get_max_relayed_bytes(), &mut self.lane_watch);
         (watch.late_lanes, watch.relayed_members) = Default::default();
         for owner in self.membership.members.iter() {
             let member = &mut watch.members[owner.to_index()];
@@ -313,7 +280,7 @@ impl Replica {
             let lane = LaneId::main_of(owner);
             if now < member.relay.until
                 && !watch.is_certified_lane(now, lane)
-                && self.lanes[lane.to_index()].get_stored_bytes() <= MAX_RELAYED_LANE_BYTES
+                && self.lanes[lane.to_index()].get_stored_bytes() <= max_relayed_bytes
             {
                 watch.relayed_members.insert(owner);
             }

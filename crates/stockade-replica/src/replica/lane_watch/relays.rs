@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use stockade_consensus::select_largest;
-use stockade_types::{BatchHeader, Instant, LaneId, MemberSet, ReplicaId};
+use stockade_types::{BatchHeader, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet, ReplicaId};
 
 use super::{Backoff, LATE_REPORT_DURATION, LaneWatch};
-use crate::replica::Replica;
+use crate::{peer::REPAIR_BYTES_PER_S, replica::Replica};
 
 /// How long a lane whose owner skipped this replica is also requested from relays.
 const RELAY_BACKOFF: Backoff =
@@ -39,6 +39,13 @@ impl LaneWatch {
 }
 
 impl Replica {
+    /// Returns the unordered bytes beyond which a lane exceeds a relay's quota. Its batches would only delay that
+    /// member's responses, which share their stream.
+    pub(in crate::replica) fn get_max_relayed_bytes(&self) -> u64 {
+        let commit_time = 2 * (self.timing.round_trip + self.get_block_interval());
+        (REPAIR_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000).max(4 * MAX_BATCH_BODY_BYTES as u64)
+    }
+
     /// Called for each request. By the time of its response, the adverts of other skipped members may have arrived too.
     pub(in crate::replica) fn record_early_holders(&mut self, lane: LaneId, sequence: u64) {
         let index = lane.get_owner().to_index();
