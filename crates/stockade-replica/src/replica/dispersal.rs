@@ -29,9 +29,13 @@ const DISPERSED_UPLINK_DIVISOR: u64 = 4;
 const FAILURE_BACKOFF: Duration = Duration::from_secs(10);
 /// A bulk run waits this long for the last members' credit, since those that it leaves out have to fetch.
 const CREDIT_GRACE: Duration = Duration::from_millis(50);
-/// Busy main lanes get parity while the group orders less than this, and less than this fraction of the uplink.
-const MAX_PARITY_BYTES_PER_S: u64 = 6_000_000;
-const PARITY_UPLINK_DIVISOR: u64 = 8;
+/// Busy main lanes get parity while the group orders less than this, which filler cannot reach at the default capacity.
+const MAX_PARITY_BYTES_PER_S: u64 = 40_000_000;
+/// The group must also order less than this fraction of the uplink, which shards load more than pushes do.
+const PUSH_PARITY_UPLINK_DIVISOR: u64 = 3;
+const SHARD_PARITY_UPLINK_DIVISOR: u64 = 5;
+/// Half of the default quota of a link.
+const MAX_PARITY_LANE_BYTES_PER_S: u64 = 6_000_000;
 /// Idle links carry too few frames to show loss, so a lane's first shards get parity for this long.
 const LOSS_DETECTION_TIME: Duration = Duration::from_secs(2);
 const RATE_SAMPLES_PER_S: u64 = 5;
@@ -103,17 +107,17 @@ impl Replica {
     }
 
     /// Returns whether the group's load is so low that loss does not mean congestion, even if one lane is busy.
-    pub(super) fn is_group_load_light(&self) -> bool {
+    fn is_group_load_light(&self, uplink_divisor: u64) -> bool {
         self.dispersal.group_bytes_per_s[0]
-            <= MAX_PARITY_BYTES_PER_S.min(self.config.uplink_bytes_per_s / PARITY_UPLINK_DIVISOR)
+            <= MAX_PARITY_BYTES_PER_S.min(self.config.uplink_bytes_per_s / uplink_divisor)
     }
 
     /// Returns whether the uplink has room for the own main lane's pushes as datagrams, which are not paced.
     pub(super) fn is_parity_affordable(&self) -> bool {
         // The group's rate counts only ordered bytes, so it stays low while datagrams overload the group.
         let commit_time = 3 * self.timing.round_trip;
-        let max_unordered_bytes = MAX_PARITY_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000;
-        self.is_group_load_light()
+        let max_unordered_bytes = MAX_PARITY_LANE_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000;
+        self.is_group_load_light(PUSH_PARITY_UPLINK_DIVISOR)
             && self.get_unordered_bytes(LaneId::main_of(self.id)) < max_unordered_bytes
             && (self.now.instant >= self.dispersal.hot_until
                 || self.is_dispersal_preferred(LaneId::main_of(self.id), 0))
@@ -228,7 +232,7 @@ impl Replica {
             && frame.len() <= MAX_PROTECTED_FRAME_BYTES
             && (receiver.is_lossy(now) || now - dispersed_since < LOSS_DETECTION_TIME)
             && !receiver.is_congested()
-            && self.is_group_load_light()
+            && self.is_group_load_light(SHARD_PARITY_UPLINK_DIVISOR)
     }
 
     /// Returns the responsive members whose standing request for `lane` covers `offset`.
