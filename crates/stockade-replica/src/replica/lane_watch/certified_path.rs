@@ -7,8 +7,8 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_consensus::{Lane, compute_fair_share, select_largest};
-use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters, ReplicaId};
+use stockade_consensus::{Lane, select_largest};
+use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters};
 
 use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
 use crate::{peer::Peer, replica::Replica};
@@ -19,11 +19,6 @@ const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
 const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
 /// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
 const MIN_OPTIMISTIC_WINDOW_BYTES: u64 = 64 << 10;
-const MIN_HEAVY_LANE_BYTES: u64 = 4 * MIN_OPTIMISTIC_WINDOW_BYTES;
-const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
-/// A lane is also heavy if more than this many of its bytes reach a quorum late.
-const MIN_STALLED_BYTES: u64 = 2 * MIN_OPTIMISTIC_WINDOW_BYTES;
-const STALLED_LANE_DURATION: Duration = Duration::from_secs(2);
 const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
@@ -88,7 +83,7 @@ impl Replica {
     /// Returns the bytes of a main lane that never count as a burst: half of what its window exceeds the default.
     ///
     /// Such a group is set up for heavy lanes, whose waits would end in blocks so large that every member falls behind.
-    fn get_exempt_bytes(&self) -> u64 {
+    pub(super) fn get_exempt_bytes(&self) -> u64 {
         let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
         window_bytes.saturating_sub(Parameters::default().lane_window_bytes) / 2
     }
@@ -154,44 +149,12 @@ impl Replica {
         }
     }
 
-    /// Repairs cannot keep up with the group's whole capacity. While members lack batches, the main lanes therefore
-    /// share half of it max-min fairly, and a lane with more unordered bytes takes the certified path.
-    pub(super) fn update_heavy_lanes(&mut self) {
-        let is_leader = self.get_leader() == self.id;
-        if !self.are_adverts_prompt() && !self.get_peer(self.get_leader()).position.are_adverts_prompt {
-            return;
-        }
-        let owners = self.membership.members;
-        // The certified path itself adds unordered bytes, so only those count that the lane's rate explains.
-        let unordered_ms = (self.timing.round_trip * 3 / 2 + self.get_block_interval()).as_millis() as u64;
-        let get_demand = |owner: ReplicaId| {
-            let bytes_per_s = self.lane_watch.members[owner.to_index()].advertised_bytes_per_s;
-            self.get_lane(LaneId::main_of(owner)).get_chain_bytes().min(bytes_per_s * unordered_ms / 1_000)
-        };
-        let demands: Vec<_> = owners.iter().map(get_demand).collect();
-        let half_commit_time = self.timing.round_trip + self.get_block_interval();
-        let total_bytes = (self.membership.epoch.parameters.capacity_bytes_per_s / 1_000)
-            .saturating_mul(half_commit_time.as_millis() as u64);
-        // Voters excuse a wait somewhat before the leader imposes it.
-        let total_bytes = if is_leader { total_bytes } else { total_bytes / 4 * 3 };
-        let share_bytes = compute_fair_share(demands.clone(), total_bytes);
-        for (owner, _) in
-            owners.iter().zip(demands).filter(|&(_, demand)| demand > share_bytes.max(MIN_HEAVY_LANE_BYTES))
-        {
-            let heavy_until = &mut self.lane_watch.members[owner.to_index()].heavy_until;
-            *heavy_until = (self.now.instant + HEAVY_LANE_DURATION).max(*heavy_until);
-        }
-    }
-
     pub(super) fn update_optimistic_windows(&mut self) {
         let elapsed = self.now.instant - self.lane_watch.rates_sampled_at;
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
             let stall_timeout = 2 * (self.timing.round_trip + self.get_block_interval() + self.timing.noise);
-            // While the whole group waits or recovers, a stall says nothing about a lane.
-            let is_group_timely =
-                self.get_paced_interval() == self.get_block_interval() && !self.is_recovering_from_outage();
-            let exempt_bytes = self.get_exempt_bytes();
+            let is_group_timely = self.is_group_timely();
             for owner in self.membership.members.iter() {
                 let lane = LaneId::main_of(owner);
                 let (offset, head_offset) =
@@ -204,10 +167,8 @@ impl Replica {
                     member.awaited_offset = (head_offset, self.now.instant);
                 } else if self.now.instant - since > stall_timeout {
                     member.stalled_offset = head_offset;
-                    if is_group_timely
-                        && head_offset.saturating_sub(offset) > MIN_STALLED_BYTES + exempt_bytes
-                    {
-                        member.heavy_until = self.now.instant + STALLED_LANE_DURATION;
+                    if is_group_timely {
+                        member.record_stall(self.now.instant, self.lanes[lane.to_index()].get_stored_bytes());
                     }
                 }
                 // The head falls if a block orders another fork.
@@ -265,7 +226,8 @@ impl Replica {
                 waits.back().map_or((0, now), |last| (last.tip.offset, last.until));
             let added_bytes = tip.offset.saturating_sub(start_offset.max(exempt_offset));
             // A member fetches this tip together with the rest of the lane's backlog.
-            let backlog_bytes = self.get_lane(tip.lane).get_head().offset.saturating_sub(exempt_offset);
+            let backlog_bytes =
+                self.get_lane(tip.lane).get_stored_bytes().saturating_sub(self.get_exempt_bytes());
             let earliest = now + half_trip_count * round_trip / 2;
             (
                 earliest.max(previous_until) + self.get_fetch_duration(added_bytes),

@@ -8,6 +8,7 @@
 
 mod certified_path;
 mod fetch_targets;
+mod heavy_lanes;
 mod omission;
 mod relays;
 
@@ -107,6 +108,8 @@ struct MemberWatch {
     bursting_until: Instant,
     /// Until when the main lane counts as too heavy for repairs.
     heavy_until: Instant,
+    /// Until when a stall keeps the main lane heavy whenever it is busy.
+    stall_expires_at: Instant,
 }
 
 /// A lane with tips that no block in the pipeline names.
