@@ -36,8 +36,8 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 
 /// A link counts as lossy for this long after a lost frame.
 const LOSSY_DURATION: Duration = Duration::from_secs(10);
-/// That time passes more slowly with fewer frames than this, or a burst would start without parity on an idle link.
-const LOADED_FRAMES_PER_S: u64 = 50;
+/// A link with 1% loss passes this many frames in one case of twenty. An idle link needs 30 s for them.
+const MIN_LOSSLESS_FRAMES: u64 = 300;
 
 /// The peer's standing request for one lane.
 #[derive(Debug, Default)]
@@ -70,8 +70,8 @@ pub(crate) struct Link {
     /// When the last report, view start or query was sent.
     pub repeated_at: Option<Instant>,
     missing_frame_count: u64,
-    /// `status_serial` at the last check for loss.
-    watched_serial: u64,
+    /// `status_serial` when a loss was last detected.
+    loss_serial: u64,
 }
 
 impl Link {
@@ -88,7 +88,7 @@ impl Link {
             status_sent_at: now,
             repeated_at: None,
             missing_frame_count: 0,
-            watched_serial: 0,
+            loss_serial: 0,
         }
     }
 }
@@ -165,6 +165,15 @@ impl Peer {
         self.is_lossy(now) && !self.is_congested() && !self.is_late_voter
     }
 
+    /// Batches also get parity until enough frames have arrived without loss, or a burst on an idle link would have none.
+    pub fn needs_batch_parity(&self, now: Instant) -> bool {
+        let is_unmeasured = self
+            .link
+            .as_ref()
+            .is_some_and(|link| link.status_serial - link.loss_serial < MIN_LOSSLESS_FRAMES);
+        (is_unmeasured || self.is_lossy(now)) && !self.is_congested() && !self.is_late_voter
+    }
+
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
         self.link.is_some() && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
     }
@@ -173,18 +182,14 @@ impl Peer {
         self.is_heard_within(now, RESPONSIVE_TIMEOUT)
     }
 
-    /// Returns whether the link lost a frame in the `interval` since the last call.
-    pub fn detect_loss(&mut self, now: Instant, interval: Duration) -> bool {
+    /// Returns whether the link has lost a frame since the last call.
+    pub fn detect_loss(&mut self, now: Instant) -> bool {
         let Some(link) = &mut self.link else { return false };
-        let missing_count = link.credit.get_missing_count();
-        let frame_count =
-            link.status_serial - std::mem::replace(&mut link.watched_serial, link.status_serial);
-        let has_lost_frame = missing_count > link.missing_frame_count;
+        let has_lost_frame = link.credit.get_missing_count() > link.missing_frame_count;
         if has_lost_frame {
-            (link.missing_frame_count, self.lossy_until) = (missing_count, now + LOSSY_DURATION);
-        } else if now < self.lossy_until {
-            let measured = Duration::from_millis(frame_count.saturating_mul(1_000) / LOADED_FRAMES_PER_S);
-            self.lossy_until = self.lossy_until + interval.saturating_sub(measured);
+            (link.missing_frame_count, link.loss_serial) =
+                (link.credit.get_missing_count(), link.status_serial);
+            self.lossy_until = now + LOSSY_DURATION;
         }
         has_lost_frame
     }

@@ -210,7 +210,7 @@ impl Replica {
                 }
             }
             let peer = &mut self.peers[member.to_index()];
-            lossy_count += usize::from(peer.detect_loss(now, WATCH_INTERVAL));
+            lossy_count += usize::from(peer.detect_loss(now));
             let (excused_height, stall_baseline) = &mut self.complaints.baselines[member.to_index()];
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
             if !self.is_ready || !peer.is_responsive(now) || !peer.position.is_voter {

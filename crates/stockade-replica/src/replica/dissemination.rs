@@ -94,7 +94,8 @@ impl Replica {
         // The leader is served first, because its copy is on the critical path.
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
-            let needs_parity = (is_light || is_parity_affordable) && peer.needs_redundancy(now);
+            let needs_parity = (is_light || is_parity_affordable) && peer.needs_batch_parity(now);
+            let is_lossy = peer.is_lossy(now);
             // A voter needs a batch only when the proposal reaches it, so the batch can share a packet with a vote.
             let detour = leader_round_trip + Duration::from_millis(peer.position.leader_round_trip_ms.into());
             let slack = (detour.saturating_sub(peer.round_trip) / 2).saturating_sub(SHARED_PACKET_MARGIN);
@@ -149,7 +150,7 @@ impl Replica {
                         .entry(batch.digest)
                         .or_insert_with(|| Frame::Batch(batch.encoding.clone()).encode());
                     let channels: &[Channel] = match (owner == self.id, lane_id.is_bulk()) {
-                        (true, false) if needs_parity && peer_id == leader => {
+                        (true, false) if needs_parity && is_lossy && peer_id == leader => {
                             &[Channel::Protected, Channel::Batch]
                         }
                         (true, false) if needs_parity => &[Channel::Protected],
