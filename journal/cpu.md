@@ -63,6 +63,17 @@ A replica makes 2,400 reads, 2,200 sends and 360 waits a second. No function exc
 cold memory: a replica at n = 13, with a third of the peers, still uses 0.158. The goal of 0.11 needs fewer packets and wake-ups per
 block, such as votes through an aggregator, which costs a one-way delay per phase.
 
+## Profile-guided optimization
+
+A profile from 10 s of `stockade dev --replicas 22 --rate 4000`, merged with LLVM 22.1.2. Three alternating runs of `wan40.toml`, 12 s each:
+
+| Build | Cores per replica | p99, ms |
+|---|---|---|
+| Release | 0.183, 0.178, 0.190 | 272, 270, 274 |
+| With the profile | 0.165, 0.178, 0.170 | 276, 276, 272 |
+
+About 7% does not pay for two builds and an LLVM tool that must match the compiler, so no build uses it.
+
 ## Not built
 
 - **Precomputed tables for the members' keys** would save about a quarter of the point additions, but are 400 kB that each

@@ -28,7 +28,7 @@ Kept without a measurement of their own:
 - The leader counts itself as a holder when it decides whether most members lack a batch.
 - An adversary's own statuses stop at its frame credit, so that a flood within quota is not removed for the lower rate.
 
-**Wrong guess.** The filler's miss had been put down to the machine alone. Much of it is the protocol, and [some still is](#filler-with-loss-not-solved). The machine adds to it: syncs take
+**Wrong guess.** The filler's miss had been put down to the machine alone. Much of it is the protocol, and [some still was](#filler-with-loss-not-solved). The machine adds to it: syncs take
 4 to 6 ms instead of 1 to 2, and 12% of all CPU time goes to the first use of page-cache pages.
 
 ## What failed
@@ -73,7 +73,7 @@ Its first run at n = 40 collapsed with the machine 62% busy. Voters wait seconds
 
 The longer wait was a wrong guess. The trace shows the leader proposing about 2 MB a second from lanes that it treats as optimistic, before all voters hold them.
 They rarely count as heavy, since stalls lower the rate by which they are judged. Above 6 MB/s the honest lanes can lose their parity too.
-Next to try: on lossy links, propose at once only what could have had parity, and give a lane that stalls a backoff.
+Next to try: on lossy links, propose at once only what could have had parity, and give a lane that stalls a backoff. [Repair overload](repair-overload.md) has the outcome.
 
 ## All other runs
 
