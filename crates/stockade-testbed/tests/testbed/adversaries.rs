@@ -159,3 +159,15 @@ fn dispersed_lane_survives_loss_and_colluders_that_spend_the_forwarding_budget()
     let outcome = simulate_run(&Scenario::from_toml(base, &[]).unwrap(), RunKind::Attack).unwrap();
     assert!(outcome.p99_ms < MAX_P99_MS && outcome.max_sent_bytes_per_s < 10e6, "{outcome:?}");
 }
+
+#[test]
+fn hidden_adverts_and_late_reports_of_f_members_delay_no_lane() {
+    for parameters in
+        ["", "receivers = 'leader', reports_late = true", "receivers = 'none', reports_late = true"]
+    {
+        let strategy =
+            format!("{{ name = 'hidden_adverts', targets = 'busiest', parameters = {{ {parameters} }} }}");
+        let outcome = simulate_attack("duration_s = 2", &strategy);
+        assert_eq!((count_expelled(&outcome), count_slow_seconds(&outcome)), (0, 0), "{strategy}");
+    }
+}

@@ -7,6 +7,7 @@ mod equivocation;
 mod false_reports;
 mod filler;
 mod handshake_flood;
+mod hidden_adverts;
 mod hostile_dispersal;
 mod hostile_entry;
 mod invalid_signatures;
@@ -77,6 +78,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("false_reports", parse_parameters::<false_reports::FalseReports>),
     ("filler", parse_parameters::<filler::Filler>),
     ("handshake_flood", parse_parameters::<handshake_flood::HandshakeFlood>),
+    ("hidden_adverts", parse_parameters::<hidden_adverts::HiddenAdverts>),
     ("hostile_dispersal", parse_parameters::<hostile_dispersal::HostileDispersal>),
     ("hostile_entry", parse_parameters::<hostile_entry::HostileEntry>),
     ("invalid_signatures", parse_parameters::<invalid_signatures::InvalidSignatures>),
