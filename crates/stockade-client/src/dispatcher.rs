@@ -438,3 +438,34 @@ impl Dispatcher {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+    use crate::{Client, ClientConfig, SubmitOptions};
+
+    /// The attempts are never flushed, so no connection is opened.
+    #[tokio::test]
+    async fn message_for_an_avoided_entry_goes_to_a_member_with_recent_receipts() {
+        let epochs = TestGroup::new(13).epochs;
+        let message =
+            Client::new(epochs.clone(), ClientConfig::default()).create_message(b"payload").unwrap();
+        let group = Arc::new(Group::new(epochs, ClientConfig::default()));
+        let mut dispatcher = Dispatcher::new(group, mpsc::unbounded_channel().0);
+        let [preferred, stale, recent] = [0, 1, 2].map(ReplicaId::from_index);
+        for replica in [stale, recent] {
+            dispatcher.now += Duration::from_secs(10);
+            dispatcher.selector.record_receipts(dispatcher.now, replica, Some(dispatcher.now));
+        }
+        dispatcher.selector.record_stall(dispatcher.now, preferred);
+        dispatcher.update_candidates();
+        let options = SubmitOptions { entry: Some(preferred), duplicate_count: 0 };
+        for _ in 0..16 {
+            let handle_outcome = Box::new(|_| {});
+            dispatcher.admit_submission(Submission { message: message.clone(), options, handle_outcome });
+        }
+        assert_eq!(dispatcher.unsent[recent.to_index()].len(), 16);
+    }
+}

@@ -261,3 +261,36 @@ fn large_needs_start_with_one_holder_while_300_kb_are_awaited() {
     let count_requests = |key| requests.iter().filter(|request| request.2 == key).count();
     assert_eq!([0, 1, 2, 3, 4].map(count_requests), [2, 2, 1, 1, 2]);
 }
+
+#[test]
+fn large_needs_spread_beyond_the_proven_holders() {
+    for (expected_bytes, expected_untested_count) in [(1_000, 0), (40_000, 4)] {
+        let (mut fetcher, proven) = (create_fetcher(1, 10), create_set(0..2));
+        measure_holders(&mut fetcher, proven, 100);
+        let spec = FetchSpec { expected_bytes, ..create_spec(create_set(0..10), Urgency::Early) };
+        let mut requests = request_keys(&mut fetcher, 100, 0..6, spec);
+        // The second request for a key is a probe.
+        requests.dedup_by_key(|request| request.2);
+        let holders: MemberSet = requests.iter().map(|request| request.0).collect();
+        assert_eq!((holders - proven).len(), expected_untested_count, "expected_bytes={expected_bytes}");
+    }
+}
+
+#[test]
+fn replica_that_is_behind_hedges_a_large_need_one_round_trip_later_with_one_request() {
+    let [(normal_deadline_ms, normal_count), (behind_deadline_ms, behind_count)] =
+        [0, 300_000].map(|backlog_bytes| {
+            let mut fetcher = create_fetcher(1, 39);
+            let spec =
+                FetchSpec { expected_bytes: 20_000, ..create_spec(create_set(0..39), Urgency::Blocking) };
+            // Without holders, the backlog adds no bytes in flight.
+            let backlog_spec =
+                FetchSpec { expected_bytes: backlog_bytes, ..create_spec(MemberSet::EMPTY, Urgency::Early) };
+            fetcher.set_needs(at_ms(0), [(0, spec), (1, backlog_spec)]);
+            drain_requests(&mut fetcher, 0);
+            let deadline_ms = fetcher.get_deadline().unwrap().0.div_ceil(1000);
+            (deadline_ms, drain_requests(&mut fetcher, deadline_ms).len())
+        });
+    assert_eq!(behind_deadline_ms, normal_deadline_ms + 100);
+    assert_eq!((normal_count, behind_count), (2, 1));
+}

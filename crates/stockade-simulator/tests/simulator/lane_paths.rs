@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_replica::wire::{Frame, SuspicionKind};
 use stockade_simulator::{Fault, HostId, Simulation};
-use stockade_types::{Batch, BatchContent, LaneId, LaneTip};
+use stockade_types::{LaneId, LaneTip};
 
 use crate::script::*;
 
@@ -78,18 +78,6 @@ fn keeps_a_leader_that_waits_for_deferred_fetches() -> TestResult {
         "config.seed gives short deferrals: max_latency={max_latency:?}"
     );
     Ok(())
-}
-
-/// Returns the frames of `batch_count` batches of 25 kB that extend `tip`, and advances `tip`.
-fn seal_burst(simulation: &mut Simulation, tip: &mut LaneTip, batch_count: usize) -> Vec<Frame> {
-    let (group_id, owner) = (simulation.get_epochs().get_group_id(), tip.lane.get_owner().to_index());
-    let seal_batch = |_| {
-        let content = BatchContent::Messages(vec![simulation.create_message(25_000, LIFETIME)]);
-        let batch = Batch::seal(group_id, simulation.get_key(owner), 0, *tip, content);
-        *tip = batch.to_tip();
-        Frame::Batch(batch.encoding)
-    };
-    (0..batch_count).map(seal_batch).collect()
 }
 
 /// A burst of 250 kB reaches the followers at once or late. Then the leader alone gets 100 kB, which exceeds the
@@ -180,5 +168,68 @@ fn busy_lane_loses_its_backlog_while_a_member_withholds_adverts() -> TestResult 
     run_constant_load(&mut simulation, 20_000, Duration::from_secs(8))?;
     let unordered_bytes = simulation.get_status(2).unwrap().unordered_bytes;
     assert!(unordered_bytes < 600_000, "unordered_bytes {unordered_bytes} exceeds 300 ms of the load");
+    Ok(())
+}
+
+/// A burst of host 3 reaches the followers at once or late. Its lane then carries 2.5 MB/s to every member for 2 s, and
+/// the leader alone gets one more batch, which it proposes unless the lane is on the certified path.
+#[test]
+fn busy_lane_stays_on_the_certified_path_after_its_own_stall_but_not_after_a_group_stall() -> TestResult {
+    for (follower_delay_ms, is_group_stalled, is_proposal_expected) in
+        [(0, false, true), (900, false, false), (900, true, true)]
+    {
+        let mut simulation = start_steady_group(create_wide_area_config(4))?;
+        let mut tip = LaneTip::empty(LaneId::main_of(to_replica(3)));
+        // The replica of host 3 must not learn of the batches that the script signs with its key.
+        let frames = FrameLog::install(&mut simulation, |sender, receiver, _| sender != 3 && receiver != 3);
+        if is_group_stalled {
+            simulation
+                .apply_fault(Fault::BlockPaths { senders: vec![1, 2, 3], receivers: vec![0, 1, 2, 3] })?;
+        }
+        submit_payload(&mut simulation, 0, 16);
+        let burst = seal_burst(&mut simulation, &mut tip, 10);
+        inject_frames(&mut simulation, 3, &[0], &burst);
+        simulation.run_for(Duration::from_millis(follower_delay_ms))?;
+        simulation.apply_fault(Fault::UnblockPaths)?;
+        inject_frames(&mut simulation, 3, &[1, 2], &burst);
+        wait_for_honest_members(&mut simulation, |status| status.message_count == 11)?;
+
+        for _ in 0..200 {
+            let batch = seal_burst(&mut simulation, &mut tip, 1);
+            inject_frames(&mut simulation, 3, &[0, 1, 2], &batch);
+            simulation.run_for(Duration::from_millis(10))?;
+        }
+        let batch = seal_burst(&mut simulation, &mut tip, 1);
+        inject_frames(&mut simulation, 3, &[0], &batch);
+        simulation.run_for(Duration::from_millis(200))?;
+        let is_proposed = frames
+            .has_frame(|_, frame| matches!(frame, Frame::Proposal(block) if block.header.cut.contains(&tip)));
+        assert_eq!(
+            (is_proposed, get_final_header(&simulation).view),
+            (is_proposal_expected, 0),
+            "follower_delay_ms={follower_delay_ms}, is_group_stalled={is_group_stalled}"
+        );
+    }
+    Ok(())
+}
+
+/// Host 3 sends no adverts. The wait for a timely voter's advert of a bulk lane is two round trips and 100 ms.
+#[test]
+fn leader_does_not_wait_for_the_adverts_of_a_late_voter() -> TestResult {
+    for is_timely_voter in [true, false] {
+        let mut config = create_wide_area_config(4);
+        let editor = create_status_editor(move |_, status| {
+            status.adverts.clear();
+            status.votes.retain(|_| is_timely_voter);
+        });
+        config.adversaries.insert(3, editor);
+        let mut simulation = start_steady_group(config)?;
+        // The lag of a voter is measured in blocks.
+        run_constant_load(&mut simulation, 16, Duration::from_secs(2))?;
+        let request_index = submit_payload(&mut simulation, 1, 40_000);
+        wait_for_index(&mut simulation, request_index)?;
+        let latency = simulation.get_completion(request_index).unwrap().latency;
+        assert_eq!(latency > Duration::from_millis(450), is_timely_voter, "latency={latency:?}");
+    }
     Ok(())
 }

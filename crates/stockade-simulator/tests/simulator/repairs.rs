@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use stockade_gossip::Advert;
 use stockade_replica::wire::{Artifact, Control, Frame};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
-use stockade_types::{LaneId, Reason, Record};
+use stockade_types::{Batch, BatchContent, LaneId, LaneTip, Reason, Record};
 
 use crate::script::*;
 
@@ -112,5 +113,68 @@ fn requests_a_fetched_batch_no_second_time() -> TestResult {
         )
     };
     assert_eq!(frames.iter().filter(is_request).count(), 4);
+    Ok(())
+}
+
+/// The leader alone gets two batches of host 5, which it proposes, and then a burst beyond the optimistic window.
+#[test]
+fn backup_pushes_cover_only_the_proposable_batches_of_a_burst() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(7))?;
+    // A batch that most members lack enables backup pushes.
+    FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
+        Frame::Response { .. } => sender == 0,
+        _ => !is_lane_push(frame, 6) || !(1..=4).contains(&receiver),
+    });
+    submit_payload(&mut simulation, 6, 16);
+    wait_for_honest_members(&mut simulation, |status| status.message_count == 1)?;
+
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    let burst = seal_burst(&mut simulation, &mut LaneTip::empty(LaneId::main_of(to_replica(5))), 10);
+    inject_frames(&mut simulation, 5, &[0], &burst[..2]);
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| matches!(frame, Frame::Proposal(_))))?;
+    inject_frames(&mut simulation, 5, &[0], &burst[2..]);
+    simulation.run_for(Duration::from_millis(300))?;
+    let is_pushed = |index: &usize| frames.has_frame(|sender, frame| sender == 0 && *frame == burst[*index]);
+    assert_eq!((0..burst.len()).filter(is_pushed).collect::<Vec<_>>(), [0, 1]);
+    Ok(())
+}
+
+/// Host 1 stores two of a message's three fragments, host 2 stores all, and the colluders advertise the second as a tip.
+#[test]
+fn refetches_a_stored_fragment_only_if_more_than_f_members_advertise_it() -> TestResult {
+    for (colluder_count, is_refetch_expected) in [(2, false), (3, true)] {
+        let (mut config, lane) = (create_idle_config(7), LaneId::bulk_of(to_replica(6)));
+        let editor = create_status_editor(move |receiver, status| {
+            status.adverts.extend((receiver == 1).then_some(Advert { slot: lane.0, sequence: 2, tag: 0 }));
+        });
+        config.adversaries.extend((7 - colluder_count..7).map(|host| (host, editor.clone())));
+        let mut simulation = start_group(config)?;
+        let (group_id, mut tip) = (simulation.get_epochs().get_group_id(), LaneTip::empty(lane));
+        let encoding = simulation.create_message(150_000, LIFETIME).get_encoding().clone();
+        let seal_fragment = |chunk| {
+            let content =
+                BatchContent::Fragment { bytes: encoding.slice_ref(chunk), is_last: tip.sequence == 2 };
+            let batch = Batch::seal(group_id, simulation.get_key(6), 0, tip, content);
+            tip = batch.to_tip();
+            Frame::Batch(batch.encoding)
+        };
+        let fragments: Vec<_> = encoding.chunks(60 << 10).map(seal_fragment).collect();
+        inject_frames(&mut simulation, 6, &[1], &fragments[..2]);
+        simulation.run_for(Duration::from_millis(10))?;
+
+        let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+        inject_frames(&mut simulation, 6, &[2], &fragments);
+        simulation.run_for(Duration::from_secs(1))?;
+        assert!(frames.has_status(|sender, status| {
+            sender == 2 && status.adverts.iter().any(|advert| (advert.slot, advert.sequence) == (lane.0, 3))
+        }));
+        let is_refetched = frames.has_frame(|sender, frame| match frame {
+            Frame::Control { body: Control::Request { artifact, .. }, .. } => {
+                sender == 1 && matches!(artifact, Artifact::Batches { first: ..=2, .. })
+            }
+            _ => false,
+        });
+        assert_eq!(is_refetched, is_refetch_expected, "colluder_count={colluder_count}");
+    }
     Ok(())
 }

@@ -12,7 +12,7 @@ use stockade_simulator::{
     Config, HostId, Simulation, Violation,
     adversaries::{Context, Outgoing, Strategy, StrategyFactory},
 };
-use stockade_types::{Batch, BlockHeader, Digest, LaneTip, ReplicaId};
+use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneTip, ReplicaId};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -124,6 +124,24 @@ pub fn create_control_frame(body: Control) -> Frame {
 pub fn broadcast_frame(simulation: &mut Simulation, sender: HostId, frame: &Frame) {
     for receiver in simulation.get_honest_members() {
         simulation.inject_frame(sender, receiver, frame.encode());
+    }
+}
+
+/// Returns the frames of `batch_count` batches of 25 kB that extend `tip`, and advances `tip`.
+pub fn seal_burst(simulation: &mut Simulation, tip: &mut LaneTip, batch_count: usize) -> Vec<Frame> {
+    let (group_id, owner) = (simulation.get_epochs().get_group_id(), tip.lane.get_owner().to_index());
+    let seal_batch = |_| {
+        let content = BatchContent::Messages(vec![simulation.create_message(25_000, LIFETIME)]);
+        let batch = Batch::seal(group_id, simulation.get_key(owner), 0, *tip, content);
+        *tip = batch.to_tip();
+        Frame::Batch(batch.encoding)
+    };
+    (0..batch_count).map(seal_batch).collect()
+}
+
+pub fn inject_frames(simulation: &mut Simulation, sender: HostId, receivers: &[HostId], frames: &[Frame]) {
+    for &receiver in receivers {
+        frames.iter().for_each(|frame| simulation.inject_frame(sender, receiver, frame.encode()));
     }
 }
 
