@@ -2,7 +2,8 @@
 //!
 //! Rationale: a lane is heavy if it exceeds its fair share while members lack batches, or if it is busy and its batches
 //! have recently reached a quorum late. A stalling lane has a low rate, so the first rule alone would miss it.
-//! Invariant: the wait on the certified path causes neither a stall nor a higher rate, so no lane stays heavy by itself.
+//! Invariant: the wait on the certified path causes neither a stall nor a higher rate. The unordered bytes that it adds
+//! keep a lane heavy for at most [`STALL_LIFETIME`].
 
 use std::time::Duration;
 
