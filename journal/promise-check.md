@@ -1,8 +1,29 @@
 # Independent check of the promises
 
-In six checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
+In seven checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
 failed, and checked the record against what the documents promise. Three of the models listed the promises and wrote their own driver and
 oracle in Python, which are not in the repository. The list, with repository commands, is in `docs/threat-model.md` and `docs/testing.md`.
+
+## Check of `cc4f143`
+
+A model ran the twelve schedules below, one rolling upgrade and three repository scenarios, once each. Eleven runs held, **five failed**, and none was
+invalid or repeated. No run lost, reordered or duplicated a saved message, exceeded a resource cap, or expelled an honest member.
+Up to six groups shared 32 cores, at first also with a release build. No control run of an older build was made.
+
+| Schedule | Verdict |
+|---|---|
+| `complaint_intact` | **Failed** promise 2 for the first time: the worst entry replica's p99 was 420 against 261 ms (1.61; 1.17 on `37c8ab6`). The group's ratio was 1.07. All 17 messages above 320 ms from 30 s after the heal were sent to that replica within 0.15 s, 38 s after the heal. The view did not change, and two concurrent groups had no delay then. The cause is unknown |
+| `overload`, driver | **Failed** recovery for the first time: p99 70.0 against 57.1 ms (1.23; at most 1.08 before). All 26 messages above 68.5 ms were sent in the first 2 s of the 10 s window, while the generator lagged by up to 23 ms. CPU contention is likely but unconfirmed. Its other verdicts held: 12,532 messages saved, 3,673 busy replies |
+| `withholding_bursts` | **Failed** promise 2 again in the checker's window of 2 to 6 s: p99 312 against 260 ms (1.201; worst entry 1.23). All 15 messages above 310 ms were sent within 0.04 s of the attack's start. The testbed's pooled ratios passed: 1.06, worst entry 1.13 |
+| `burst.toml` | **Failed** its p99 limit again: 387 against 380 ms, with 788 busy replies. All 223,863 messages were saved. The p99 before the burst was already 322 ms (268 ms on `37c8ab6`), and the CPUs were 48% busy (12%) |
+| `complaint_abuse` | **Failed** as before: it exceeds `f` faults, and the group stalled after 5,856 messages |
+| `crashes`, `disks`, `zero_payloads` | Held: 44,179 messages saved, 61,353 receipts verified, peak RSS 85 MiB |
+| `partitions`, `floods_that_end`, `flood_removal`, `censoring_leader`, `complaint_empty` | Held. `partitions` again demoted one honest member. The CPU ratio in `floods_that_end` was 1.84 |
+| Upgrade of 4 replicas from `cd969e3` under load, by SIGKILL | Held under old and new leaders: 22,054 messages saved; no complaint, sanction or rejected frame |
+| `faults.toml`, `time_scale=0.25` | Held: 21 faults, 723,104 messages saved, peak RSS 111 MiB. The worst recovery ratio was 1.198, after the 3 s clock offset. Recovery from `rolling_restart` and `replace_member` was not asserted, because the next fault started too early |
+| `overload.toml` | Held: 840,147 messages saved, 66,967 busy replies, peak RSS 69 MiB |
+
+Not exercised: upgrade by drain, rollback, mixed builds under attack, filler, heavy lanes beside hidden adverts, and groups above 13.
 
 ## Check of `37c8ab6`
 
