@@ -47,6 +47,34 @@ A second model attacked the first version in the simulator, with a new strategy,
 Of 74 of its scenarios, `cc4f143` has a p99 more than 15% lower than `cd969e3` in 24 and more than 15% higher in 10. Three left messages unsaved before, and another one does now. All four are one kind:
 a lane of 2 MB/s or more is reported, by the colluders and one honest member, and the certified path carries less than its load. The outcome of a single seed changes with every edit.
 
+## All other runs
+
+`cd969e3` and `cc4f143` alternately on a second machine, p99 in ms. Runs with * were invalid, with up to 64% steal time.
+
+| Run | Before | After |
+|---|---|---|
+| All honest, no loss | 274, 272, 330* | 276, 449*, 322* |
+| `burst`, n = 13, with loss | 520, 582, 545 | 627, 430*, 872 |
+| `advert_flood` with loss | 328, 1,548*, 647* | 315, 561*, 524* |
+| `filler` with loss, `time_scale = 0.4` | 6,816*, 15,008*, 7,012* | 1,016, 1,073*, 1,327* |
+
+The old filler run with 64% steal time reported ten replicas that did not catch up and ten durability violations. The audit counts an unreadable or incomplete log as one; their texts were not kept.
+
+The burst looked like a regression, so it was repeated on the first machine. `cd969e3` had 477, 487, 614 and one run with 28% unsaved; `cc4f143` had 745, 408, 434, 395, 399, 397 and 545.
+A guess for the outliers was that two copies of the busiest lane exceed the quota of its link to the leader. Without the second copy: 383, 469, 434, 403, 1,090, 383 and 455. Dropped.
+
+At n = 40 on the first machine, with loss unless stated:
+
+| Run | p99, ms |
+|---|---|
+| `cc4f143`, all honest | 334*, 299*; 289 without loss |
+| `cc4f143`, repeated because invalid: `advert_flood`, `hostile_lanes`, `filler` | 346*, 336*, 586* |
+| `cc4f143`, `slow_leader` stages 2 to 4 | 307, 309, 309 |
+| `cc4f143`, `hostile_lanes` stages 1 and 3, with 15% steal time | 522*, 438* |
+| First version, 40 s: `slow_leader` stages 1 to 5 | 336, 377, 315, 332, 317; up to 506 at one entry replica |
+| First version, 40 s: `hostile_lanes` stages 1 to 3 | 367, 326, 375* |
+| First version, 30 s: `withholding` stage 2, and stage 3 without loss | 565*, 518* |
+
 ## Not built
 
 What remains of filler is the cost of valid load on a machine with 40 replicas. An honest tenfold burst raises p99 on it about as much. Each way of throttling it fails somewhere:
