@@ -75,6 +75,9 @@ At n = 40 on the first machine, with loss unless stated:
 | First version, 40 s: `hostile_lanes` stages 1 to 3 | 367, 326, 375* |
 | First version, 30 s: `withholding` stage 2, and stage 3 without loss | 565*, 518* |
 
+The [promise check's](promise-check.md) failed `complaint_intact` schedule was then run three times with each build, all at once. The worst entry replica's ratio was 1.08, 1.07 and 1.07 before,
+and 1.07, 1.20 (a violation) and 1.09 after. The 1.61 did not recur, and a regression is not excluded.
+
 ## Not built
 
 What remains of filler is the cost of valid load on a machine with 40 replicas. An honest tenfold burst raises p99 on it about as much. Each way of throttling it fails somewhere:
