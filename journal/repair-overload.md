@@ -34,6 +34,9 @@ The last change costs something: datagrams that a pause or partition drops are f
 first 300 frames recovered 2 to 3 s later. Its first version kept the whole link lossy for longer, which also duplicated votes and shards and failed seven scripted tests.
 On real processes at n = 40, a tenfold burst with loss did not improve (1,106 before, 1,155 after, both invalid).
 
+Kept without a measurement of their own: the leader no longer waits for the adverts of late voters, and the capacity allowance again counts the lane's own turn.
+The fillers run the same replica code, so the parity changes also apply to their traffic. That share of the gains was not separated.
+
 ## The independent attempt
 
 A second model attacked the first version in the simulator, with a new strategy, `hidden_adverts`. Three rules harmed honest lanes:
