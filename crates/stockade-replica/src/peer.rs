@@ -160,9 +160,14 @@ impl Peer {
         self.round_trip > self.base_round_trip + CONGESTED_QUEUE_DELAY
     }
 
-    /// Returns whether parity and copies are worth their packets. On a congested link they would cause more loss.
+    /// On a congested link parity and copies would cause more loss, and no certificate waits for a late voter.
+    fn allows_redundancy(&self) -> bool {
+        !self.is_congested() && !self.is_late_voter
+    }
+
+    /// Returns whether parity and copies are worth their packets.
     pub fn needs_redundancy(&self, now: Instant) -> bool {
-        self.is_lossy(now) && !self.is_congested() && !self.is_late_voter
+        self.is_lossy(now) && self.allows_redundancy()
     }
 
     /// Batches also get parity until enough frames have arrived without loss, or a burst on an idle link would have none.
@@ -171,7 +176,7 @@ impl Peer {
             .link
             .as_ref()
             .is_some_and(|link| link.status_serial - link.loss_serial < MIN_LOSSLESS_FRAMES);
-        (is_unmeasured || self.is_lossy(now)) && !self.is_congested() && !self.is_late_voter
+        (is_unmeasured || self.is_lossy(now)) && self.allows_redundancy()
     }
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {

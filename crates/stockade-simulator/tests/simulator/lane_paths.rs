@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use stockade_replica::wire::{Frame, SuspicionKind};
-use stockade_simulator::{Fault, HostId, Simulation};
+use stockade_simulator::{Fault, Simulation};
 use stockade_types::{LaneId, LaneTip};
 
 use crate::script::*;
@@ -84,9 +84,6 @@ fn keeps_a_leader_that_waits_for_deferred_fetches() -> TestResult {
 /// optimistic window of an idle lane. A proposal of those batches would make every receipt wait for their fetch.
 #[test]
 fn bytes_that_reach_a_quorum_late_earn_no_optimistic_window() -> TestResult {
-    let push_burst = |simulation: &mut Simulation, burst: &[Frame], receiver: HostId| {
-        burst.iter().for_each(|frame| simulation.inject_frame(3, receiver, frame.encode()));
-    };
     for (follower_delay_ms, is_proposal_expected) in [(0, true), (800, false)] {
         let mut simulation = start_steady_group(create_wide_area_config(4))?;
         let mut tip = LaneTip::empty(LaneId::main_of(to_replica(3)));
@@ -97,15 +94,15 @@ fn bytes_that_reach_a_quorum_late_earn_no_optimistic_window() -> TestResult {
             )
         };
         let burst = seal_burst(&mut simulation, &mut tip, 10);
-        push_burst(&mut simulation, &burst, 0);
+        inject_frames(&mut simulation, 3, &[0], &burst);
         simulation.run_for(Duration::from_millis(follower_delay_ms))?;
-        (1..=2).for_each(|follower| push_burst(&mut simulation, &burst, follower));
+        inject_frames(&mut simulation, 3, &[1, 2], &burst);
         // Covers the followers' adverts and one sample of the lane's rate.
         simulation.run_for(Duration::from_millis(320))?;
         assert!(is_proposed(tip), "follower_delay_ms={follower_delay_ms}");
 
         let burst = seal_burst(&mut simulation, &mut tip, 4);
-        push_burst(&mut simulation, &burst, 0);
+        inject_frames(&mut simulation, 3, &[0], &burst);
         simulation.run_for(Duration::from_millis(500))?;
         assert_eq!(is_proposed(tip), is_proposal_expected, "follower_delay_ms={follower_delay_ms}");
     }
