@@ -88,9 +88,9 @@ fn has_same_subject(first: &Record, second: &Record) -> bool {
 }
 
 impl Reporter {
-    /// Returns a reporter that spreads a burst of records out, at one per `spacing_ms`.
-    pub fn with_spacing(spacing_ms: u64) -> Self {
-        Self { spacing_ms, ..Self::default() }
+    /// Spreads a burst of records out, at one per `spacing_ms`.
+    pub fn set_spacing(&mut self, spacing_ms: u64) {
+        self.spacing_ms = spacing_ms;
     }
 
     /// Notes an observation; a complaint follows unless the log already covers it.

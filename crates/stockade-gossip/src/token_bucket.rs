@@ -26,6 +26,11 @@ impl TokenBucket {
         Self { rate_per_s, burst, microtokens: to_microtokens(burst), refilled_at: Instant::default() }
     }
 
+    /// The new rate also applies to the time since the last refill.
+    pub fn set_rate(&mut self, rate_per_s: u64) {
+        self.rate_per_s = rate_per_s;
+    }
+
     /// Consumes `amount` if all of it is available, and returns whether it was.
     pub fn try_consume(&mut self, now: Instant, amount: u64) -> bool {
         let is_available = self.get_available(now) >= amount;

@@ -5,7 +5,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use stockade_gossip::{AdvertTable, FrameCredit, TokenBucket};
-use stockade_types::{Instant, LaneId, LaneTip};
+use stockade_types::{Instant, LaneId, LaneTip, Thresholds};
 
 use crate::wire::{NewestStatements, Position, get_advert_identity};
 
@@ -16,9 +16,10 @@ const SIGNATURE_CHECK_BURST: u64 = 400;
 const DISCARDED_BYTES_PER_S: u64 = 1_000_000;
 const DISCARDED_BURST_BYTES: u64 = 4_000_000;
 /// Bytes of responses with unordered or recent batches, and of lanes that are relayed under a standing request.
-pub(crate) const REPAIR_BYTES_PER_S: u64 = 1_000_000;
+pub(crate) const REPAIR_BYTES_PER_S: u64 = 4_000_000;
 const REPAIR_BURST_BYTES: u64 = 4_000_000;
-/// The part of that burst that does not depend on the other members' requests.
+/// The part of that quota that does not depend on the other members' requests: this rate for `f` members together.
+const ASSURED_RESPONSE_BYTES_PER_S: u64 = 13_000_000;
 const ASSURED_RESPONSE_BURST_BYTES: u64 = 200_000;
 /// Bytes of proposals that are relayed under a standing request.
 const RELAY_BYTES_PER_S: u64 = 200_000;
@@ -38,6 +39,11 @@ const CONGESTED_QUEUE_DELAY: Duration = Duration::from_millis(20);
 const LOSSY_DURATION: Duration = Duration::from_secs(10);
 /// A link with 1% loss passes this many frames in one case of twenty. An idle link needs 30 s for them.
 const MIN_LOSSLESS_FRAMES: u64 = 300;
+
+/// Returns the rate of responses that each member is assured of at each holder.
+pub(crate) fn get_assured_response_rate(thresholds: Thresholds) -> u64 {
+    (ASSURED_RESPONSE_BYTES_PER_S / thresholds.max_faulty.max(1) as u64).min(REPAIR_BYTES_PER_S)
+}
 
 /// The peer's standing request for one lane.
 #[derive(Debug, Default)]
@@ -135,7 +141,7 @@ impl Default for Peer {
             consensus_budget: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
             discard_budget: TokenBucket::new(DISCARDED_BYTES_PER_S, DISCARDED_BURST_BYTES),
             repair_budget: TokenBucket::new(REPAIR_BYTES_PER_S, REPAIR_BURST_BYTES),
-            assured_response_budget: TokenBucket::new(REPAIR_BYTES_PER_S, ASSURED_RESPONSE_BURST_BYTES),
+            assured_response_budget: TokenBucket::new(0, ASSURED_RESPONSE_BURST_BYTES),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_S, RELAY_BYTES_PER_S),
             rejected_frame_count: 0,
         }

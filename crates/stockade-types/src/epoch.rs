@@ -58,6 +58,11 @@ impl Default for Parameters {
 }
 
 impl Parameters {
+    /// Returns the values of a new group. [`Self::default`] is fixed, because it completes the group files that omit a key.
+    pub fn for_new_group() -> Self {
+        Self { lane_window_bytes: 4 << 20, ..Self::default() }
+    }
+
     /// Returns the bound on the unordered charged bytes of `lane`.
     pub fn get_window_bytes(&self, lane: LaneId) -> u64 {
         if lane.is_bulk() { BULK_WINDOW_BYTES } else { self.lane_window_bytes }

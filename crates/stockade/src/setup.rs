@@ -67,7 +67,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
         }
     });
     let GroupSettings { name, leader_order, .. } = &arguments.group;
-    let parameters = arguments.group.override_parameters(Parameters::default())?;
+    let parameters = arguments.group.override_parameters(Parameters::for_new_group())?;
     let mut group = LocalGroup::new(name.clone(), parameters, leader_order.clone(), specs.collect())?;
     for config in &mut group.configs {
         *config = arguments.config.override_config(config.clone())?;
@@ -170,7 +170,7 @@ pub fn run_group_create(arguments: GroupCreateArguments) -> anyhow::Result<()> {
         Some(path) => read_members(path).with_context(|| format!("--members-file {}", path.display()))?,
         None => arguments.members,
     };
-    let parameters = arguments.group.override_parameters(Parameters::default())?;
+    let parameters = arguments.group.override_parameters(Parameters::for_new_group())?;
     let GroupSettings { name, leader_order, .. } = arguments.group;
     let group_file = GroupSpec { name, parameters, leader_order, members }.create_group_file()?;
     write_group_file(&arguments.output_file, &group_file)?;

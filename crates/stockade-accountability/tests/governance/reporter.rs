@@ -98,7 +98,8 @@ fn flooding_sources_neither_starve_others_nor_exhaust_the_lane_budget() {
 
 #[test]
 fn spreads_simultaneous_complaints_out() {
-    let (mut log, mut reporter) = (Log::new(13), Reporter::with_spacing(100));
+    let (mut log, mut reporter) = (Log::new(13), Reporter::default());
+    reporter.set_spacing(100);
     (9..13).for_each(|accused| {
         reporter.report_misbehavior(get_now(&log), to_replica(accused), Reason::MissingVotes)
     });

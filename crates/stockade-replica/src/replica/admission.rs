@@ -18,6 +18,10 @@ use crate::{Admission, RecordRejection, ReplicaConfig, cadence::Cadence, queue_d
 /// While the group carries messages, an idle lane seals an empty batch this often, to measure the leader.
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
+/// A record is charged 16 KiB, and all members complain at the same time. At more than one per this time and per round
+/// trip, the complaints about `f` members would exceed the group's capacity or the lanes' optimistic windows.
+const MIN_RECORD_SPACING: Duration = Duration::from_millis(100);
+
 const MIN_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
@@ -78,7 +82,14 @@ impl Replica {
     pub(super) fn measure_queue_delay(&mut self) {
         let (lane, interval) = (LaneId::main_of(self.id), self.get_block_interval());
         let state = (self.get_lane(lane).get_final_tip().offset, self.get_unordered_bytes(lane));
-        self.own_lanes.queue_delay.record_block(self.now.instant, state, self.timing.round_trip, interval);
+        // The certified path's waits are no queue, so refusals would not shorten them.
+        let path_factor = if self.lane_watch.is_certified_lane(self.now.instant, lane) { 2 } else { 1 };
+        self.own_lanes.queue_delay.record_block(
+            self.now.instant,
+            state,
+            path_factor * self.timing.round_trip,
+            interval,
+        );
     }
 
     pub(super) fn admit_message(&mut self, message: Message) -> Admission {
@@ -153,7 +164,7 @@ impl Replica {
     pub(super) fn seal_batches(&mut self) {
         let (now, leader) = (self.now.instant, self.get_leader());
         let final_tip = self.get_lane(LaneId::main_of(self.id)).get_final_tip();
-
+        self.reporter.set_spacing(self.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
         while let Some(writer) = &mut self.own_lanes.writer
             && writer.has_room_for_batch(final_tip, &self.membership.epoch.parameters)
         {

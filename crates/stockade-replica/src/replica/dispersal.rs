@@ -116,11 +116,13 @@ impl Replica {
     pub(super) fn is_parity_affordable(&self) -> bool {
         // The group's rate counts only ordered bytes, so it stays low while datagrams overload the group.
         let commit_time = 3 * self.timing.round_trip;
-        let max_unordered_bytes = MAX_PARITY_LANE_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000;
+        let lane = LaneId::main_of(self.id);
+        let max_unadvertised_bytes = MAX_PARITY_LANE_BYTES_PER_S * commit_time.as_millis() as u64 / 1_000;
         self.is_group_load_light(PUSH_PARITY_UPLINK_DIVISOR)
-            && self.get_unordered_bytes(LaneId::main_of(self.id)) < max_unordered_bytes
-            && (self.now.instant >= self.dispersal.hot_until
-                || self.is_dispersal_preferred(LaneId::main_of(self.id), 0))
+            && (self.get_unordered_bytes(lane) < max_unadvertised_bytes
+                || self.get_lane(lane).get_head().offset
+                    < self.find_quorum_offset(lane) + max_unadvertised_bytes)
+            && (self.now.instant >= self.dispersal.hot_until || self.is_dispersal_preferred(lane, 0))
     }
 
     fn get_transmission_time(&self, size_bytes: u64) -> Duration {

@@ -6,7 +6,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_types::{Batch, Channel, Instant, LaneId, LogRecord, Proof, Reason, ReplicaId};
+use stockade_types::{Batch, Channel, Instant, LaneId, LogRecord, Parameters, Proof, Reason, ReplicaId};
 
 use super::{Replica, ingress::Verdict};
 use crate::{
@@ -20,6 +20,10 @@ const PUSH_TIMEOUT: Duration = Duration::from_secs(3);
 const DATAGRAM_PUSH_SLACK: Duration = Duration::from_millis(150);
 /// A batch that is passed on to many members is verified once, while it is among this many.
 const MAX_VERIFIED_BATCHES: usize = 64;
+
+/// The credit of `f` idle main lanes together, and of each at least. A lane earns half a second of its rate beyond that.
+const IDLE_GROUP_CREDIT_BYTES: u64 = 16 << 20;
+const MIN_IDLE_CREDIT_BYTES: u64 = 2 << 20;
 
 /// A faster lane is never sent as datagrams with parity, however large its window is.
 const MAX_LIGHT_BYTES_PER_MS: u64 = 2_000;
@@ -37,7 +41,8 @@ impl Replica {
             .into_iter()
             .chain(self.lane_watch.get_relayed_lanes(peer))
             .take(MAX_LANE_CREDITS);
-        let credits: Vec<_> = lanes.map(|lane| (lane, self.get_window_end(lane))).collect();
+        let credits: Vec<_> =
+            lanes.map(|lane| (lane, self.get_window_end(lane) - self.get_unearned_bytes(lane))).collect();
         if let Some(link) = &mut self.peers[peer.to_index()].link {
             for &(lane, offset) in &credits {
                 let granted = link.granted_offsets.entry(lane).or_default();
@@ -45,6 +50,26 @@ impl Replica {
             }
         }
         credits
+    }
+
+    /// Returns the part of a lane's window that is granted only at a higher rate, because `f` idle lanes could send it at once.
+    fn get_unearned_bytes(&self, lane: LaneId) -> u64 {
+        // A leader cannot match the adverts of members that hold more than it does, so it would never see a quorum.
+        let is_stalled = self.get_leader() == self.id
+            && self.lane_watch.get_waiting_time(self.now.instant, lane)
+                > 3 * (self.timing.round_trip + self.get_block_interval());
+        if lane.is_bulk() || is_stalled {
+            return 0;
+        }
+        let idle_bytes = (IDLE_GROUP_CREDIT_BYTES / self.membership.thresholds.max_faulty.max(1) as u64)
+            .max(MIN_IDLE_CREDIT_BYTES);
+        (self
+            .membership
+            .epoch
+            .parameters
+            .lane_window_bytes
+            .min(Parameters::for_new_group().lane_window_bytes))
+        .saturating_sub(idle_bytes + self.lane_watch.get_advertised_rate(lane.get_owner()) / 2)
     }
 
     pub(super) fn get_window_end(&self, lane: LaneId) -> u64 {

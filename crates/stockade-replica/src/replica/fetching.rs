@@ -48,6 +48,8 @@ pub(super) struct FetchState {
     /// The highest proposal that the pipeline lacks.
     pub missing_block: Option<BlockId>,
     missing_block_since: Option<Instant>,
+    /// Members that are demoted, vote late or have violated the protocol.
+    pub unreliable_holders: MemberSet,
 }
 
 /// Borrows the fields of a [`HistoryPosition`] individually, so that `fetching.history` can be borrowed mutably.
@@ -111,6 +113,7 @@ impl Replica {
             needs.extend(self.collect_proposal_need());
             self.collect_batch_needs(&mut needs);
         }
+        self.fetcher.set_demoted(self.fetching.unreliable_holders | self.select_skipping_owners(&needs));
         needs.extend(self.collect_service_needs());
         self.outputs
             .extend(std::iter::from_fn(|| self.fetching.repair.poll_block()).map(crate::Output::Repair));
@@ -130,6 +133,17 @@ impl Replica {
         if let Some(deadline) = self.fetcher.get_deadline() {
             self.is_due(deadline);
         }
+    }
+
+    /// Returns the members whose own batches need repair, and which are therefore unlikely to supply those of others.
+    fn select_skipping_owners(&self, needs: &[Need]) -> MemberSet {
+        let owners = needs.iter().filter_map(|(artifact, _)| match artifact {
+            Artifact::Batches { lane, .. } => Some(lane.get_owner()),
+            _ => None,
+        });
+        let owners = owners.collect::<MemberSet>() | self.lane_watch.relayed_members;
+        // A majority means that this replica's own link has failed.
+        if owners.len() < self.membership.thresholds.majority { owners } else { MemberSet::EMPTY }
     }
 
     fn collect_history_needs(&mut self, is_lagging: bool) -> Vec<Need> {
@@ -254,7 +268,8 @@ impl Replica {
                 named_lanes.push(lane);
             }
         }
-        for (lane, target, urgency) in self.lane_watch.get_fetch_targets(now, &self.lanes) {
+        let mut ranked_needs = Vec::new();
+        for (lane, [target, next_target], urgency) in self.lane_watch.get_fetch_targets(now, &self.lanes) {
             // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
             let lowest = (self.get_lane(lane).get_head().sequence + 1).min(target);
             let (lowest, urgency) = match named_lanes.contains(&lane) {
@@ -263,11 +278,31 @@ impl Replica {
                 // A replica that fetched only what blocks name would be late for every further block.
                 true => (lowest.max(self.pipeline.end.lane_tips[lane.to_index()].sequence + 1), urgency),
             };
-            self.collect_sequence_needs(lane, (lowest, target), urgency, needs);
+            let mut lane_needs = Vec::new();
+            self.collect_sequence_needs(lane, (lowest, target), urgency, &mut lane_needs);
+            let range_length = self.get_range_length(lane);
+            let range_end = (next_target + 1) / range_length * range_length;
+            if range_end > target + 1 {
+                self.collect_sequence_needs(
+                    lane,
+                    (lowest.max(target + 1), range_end - 1),
+                    urgency,
+                    &mut lane_needs,
+                );
+            }
+            ranked_needs.extend(lane_needs.into_iter().enumerate());
         }
+        // The leader proposes the oldest batches of every lane first.
+        ranked_needs.sort_by_key(|&(rank, _)| rank);
+        needs.extend(ranked_needs.into_iter().map(|(_, need)| need));
         if let Some(due_at) = next_due_at {
             self.is_due(due_at);
         }
+    }
+
+    fn get_range_length(&self, lane: LaneId) -> u64 {
+        let has_large_batches = self.lane_watch.estimate_batch_bytes(lane) > MAX_BATCH_BODY_BYTES as u64 / 4;
+        if has_large_batches { FRAGMENTS_PER_REQUEST } else { 4 * FRAGMENTS_PER_REQUEST }
     }
 
     /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
@@ -279,8 +314,7 @@ impl Replica {
         needs: &mut Vec<Need>,
     ) {
         let batch_bytes = self.lane_watch.estimate_batch_bytes(lane);
-        let range_length =
-            if batch_bytes > MAX_BATCH_BODY_BYTES as u64 / 2 { FRAGMENTS_PER_REQUEST } else { 16 };
+        let range_length = self.get_range_length(lane);
         let stored = self.get_lane(lane);
         // A stored batch that directly follows the chain without extending it is on a fork.
         let is_absent = |sequence: &u64| {

@@ -22,6 +22,8 @@ const LATENCY_LIMIT: ExcessLimit =
     ExcessLimit { total: Duration::from_millis(1_500), per_second: Duration::from_millis(40) };
 /// A commit latency that was measured longer ago than this says nothing about the leader.
 const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(1);
+/// An own lane with more unordered bytes may be late for reasons of its own.
+const MAX_MEASURED_BYTES: u64 = 512 << 10;
 
 struct ExcessLimit {
     total: Duration,
@@ -113,7 +115,11 @@ impl Replica {
         let interval = Duration::from_millis(parameters.block_interval_ms);
         let fair_bytes = parameters.capacity_bytes_per_s / self.membership.thresholds.member_count as u64 / 4;
         let is_heavy = self.get_unordered_bytes(lane)
-            > if self.is_at_capacity() { fair_bytes } else { parameters.lane_window_bytes / 4 };
+            > if self.is_at_capacity() {
+                fair_bytes
+            } else {
+                (parameters.lane_window_bytes / 4).min(MAX_MEASURED_BYTES + self.get_exempt_bytes() / 2)
+            };
         if is_heavy
             || self.is_pipeline_full()
             || self.pipeline.end.is_closed

@@ -185,6 +185,12 @@ impl Replica {
         self.get_other_members().iter().filter(|&member| predicate(self.get_peer(member))).collect()
     }
 
+    /// Returns whether the link of an honest member loses frames.
+    fn are_links_lossy(&self) -> bool {
+        self.select_members(|peer| peer.is_lossy(self.now.instant)).len()
+            >= self.membership.thresholds.one_honest
+    }
+
     /// Returns whether the delivered log has reached the newest epoch that the replica knows or has voted in.
     fn is_in_newest_epoch(&self) -> bool {
         let epoch = self.membership.epoch.number;

@@ -45,11 +45,9 @@ impl Replica {
     /// lossy links the leader therefore delays the batches of its own lane, and of nearby owners, by the difference.
     /// A dispersed batch takes two one-way delays too.
     fn get_nearby_delay(&self, lane: LaneId) -> Duration {
-        let (now, owner) = (self.now.instant, lane.get_owner());
-        let is_delayed = self.get_leader() == self.id
-            && (self.is_dispersed_lane(lane)
-                || self.select_members(|peer| peer.is_lossy(now)).len()
-                    >= self.membership.thresholds.one_honest);
+        let owner = lane.get_owner();
+        let is_delayed =
+            self.get_leader() == self.id && (self.is_dispersed_lane(lane) || self.are_links_lossy());
         let owner_round_trip =
             if owner == self.id { Duration::ZERO } else { self.get_peer(owner).round_trip };
         if is_delayed {

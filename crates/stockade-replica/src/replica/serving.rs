@@ -14,6 +14,7 @@ use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId};
 use super::Replica;
 use crate::{
     Output,
+    peer::get_assured_response_rate,
     wire::{Artifact, Frame},
 };
 
@@ -60,6 +61,7 @@ impl Replica {
         let may_burst =
             self.get_favored_members().contains(peer) && self.shared_response_budget.get_available(now) > 0;
         let quotas = &mut self.peers[peer.to_index()];
+        quotas.assured_response_budget.set_rate(get_assured_response_rate(self.membership.thresholds));
         let is_assured = quotas.assured_response_budget.get_available(now) > 0;
         let has_quota =
             quotas.repair_budget.try_consume(now, REQUEST_CHARGE_BYTES) && (is_assured || may_burst);

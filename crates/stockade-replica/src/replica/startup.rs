@@ -17,9 +17,6 @@ use crate::{Output, ReplicaConfig, Role, group_clock::GroupClock, peer::Peer, pi
 const CHECKPOINT_VERSION: u16 = 1;
 /// Each certificate has only a quorum's signatures, so it takes several to expose any member's stale backup.
 const RESTORED_CERTIFICATE_COUNT: usize = 256;
-/// A record is charged 16 KiB, and all members complain at the same time. At a higher rate, the complaints about `f`
-/// members would exceed the lanes' optimistic windows and the group's capacity, and so delay messages.
-const RECORD_SPACING_MS: u64 = 100;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
@@ -108,7 +105,7 @@ impl Replica {
             group_clock: GroupClock::new(now, ledger.get_head().timestamp_ms),
             outbox: Default::default(),
             fetcher: Fetcher::new(u64::from_le_bytes(std::array::from_fn(|index| config.seed[index]))),
-            reporter: Reporter::with_spacing(RECORD_SPACING_MS),
+            reporter: Reporter::default(),
             role: Role::Recovering,
             is_ready: false,
             is_draining: false,

@@ -89,7 +89,7 @@ impl Replica {
             self.peers[peer.to_index()].is_late_voter = has_quorum && !timely.contains(peer);
         }
         let unreliable = self.select_members(|peer| peer.is_late_voter || peer.is_hostile);
-        self.fetcher.set_demoted(self.governance.get_demoted() | unreliable);
+        self.fetching.unreliable_holders = self.governance.get_demoted() | unreliable;
     }
 
     /// Without spare votes, every block waits for the busiest honest host. Members whose votes are in no certificate

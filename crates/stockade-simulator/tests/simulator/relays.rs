@@ -56,10 +56,10 @@ fn chooses_relays_among_the_members_that_advertised_before_the_request() -> Test
     Ok(())
 }
 
-/// `get_max_relayed_bytes` is about 280 kB in this group, and the bursts have 200 kB and 400 kB.
+/// `get_max_relayed_bytes` is about 1.1 MB in this group, and the bursts have 0.8 MB and 1.6 MB.
 #[test]
 fn lane_above_the_relay_quota_is_neither_relayed_nor_requested_from_relays() -> TestResult {
-    for (batch_count, expected_relay_count) in [(8, 2), (16, 0)] {
+    for (batch_count, expected_relay_count) in [(32, 2), (64, 0)] {
         let mut simulation = start_steady_group(create_wide_area_config(7))?;
         let receivers = [0, 2, 3, 4, 5];
         let mut tip = deliver_first_batch(&mut simulation, &receivers)?;

@@ -12,7 +12,7 @@ mod timeline;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 use stockade_types::{Digest, MAX_MEMBERS, MIN_MEMBERS, Parameters};
 
 pub use expectations::{Expectations, Validity};
@@ -50,6 +50,7 @@ pub struct Scenario {
     pub settle_s: f64,
     pub storage: Storage,
     pub network: Network,
+    #[serde(deserialize_with = "deserialize_parameters")]
     pub parameters: Parameters,
     /// Merged into every replica's `config.toml`.
     pub config: toml::Table,
@@ -76,7 +77,7 @@ impl Default for Scenario {
             settle_s: 60.0,
             storage: Storage::Disk,
             network: Network::default(),
-            parameters: Parameters::default(),
+            parameters: Parameters::for_new_group(),
             config: toml::Table::new(),
             load: Load::default(),
             hostile: None,
@@ -125,6 +126,13 @@ pub struct Strategy {
     pub votes: bool,
     #[serde(default)]
     pub parameters: serde_json::Map<String, serde_json::Value>,
+}
+
+/// Omitted keys have the values of a new group.
+fn deserialize_parameters<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Parameters, D::Error> {
+    let mut table = toml::Table::try_from(Parameters::for_new_group()).map_err(D::Error::custom)?;
+    table.extend(toml::Table::deserialize(deserializer)?);
+    table.try_into().map_err(D::Error::custom)
 }
 
 fn get_true() -> bool {

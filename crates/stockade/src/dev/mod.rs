@@ -133,7 +133,7 @@ fn create_group(
         });
         sockets.push((api, peer));
     }
-    let mut parameters = Parameters::default();
+    let mut parameters = Parameters::for_new_group();
     if arguments.raise_caps {
         parameters.capacity_bytes_per_s = 2_000_000_000;
         parameters.lane_window_bytes = 32 << 20;

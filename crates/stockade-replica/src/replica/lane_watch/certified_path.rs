@@ -5,16 +5,19 @@
 //! has advertised. The window follows the lane's rate, so a sudden burst to the leader alone waits by itself. Bytes that
 //! reach a quorum only slowly were fetched, not sent by their owner, so they never enlarge the window.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use stockade_consensus::{Lane, select_largest};
-use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters};
+use stockade_types::{Instant, LaneId, LaneTip, MemberSet, Parameters, ReplicaId};
 
 use super::{LaneWatch, Unproposed, fetch_targets::COALESCING_HALF_TRIPS};
-use crate::{peer::Peer, replica::Replica};
+use crate::{
+    peer::{Peer, get_assured_response_rate},
+    replica::{MAX_TICK_INTERVAL, Replica},
+};
 
-/// What a member that the owner skipped can be expected to fetch.
-const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 256 << 10;
+/// What a member that owners skip can be expected to fetch of all lanes together, if the holders' quotas allow it.
+const FETCHED_BYTES_PER_ROUND_TRIP: u64 = 1_200_000;
 /// The further wait for voters without which no quorum is timely. Each stalling holder costs them one.
 const NEEDED_VOTER_ROUND_TRIPS: u32 = 3;
 /// The optimistic window of an idle lane: one full batch, and half of what backup pushes can send at once.
@@ -23,6 +26,12 @@ const RATE_SAMPLE_INTERVAL: Duration = Duration::from_millis(200);
 /// A sample counts as at most three times the lane's rate and this much, so that one burst earns no large window.
 const RATE_STEP_BYTES_PER_S: u64 = 1_000_000;
 
+/// A wait covers about this much of a main lane, so a correct leader proposes some of any backlog within a bounded time.
+pub(super) const SLICE_BYTES: u64 = 256 << 10;
+/// With its extension, a wait stays below the omission timeout of a bulk lane.
+const MAX_BULK_FETCH_DURATION: Duration = Duration::from_millis(2_500);
+/// A wait that ends early leaves up to this much to the next one, since responses arrive out of order.
+const SAVED_ROUND_TRIPS: u32 = 4;
 const MAX_QUORUM_WAITS: usize = 16;
 
 /// The time that the other members get to fetch a tip that a quorum holds.
@@ -31,8 +40,10 @@ pub(super) struct QuorumWait {
     tip: LaneTip,
     since: Instant,
     until: Instant,
-    /// Replaces `until` while a voter that the quorum needs lacks the tip, which colluders alone cannot cause.
-    needed_until: Instant,
+    /// The least time from the end of the previous wait, whose batches are fetched first.
+    spacing: Duration,
+    /// Added to `until` while a voter that the quorum needs lacks the tip, which colluders alone cannot cause.
+    extension: Duration,
 }
 
 impl LaneWatch {
@@ -45,6 +56,20 @@ impl LaneWatch {
             || now < self.members[owner.to_index()].bursting_until
             || now < self.members[owner.to_index()].heavy_until
             || now < self.members[owner.to_index()].certified_path.until
+    }
+
+    /// Returns the bytes per second of `owner`'s main lane that have recently reached a quorum in time.
+    pub fn get_advertised_rate(&self, owner: ReplicaId) -> u64 {
+        self.members[owner.to_index()].advertised_bytes_per_s
+    }
+
+    /// Returns for how long `lane` has had unproposed tips and no progress, while no quorum is known to hold one.
+    pub fn get_waiting_time(&self, now: Instant, lane: LaneId) -> Duration {
+        let state = self
+            .unproposed
+            .get(&lane)
+            .filter(|state| state.waits.is_empty() && state.certified_sequence <= state.proposed.0);
+        state.map_or(Duration::ZERO, |state| now - state.waiting_since)
     }
 
     /// Returns whether any of the main lanes of `owners` is proposed without adverts.
@@ -83,23 +108,23 @@ impl Replica {
     /// Returns the bytes of a main lane that never count as a burst: half of what its window exceeds the default.
     ///
     /// Such a group is set up for heavy lanes, whose waits would end in blocks so large that every member falls behind.
-    pub(super) fn get_exempt_bytes(&self) -> u64 {
+    pub(in crate::replica) fn get_exempt_bytes(&self) -> u64 {
         let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
-        window_bytes.saturating_sub(Parameters::default().lane_window_bytes) / 2
+        window_bytes.saturating_sub(Parameters::for_new_group().lane_window_bytes) / 2
     }
 
     /// Returns the bytes of a main lane that may be proposed beyond the batches that a quorum advertises.
     pub(in crate::replica) fn get_optimistic_window(&self, lane: LaneId) -> u64 {
         // An advert arrives within two hops, and waits for a sync and for a datagram.
         let advert_delay = self.timing.round_trip + 2 * self.get_block_interval() + self.timing.noise;
-        let bytes_per_s = self.lane_watch.members[lane.get_owner().to_index()].advertised_bytes_per_s;
+        let bytes_per_s = self.lane_watch.get_advertised_rate(lane.get_owner());
         MIN_OPTIMISTIC_WINDOW_BYTES
             + self.get_exempt_bytes()
             + bytes_per_s * advert_delay.as_millis() as u64 / 1_000
     }
 
     /// Returns the offset up to which this replica holds a lane and a quorum of timely voters advertises it.
-    fn find_quorum_offset(&self, lane: LaneId) -> u64 {
+    pub(in crate::replica) fn find_quorum_offset(&self, lane: LaneId) -> u64 {
         let lane = self.get_lane(lane);
         let final_tip = lane.get_final_tip();
         let advertised = (self.select_members(|peer| !peer.is_late_voter).iter())
@@ -153,6 +178,7 @@ impl Replica {
         let elapsed = self.now.instant - self.lane_watch.rates_sampled_at;
         if elapsed >= RATE_SAMPLE_INTERVAL {
             self.lane_watch.rates_sampled_at = self.now.instant;
+            self.update_lagging_members();
             let stall_timeout = 2 * (self.timing.round_trip + self.get_block_interval() + self.timing.noise);
             let is_group_timely = self.is_group_timely();
             for owner in self.membership.members.iter() {
@@ -194,61 +220,92 @@ impl Replica {
             .for_each(|owner| self.update_optimistic_sequence(LaneId::main_of(owner)));
     }
 
-    /// Returns the time that `size_bytes` of a main lane add to a fetch.
+    /// Returns the bytes of a lane's chain that no block in the pipeline names.
+    pub(super) fn get_unproposed_bytes(&self, lane: LaneId) -> u64 {
+        let proposed_offset = self.pipeline.end.lane_tips[lane.to_index()].offset;
+        self.get_lane(lane).get_head().offset.saturating_sub(proposed_offset)
+    }
+
+    /// Returns the time that `size_bytes` of one lane add to a fetch, while the lanes of `f` owners share its rate.
     pub(super) fn get_fetch_duration(&self, size_bytes: u64) -> Duration {
-        self.timing.round_trip.mul_f64(size_bytes as f64 / FETCHED_BYTES_PER_ROUND_TRIP as f64)
+        let thresholds = self.membership.thresholds;
+        let owner_count = thresholds.max_faulty.max(1) as u64;
+        let lanes = self.membership.members.iter().flat_map(LaneId::both_of);
+        let competing_bytes: u64 = lanes.map(|lane| self.get_unproposed_bytes(lane).min(size_bytes)).sum();
+        let total_bytes = competing_bytes.clamp(size_bytes, owner_count * size_bytes) as f64;
+        let assured_bytes_per_s = owner_count * get_assured_response_rate(thresholds);
+        (self.timing.round_trip.mul_f64(total_bytes / FETCHED_BYTES_PER_ROUND_TRIP as f64))
+            .max(Duration::from_secs_f64(total_bytes / assured_bytes_per_s as f64))
+    }
+
+    /// Returns the wait for the batches after `start` up to `tip`.
+    fn create_quorum_wait(&self, start: LaneTip, tip: LaneTip) -> QuorumWait {
+        let (now, round_trip) = (self.now.instant, self.timing.round_trip);
+        let (duration, fetch_duration) = if tip.lane.is_bulk() {
+            // A member that the owner skipped fetches the message in several round trips.
+            let size_bytes = self.get_lane(tip.lane).get_chain_bytes();
+            let fetch_duration = (self.get_fetch_duration(size_bytes).min(MAX_BULK_FETCH_DURATION))
+                .max((size_bytes / SLICE_BYTES) as u32 * round_trip);
+            (2 * round_trip + fetch_duration + Duration::from_millis(100), fetch_duration)
+        } else {
+            let exempt_offset =
+                self.pipeline.end.lane_tips[tip.lane.to_index()].offset + self.get_exempt_bytes();
+            let fetch_duration =
+                self.get_fetch_duration(tip.offset.saturating_sub(start.offset.max(exempt_offset)));
+            let duration = match self.lane_watch.is_certified_lane(now, tip.lane) {
+                true => 2 * round_trip + fetch_duration.max(COALESCING_HALF_TRIPS * round_trip / 2),
+                false => round_trip / 2 + fetch_duration,
+            };
+            // Most responses with a busy lane's batches then lose a packet.
+            let needs_retransmission = self.is_busy_lane(tip.lane.get_owner()) && self.are_links_lossy();
+            (duration + u32::from(needs_retransmission) * round_trip, fetch_duration)
+        };
+        QuorumWait {
+            tip,
+            since: now,
+            until: now + duration,
+            spacing: if tip.lane.is_bulk() { Duration::ZERO } else { fetch_duration },
+            extension: 2 * fetch_duration + NEEDED_VOTER_ROUND_TRIPS * round_trip,
+        }
     }
 
     /// Waits overlap, because a lane must keep its throughput while a member withholds its adverts.
-    fn start_quorum_wait(&self, tip: LaneTip, waits: &mut VecDeque<QuorumWait>) {
-        let (now, round_trip) = (self.now.instant, self.timing.round_trip);
-        if waits.len() >= MAX_QUORUM_WAITS
-            || waits
-                .back()
-                .is_some_and(|last| last.tip.sequence >= tip.sequence || now < last.since + round_trip / 2)
-        {
-            return;
+    fn start_quorum_waits(&self, quorum_tip: LaneTip, state: &mut Unproposed) {
+        let (lane, waits) = (self.get_lane(quorum_tip.lane), &mut state.waits);
+        let proposed_tip = self.pipeline.end.lane_tips[quorum_tip.lane.to_index()];
+        let certified_tip = (lane.get_chain_batch(state.certified_sequence.max(proposed_tip.sequence)))
+            .map_or(proposed_tip, |batch| batch.to_tip());
+        while waits.len() < MAX_QUORUM_WAITS {
+            let start = waits.back().map_or(certified_tip, |wait| wait.tip);
+            let end_offset = start.offset + SLICE_BYTES + self.get_exempt_bytes();
+            let slice_end = (lane.get_chain_after(start.sequence).map(|batch| batch.to_tip()))
+                .take_while(|tip| !tip.lane.is_bulk() && tip.sequence <= quorum_tip.sequence)
+                .find(|tip| tip.offset >= end_offset);
+            let is_early =
+                waits.back().is_some_and(|wait| self.now.instant < wait.since + self.timing.round_trip / 2);
+            if start.sequence >= quorum_tip.sequence || (is_early && slice_end.is_none()) {
+                return;
+            }
+            waits.push_back(self.create_quorum_wait(start, slice_end.unwrap_or(quorum_tip)));
         }
-        let (until, backlog_until) = if tip.lane.is_bulk() {
-            // A member that the owner skipped fetches the message in several round trips.
-            let unordered_bytes = self.get_lane(tip.lane).get_chain_bytes();
-            let until = now
-                + (2 + (unordered_bytes / FETCHED_BYTES_PER_ROUND_TRIP) as u32) * round_trip
-                + Duration::from_millis(100);
-            // Other messages compete for the same holders.
-            (until, until + 2 * self.get_fetch_duration(unordered_bytes))
-        } else {
-            let half_trip_count =
-                if self.lane_watch.is_certified_lane(now, tip.lane) { 4 + COALESCING_HALF_TRIPS } else { 1 };
-            let exempt_offset =
-                self.pipeline.end.lane_tips[tip.lane.to_index()].offset + self.get_exempt_bytes();
-            let (start_offset, previous_until) =
-                waits.back().map_or((0, now), |last| (last.tip.offset, last.until));
-            let added_bytes = tip.offset.saturating_sub(start_offset.max(exempt_offset));
-            // A member fetches this tip together with the rest of the lane's backlog.
-            let backlog_bytes =
-                self.get_lane(tip.lane).get_stored_bytes().saturating_sub(self.get_exempt_bytes());
-            let earliest = now + half_trip_count * round_trip / 2;
-            (
-                earliest.max(previous_until) + self.get_fetch_duration(added_bytes),
-                earliest + self.get_fetch_duration(backlog_bytes),
-            )
-        };
-        let needed_until = until.max(backlog_until) + NEEDED_VOTER_ROUND_TRIPS * round_trip;
-        waits.push_back(QuorumWait { tip, since: now, until, needed_until });
     }
 
     /// A sequence is certified once every timely voter holds it, or a quorum has held it for a bounded wait.
     pub(super) fn update_certified_sequence(&mut self, lane_id: LaneId, state: &mut Unproposed) {
         let (now, lane) = (self.now.instant, self.get_lane(lane_id));
         let responsive = self.select_members(|peer| peer.is_responsive(now));
-        let matched: Vec<u64> =
-            responsive.iter().map(|member| get_matched_sequence(self.get_peer(member), lane)).collect();
+        // The owner's adverts may all be beyond the credit that it has here.
+        let get_sequence = |member| match member == lane_id.get_owner() && !lane_id.is_bulk() {
+            true => lane.get_head().sequence,
+            false => get_matched_sequence(self.get_peer(member), lane),
+        };
+        let matched: Vec<u64> = responsive.iter().map(get_sequence).collect();
         let quorum_sequence =
             select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
-        // A late voter is lagging or hostile, so a wait would not help it.
-        let awaited =
-            responsive.iter().zip(&matched).filter(|&(member, _)| !self.get_peer(member).is_late_voter);
+        let awaited = responsive
+            .iter()
+            .zip(&matched)
+            .filter(|&(member, _)| !self.lane_watch.lagging_members.contains(member));
         let unanimous_sequence =
             awaited.map(|(_, &sequence)| sequence).min().unwrap_or(0).min(quorum_sequence);
         state.certified_sequence = state.certified_sequence.max(unanimous_sequence);
@@ -261,15 +318,24 @@ impl Replica {
             let is_needed_voter_fetching = !missing_voters.is_empty()
                 && (timely_voters - missing_voters).len() + 1 < self.membership.thresholds.quorum;
             wait.tip.sequence <= unanimous_sequence
-                || now >= if is_needed_voter_fetching { wait.needed_until } else { wait.until }
+                || now >= if is_needed_voter_fetching { wait.until + wait.extension } else { wait.until }
         };
         while let Some(wait) = state.waits.pop_front_if(has_ended) {
             state.certified_sequence = state.certified_sequence.max(wait.tip.sequence);
+            // The time until a tick notices the end must not add up over the slices.
+            let ended_at = if now - wait.until > MAX_TICK_INTERVAL {
+                now
+            } else {
+                wait.until.min(now + SAVED_ROUND_TRIPS * self.timing.round_trip)
+            };
+            if let Some(next) = state.waits.front_mut() {
+                next.until = next.until.max(ended_at + next.spacing);
+            }
         }
         if let Some(batch) =
             lane.get_chain_batch(quorum_sequence).filter(|_| quorum_sequence > state.certified_sequence)
         {
-            self.start_quorum_wait(batch.to_tip(), &mut state.waits);
+            self.start_quorum_waits(batch.to_tip(), state);
         }
         // Adverts that contradict the own chain mean a fork, and the other version completes a proof.
         let contradicted = responsive.iter().zip(&matched).map(|(member, &matched_sequence)| {

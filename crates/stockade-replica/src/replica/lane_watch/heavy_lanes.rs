@@ -19,6 +19,10 @@ const HEAVY_LANE_DURATION: Duration = Duration::from_secs(1);
 const STALL_LIFETIME: Duration = Duration::from_secs(15);
 
 impl MemberWatch {
+    pub(super) fn mark_heavy(&mut self, now: Instant) {
+        self.heavy_until = now + HEAVY_LANE_DURATION;
+    }
+
     pub(super) fn record_stall(&mut self, now: Instant, unordered_bytes: u64) {
         if unordered_bytes > MIN_HEAVY_LANE_BYTES / 2 {
             self.stall_expires_at = now + STALL_LIFETIME;
@@ -63,7 +67,7 @@ impl Replica {
             let member = &mut self.lane_watch.members[owner.to_index()];
             if demand_limit.is_some_and(|limit| demand > limit) || (is_busy && now < member.stall_expires_at)
             {
-                member.heavy_until = now + HEAVY_LANE_DURATION;
+                member.mark_heavy(now);
             }
         }
     }

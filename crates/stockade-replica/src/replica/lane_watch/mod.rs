@@ -9,6 +9,7 @@
 mod certified_path;
 mod fetch_targets;
 mod heavy_lanes;
+mod lacked_lanes;
 mod omission;
 mod relays;
 
@@ -110,6 +111,16 @@ struct MemberWatch {
     heavy_until: Instant,
     /// Until when a stall keeps the main lane heavy whenever it is busy.
     stall_expires_at: Instant,
+    /// A sequence of the main lane that a quorum advertises, and since when.
+    quorum_sequence: (u64, Instant),
+    /// Until when fetches of the main lane are not deferred, because a block has named a batch whose fetch was.
+    prompt_fetch_until: Instant,
+    /// The members that lacked the previous such sequence.
+    lacking_members: MemberSet,
+    /// Until when an awaited member counts as lacking batches of the main lane.
+    lacked_until: Instant,
+    /// Keeps the main lane within the rate that relays can carry.
+    rate_limit: Penalty,
 }
 
 /// A lane with tips that no block in the pipeline names.
@@ -143,7 +154,8 @@ pub(super) struct LaneWatch {
     /// The members whose main lane has a tip that a quorum holds and that the leader should have proposed.
     pub overdue_lanes: MemberSet,
     members: [MemberWatch; MAX_MEMBERS],
-    relayed_members: MemberSet,
+    pub relayed_members: MemberSet,
+    lagging_members: MemberSet,
     rates_sampled_at: Instant,
     /// Per lane: a superset of the members that advertise a batch above the own chain.
     advertised_ahead: BTreeMap<LaneId, MemberSet>,
@@ -163,6 +175,7 @@ impl Default for LaneWatch {
             overdue_lanes: MemberSet::EMPTY,
             members: [MemberWatch::default(); MAX_MEMBERS],
             relayed_members: MemberSet::EMPTY,
+            lagging_members: MemberSet::EMPTY,
             rates_sampled_at: Instant::default(),
             advertised_ahead: BTreeMap::new(),
             fetch_targets: BTreeMap::new(),
@@ -242,6 +255,7 @@ impl Replica {
         self.update_penalties();
         self.update_needed_victims();
         self.update_heavy_lanes();
+        self.limit_lacked_lanes();
         self.update_fetch_targets();
         self.update_optimistic_windows();
         (self.lane_watch.is_any_lane_omitted, self.lane_watch.overdue_lanes) = Default::default();
@@ -265,7 +279,7 @@ impl Replica {
             let member = &mut watch.members[owner.to_index()];
             // A member that was paused or cut off must be back to full service soon after it returns.
             if owner != self.id && !self.peers[owner.to_index()].is_heard_within(now, ABSENCE_TIMEOUT) {
-                (member.certified_path, member.victims_penalty) = Default::default();
+                (member.certified_path, member.victims_penalty, member.rate_limit) = Default::default();
             }
             // With the colluders' reports, one delay at one honest member reaches `f + 1`. So few reports must last.
             let (report_count, thresholds) = (report_counts[owner.to_index()], self.membership.thresholds);

@@ -5,7 +5,7 @@ use std::time::Duration;
 use stockade_consensus::{get_hard_backlog_limit, get_soft_backlog_limit};
 use stockade_types::{BULK_WINDOW_BYTES, Instant, LaneId, MAX_BATCH_BODY_BYTES};
 
-use super::{Unproposed, fetch_targets::MAX_DEFERRAL};
+use super::{Unproposed, certified_path::SLICE_BYTES, fetch_targets::MAX_DEFERRAL};
 use crate::replica::Replica;
 
 /// Bulk lanes wait for capacity, so their omission counts only after this time.
@@ -91,7 +91,9 @@ impl Replica {
     fn get_fetch_allowance(&self, lane_id: LaneId, state: &Unproposed) -> Duration {
         let (lane, round_trip) = (self.get_lane(lane_id), self.timing.round_trip);
         let (head, proposed) = (lane.get_head(), self.pipeline.end.lane_tips[lane_id.to_index()]);
-        let fetch_duration = self.get_fetch_duration(head.offset.saturating_sub(proposed.offset));
+        let fetch_duration = self.get_fetch_duration(
+            self.get_unproposed_bytes(lane_id).min(2 * SLICE_BYTES + self.get_exempt_bytes()),
+        );
         let leader_sequence = self.get_peer(self.get_leader()).get_advertised_sequence(&lane.get_final_tip());
         if leader_sequence < state.certified_sequence.max(proposed.sequence + 1) {
             let batch_count = head.sequence.saturating_sub(proposed.sequence);

@@ -1,0 +1,112 @@
+//! Finds the busy main lanes that some member gets long after a quorum, and makes those heavy that relays cannot carry.
+//!
+//! Rationale: colluders that vote complete every quorum without the `f` members that their lanes skip. No vote is
+//! delayed, but those members fall behind and their clients wait. On the certified path such a lane waits for them.
+//! Invariant: colluders that hide adverts cannot make a lane heavy that carries at most an `f`-th of the relayed rate.
+
+use std::time::Duration;
+
+use stockade_consensus::{compute_fair_share, select_largest};
+use stockade_types::{LaneId, MemberSet, Parameters, ReplicaId};
+
+use super::CERTIFIED_PATH_BACKOFF;
+use crate::{
+    peer::{Peer, REPAIR_BYTES_PER_S},
+    replica::Replica,
+};
+
+/// What relays can carry to one member in time for the proposals: of one lane, per honest holder, and in all.
+const RELAYED_LANE_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 5 * 4;
+const RELAYED_HOLDER_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 3;
+const MAX_RELAYED_BYTES_PER_S: u64 = 12_000_000;
+const LACKED_DURATION: Duration = Duration::from_secs(2);
+
+impl Replica {
+    /// A member that lacks the final batches of more than `f` owners is lagging or hostile, so no wait helps it.
+    pub(super) fn update_lagging_members(&mut self) {
+        let is_lagging = |peer: &Peer| {
+            let lanes = self.membership.members.iter().map(|owner| self.get_lane(LaneId::main_of(owner)));
+            (lanes.map(|lane| lane.get_final_tip()))
+                .filter(|tip| peer.get_advertised_sequence(tip) < tip.sequence)
+                .nth(self.membership.thresholds.max_faulty)
+                .is_some()
+        };
+        self.lane_watch.lagging_members = self.select_members(|peer| peer.is_late_voter && is_lagging(peer));
+    }
+
+    /// Returns the other members whose adverts the certified path waits for.
+    pub(super) fn get_awaited_members(&self) -> MemberSet {
+        self.select_members(|peer| peer.is_responsive(self.now.instant)) - self.lane_watch.lagging_members
+    }
+
+    /// A group with a larger capacity is set up for faster lanes, which one member must not be able to slow down.
+    fn scale_by_capacity(&self, bytes_per_s: u64) -> u64 {
+        let capacity_bytes_per_s = self.membership.epoch.parameters.capacity_bytes_per_s;
+        let percent = capacity_bytes_per_s / (Parameters::default().capacity_bytes_per_s / 100);
+        (bytes_per_s / 100).saturating_mul(percent.max(100))
+    }
+
+    fn get_relayed_rate(&self) -> u64 {
+        let bytes_per_s = RELAYED_HOLDER_BYTES_PER_S * self.membership.thresholds.max_faulty as u64;
+        self.scale_by_capacity(bytes_per_s.clamp(RELAYED_LANE_BYTES_PER_S, MAX_RELAYED_BYTES_PER_S))
+    }
+
+    /// Returns the rate at which relays can carry each of `f` main lanes.
+    fn get_assured_lane_rate(&self) -> u64 {
+        self.get_relayed_rate() / self.membership.thresholds.max_faulty.max(1) as u64
+    }
+
+    pub(super) fn is_busy_lane(&self, owner: ReplicaId) -> bool {
+        self.lane_watch.get_advertised_rate(owner) > self.get_assured_lane_rate()
+    }
+
+    fn watch_lacking_members(&mut self, owner: ReplicaId) {
+        let now = self.now.instant;
+        let (sequence, since) = self.lane_watch.members[owner.to_index()].quorum_sequence;
+        if now - since < self.timing.round_trip + self.get_block_interval() + 2 * self.timing.noise {
+            return;
+        }
+        let final_tip = self.get_lane(LaneId::main_of(owner)).get_final_tip();
+        let get_sequence = |member| self.get_peer(member).get_advertised_sequence(&final_tip);
+        let own_sequence = self.get_lane(final_tip.lane).get_head().sequence;
+        let held_sequences = self.get_awaited_members().iter().map(|member| (member, get_sequence(member)));
+        let is_group_timely = self.is_group_timely();
+        let lacking_members: MemberSet = (held_sequences.chain([(self.id, own_sequence)]))
+            .filter_map(|(member, held)| (is_group_timely && held < sequence).then_some(member))
+            .collect();
+        let sequences = self.get_other_members().iter().map(get_sequence);
+        let quorum_sequence = select_largest(sequences, self.membership.thresholds.quorum - 1).unwrap_or(0);
+        let member = &mut self.lane_watch.members[owner.to_index()];
+        member.quorum_sequence = (quorum_sequence, now);
+        // One sample can be a retransmission.
+        if !(std::mem::replace(&mut member.lacking_members, lacking_members) & lacking_members).is_empty() {
+            member.lacked_until = now + LACKED_DURATION;
+        }
+    }
+
+    pub(super) fn limit_lacked_lanes(&mut self) {
+        let (now, owners) = (self.now.instant, self.membership.members);
+        if !owners.iter().any(|owner| self.is_busy_lane(owner)) {
+            return;
+        }
+        owners.iter().for_each(|owner| self.watch_lacking_members(owner));
+        let (relayed_bytes_per_s, assured_bytes_per_s) =
+            (self.get_relayed_rate(), self.get_assured_lane_rate());
+        let lane_bytes_per_s = self.scale_by_capacity(RELAYED_LANE_BYTES_PER_S);
+        let is_lacked =
+            |member: &&mut super::MemberWatch| now < member.lacked_until.max(member.rate_limit.until);
+        let members = &mut self.lane_watch.members;
+        let rates =
+            members.iter_mut().filter(is_lacked).map(|member| member.advertised_bytes_per_s).collect();
+        let limit =
+            compute_fair_share(rates, relayed_bytes_per_s).min(lane_bytes_per_s).max(assured_bytes_per_s);
+        for member in
+            members.iter_mut().filter(is_lacked).filter(|member| member.advertised_bytes_per_s > limit)
+        {
+            member.mark_heavy(now);
+            if now < member.lacked_until {
+                member.rate_limit.impose_penalty(now, &CERTIFIED_PATH_BACKOFF);
+            }
+        }
+    }
+}
