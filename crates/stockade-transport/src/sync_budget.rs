@@ -1,6 +1,7 @@
 //! The budget of the `Repair` and `Sync` channels, which shrinks while this host is short of CPU.
 //!
 //! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
+//! That minimum grows with the group's load, which is what the members may really lack.
 //! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
 //! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
 //! the lowest round trip and a quorum waits for the highest. Measurements: `journal/floods.md`.
@@ -18,6 +19,7 @@ const MIN_BYTES_PER_S: f64 = 3_000_000.0;
 const MIN_RATE_DIVISOR: f64 = 10.0;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+const LOAD_TIME_CONSTANT: Duration = Duration::from_millis(250);
 
 pub(crate) struct SyncBudget {
     bucket: TokenBucket,
@@ -27,6 +29,8 @@ pub(crate) struct SyncBudget {
     adjusted_at: Instant,
     /// Bytes sent since `adjusted_at`.
     sent_bytes: usize,
+    /// The bytes of new batches, each decaying with [`LOAD_TIME_CONSTANT`].
+    new_data_bytes: f64,
 }
 
 impl SyncBudget {
@@ -39,6 +43,7 @@ impl SyncBudget {
             max_loop_delay: limits.max_queue_delay * 2 / 5,
             adjusted_at: now,
             sent_bytes: 0,
+            new_data_bytes: 0.0,
         }
     }
 
@@ -51,12 +56,21 @@ impl SyncBudget {
         self.sent_bytes += size_bytes;
     }
 
+    pub fn record_new_data(&mut self, size_bytes: usize) {
+        self.new_data_bytes += size_bytes as f64;
+    }
+
     /// Halves the rate after a slow iteration of the event loop that sent responses, and raises it otherwise.
     ///
     /// `loop_delay` is the time from when the iteration was due until it ended.
     pub fn record_iteration(&mut self, loop_delay: Duration, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted_at, now));
-        let min_bytes_per_s = MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR);
+        self.new_data_bytes *= (-elapsed.div_duration_f64(LOAD_TIME_CONSTANT)).exp();
+        // Hostile lanes can skip `f` members, and each of the `f + 1` honest holders then relays two copies of them.
+        let relayed_bytes_per_s =
+            2.0 * (self.new_data_bytes / LOAD_TIME_CONSTANT.as_secs_f64()) - MIN_BYTES_PER_S;
+        let min_bytes_per_s =
+            MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR).max(relayed_bytes_per_s);
         let bytes_per_s = if std::mem::take(&mut self.sent_bytes) > 0 && loop_delay > self.max_loop_delay {
             (self.bytes_per_s / 2.0).max(min_bytes_per_s)
         } else {

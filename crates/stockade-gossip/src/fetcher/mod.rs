@@ -216,6 +216,11 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.needs.contains_key(key)
     }
 
+    /// Returns whether `key` is needed and has a request that is not overdue.
+    pub fn is_awaited(&self, key: &K) -> bool {
+        self.needs.get(key).is_some_and(|need| !need.awaited.is_empty())
+    }
+
     /// Starts a new link, which replaces any earlier one. Only connected peers are asked.
     pub fn handle_connected(&mut self, peer: ReplicaId) {
         self.handle_disconnected(peer);

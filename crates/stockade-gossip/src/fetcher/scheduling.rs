@@ -18,7 +18,7 @@ use super::{
 /// A need without an available holder is examined again after this time, in which a request token accrues.
 const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
 /// A replica that lacks more bytes than this is behind, and duplicate responses would keep it there. A large need then
-/// has one request at a time, whose hedge allows for a retransmission.
+/// has one request at a time, whose hedge allows for two retransmissions.
 const MAX_BYTES_WITH_DUPLICATES: u64 = 300_000;
 
 impl<K: Ord + Clone> Fetcher<K> {
@@ -212,7 +212,7 @@ impl<K: Ord + Clone> Fetcher<K> {
         let id = holder.allocate_request_id(now);
         let may_retransmit = self.is_behind && urgency != Urgency::Background && !need.is_small();
         let retransmission_delay =
-            if may_retransmit { self.latency.cap_round_trip(holder.round_trip) } else { Duration::ZERO };
+            if may_retransmit { 2 * self.latency.cap_round_trip(holder.round_trip) } else { Duration::ZERO };
         holder.requests.push(Request {
             id,
             key: key.clone(),

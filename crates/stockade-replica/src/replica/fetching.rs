@@ -25,13 +25,9 @@ const MAX_LIVE_LAG_BLOCKS: u64 = 16;
 const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
 /// History requests continue for this long after the last sign of lag.
 const HISTORY_LINGER: Duration = Duration::from_millis(300);
-/// Only this many incomplete blocks have their batches requested at once.
-const MAX_FETCHED_BLOCKS: usize = 8;
 const MAX_PROPOSALS_PER_REQUEST: u64 = 32;
-const MAX_BATCHES_PER_REQUEST: u64 = 64;
-const FRAGMENTS_PER_REQUEST: u64 = (MAX_RESPONSE_BYTES / MAX_BATCH_BODY_BYTES) as u64;
 
-type Need = (Artifact, FetchSpec);
+pub(super) type Need = (Artifact, FetchSpec);
 
 #[derive(Default)]
 pub(super) struct FetchState {
@@ -48,6 +44,8 @@ pub(super) struct FetchState {
     /// The highest proposal that the pipeline lacks.
     pub missing_block: Option<BlockId>,
     missing_block_since: Option<Instant>,
+    /// The large needs for batches that were last stated.
+    pub large_batch_needs: Vec<Need>,
     /// Members that are demoted, vote late or have violated the protocol.
     pub unreliable_holders: MemberSet,
 }
@@ -111,8 +109,8 @@ impl Replica {
         let mut needs = self.collect_history_needs(is_lagging);
         if !is_lagging {
             needs.extend(self.collect_proposal_need());
-            self.collect_batch_needs(&mut needs);
         }
+        needs.extend(self.update_batch_needs(is_lagging));
         self.fetcher.set_demoted(self.fetching.unreliable_holders | self.select_skipping_owners(&needs));
         needs.extend(self.collect_service_needs());
         self.outputs
@@ -133,17 +131,6 @@ impl Replica {
         if let Some(deadline) = self.fetcher.get_deadline() {
             self.is_due(deadline);
         }
-    }
-
-    /// Returns the members whose own batches need repair, and which are therefore unlikely to supply those of others.
-    fn select_skipping_owners(&self, needs: &[Need]) -> MemberSet {
-        let owners = needs.iter().filter_map(|(artifact, _)| match artifact {
-            Artifact::Batches { lane, .. } => Some(lane.get_owner()),
-            _ => None,
-        });
-        let owners = owners.collect::<MemberSet>() | self.lane_watch.relayed_members;
-        // A majority means that this replica's own link has failed.
-        if owners.len() < self.membership.thresholds.majority { owners } else { MemberSet::EMPTY }
     }
 
     fn collect_history_needs(&mut self, is_lagging: bool) -> Vec<Need> {
@@ -204,7 +191,7 @@ impl Replica {
         })
     }
 
-    fn create_spec(&self, holders: MemberSet, urgency: Urgency, expected_bytes: u64) -> FetchSpec {
+    pub(super) fn create_spec(&self, holders: MemberSet, urgency: Urgency, expected_bytes: u64) -> FetchSpec {
         let members = self.get_other_members();
         let expected_bytes = expected_bytes.min(MAX_RESPONSE_BYTES as u64);
         FetchSpec { holders: holders & members, fallback: members - holders, urgency, expected_bytes }
@@ -213,126 +200,6 @@ impl Replica {
     pub(super) fn get_lane_holders(&self, lane: LaneId, sequence: u64) -> MemberSet {
         let final_tip = self.get_lane(lane).get_final_tip();
         self.select_members(|peer| peer.get_advertised_sequence(&final_tip) >= sequence)
-    }
-
-    /// Returns the lowest sequence from which every batch up to `last` is absent, within one request.
-    fn find_gap_start(&self, lane: LaneId, lowest: u64, last: u64) -> u64 {
-        let limit = if lane.is_bulk() { FRAGMENTS_PER_REQUEST } else { MAX_BATCHES_PER_REQUEST };
-        let absent = (lowest..last)
-            .rev()
-            .take_while(|&sequence| self.get_lane(lane).get_batches_at(sequence).next().is_none());
-        absent.take(limit as usize - 1).last().unwrap_or(last)
-    }
-
-    /// Returns the height up to which the pipeline's blocks have a quorum behind them.
-    fn get_quorum_height(&self) -> u64 {
-        self.voter
-            .get_state()
-            .prepared
-            .as_ref()
-            .map_or(0, |certificate| certificate.block.height)
-            .max(self.get_certified_height())
-            .max(self.views.base_height)
-    }
-
-    fn collect_batch_needs(&mut self, needs: &mut Vec<Need>) {
-        let (now, grace) = (self.now.instant, self.get_reorder_grace());
-        let (mut named_lanes, mut next_due_at) = (Vec::new(), None);
-        for block in self.pipeline.blocks.iter().filter(|block| !block.is_held()).take(MAX_FETCHED_BLOCKS) {
-            if now < block.added_at + grace {
-                next_due_at = Some(block.added_at + grace);
-                break;
-            }
-            let height = block.get_id().height;
-            for entry in &block.entries {
-                let (lane, Err(RangeError::Missing { sequence, digest })) = (entry.tip.lane, &entry.batches)
-                else {
-                    continue;
-                };
-                let window_bytes = self.membership.epoch.parameters.get_window_bytes(lane);
-                if self.get_lane(lane).get_stored_bytes() >= window_bytes && height > self.get_quorum_height()
-                {
-                    continue;
-                }
-                let mut holders = self.get_lane_holders(lane, *sequence)
-                    | self.select_members(|peer| peer.position.height >= height);
-                if holders.len() < self.membership.thresholds.one_honest {
-                    holders.insert(self.membership.get_leader(block.proposal.view));
-                }
-                let first = self.find_gap_start(lane, entry.previous.sequence + 1, *sequence);
-                let artifact = Artifact::Batches { lane, first, last: *sequence, digest: Some(*digest) };
-                needs.push((
-                    artifact,
-                    self.create_spec(holders, Urgency::Blocking, entry.tip.offset - entry.previous.offset),
-                ));
-                named_lanes.push(lane);
-            }
-        }
-        let mut ranked_needs = Vec::new();
-        for (lane, [target, next_target], urgency) in self.lane_watch.get_fetch_targets(now, &self.lanes) {
-            // A target within the chain is one whose adverts contradict it; fetching the other version yields a proof.
-            let lowest = (self.get_lane(lane).get_head().sequence + 1).min(target);
-            let (lowest, urgency) = match named_lanes.contains(&lane) {
-                false => (lowest, urgency),
-                true if lane.is_bulk() => (lowest, Urgency::Blocking),
-                // A replica that fetched only what blocks name would be late for every further block.
-                true => (lowest.max(self.pipeline.end.lane_tips[lane.to_index()].sequence + 1), urgency),
-            };
-            let mut lane_needs = Vec::new();
-            self.collect_sequence_needs(lane, (lowest, target), urgency, &mut lane_needs);
-            let range_length = self.get_range_length(lane);
-            let range_end = (next_target + 1) / range_length * range_length;
-            if range_end > target + 1 {
-                self.collect_sequence_needs(
-                    lane,
-                    (lowest.max(target + 1), range_end - 1),
-                    urgency,
-                    &mut lane_needs,
-                );
-            }
-            ranked_needs.extend(lane_needs.into_iter().enumerate());
-        }
-        // The leader proposes the oldest batches of every lane first.
-        ranked_needs.sort_by_key(|&(rank, _)| rank);
-        needs.extend(ranked_needs.into_iter().map(|(_, need)| need));
-        if let Some(due_at) = next_due_at {
-            self.is_due(due_at);
-        }
-    }
-
-    fn get_range_length(&self, lane: LaneId) -> u64 {
-        let has_large_batches = self.lane_watch.estimate_batch_bytes(lane) > MAX_BATCH_BODY_BYTES as u64 / 4;
-        if has_large_batches { FRAGMENTS_PER_REQUEST } else { 4 * FRAGMENTS_PER_REQUEST }
-    }
-
-    /// Requests the absent batches up to `target` in aligned ranges, so that they come from many holders at once.
-    fn collect_sequence_needs(
-        &self,
-        lane: LaneId,
-        (lowest, target): (u64, u64),
-        urgency: Urgency,
-        needs: &mut Vec<Need>,
-    ) {
-        let batch_bytes = self.lane_watch.estimate_batch_bytes(lane);
-        let range_length = self.get_range_length(lane);
-        let stored = self.get_lane(lane);
-        // A stored batch that directly follows the chain without extending it is on a fork.
-        let is_absent = |sequence: &u64| {
-            *sequence <= stored.get_head().sequence + 1 || stored.get_batches_at(*sequence).next().is_none()
-        };
-        for range_index in (lowest / range_length..=target / range_length).take(10) {
-            let range =
-                (range_index * range_length).max(lowest)..=((range_index + 1) * range_length - 1).min(target);
-            if let (Some(first), Some(last)) = (range.clone().find(is_absent), range.rev().find(is_absent)) {
-                // Only whole messages are advertised, so every holder of a fragment advertises the target.
-                let holders = self.get_lane_holders(lane, if lane.is_bulk() { target } else { last });
-                let spec = self.create_spec(holders, urgency, (last - first + 1) * batch_bytes);
-                needs.push((
-                    Artifact::Batches { lane, first, last, digest: None },
-                    FetchSpec { fallback: MemberSet::EMPTY, ..spec },
-                ));
-            }
-        }
     }
 
     pub(super) fn handle_response(

@@ -6,6 +6,7 @@
 mod admission;
 mod authenticity;
 mod backup_push;
+mod batch_needs;
 mod complaints;
 mod dispersal;
 mod dissemination;

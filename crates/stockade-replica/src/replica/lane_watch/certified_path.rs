@@ -256,9 +256,9 @@ impl Replica {
                 true => 2 * round_trip + fetch_duration.max(COALESCING_HALF_TRIPS * round_trip / 2),
                 false => round_trip / 2 + fetch_duration,
             };
-            // Most responses with a busy lane's batches then lose a packet.
+            // Most responses with a busy lane's batches then lose a packet, and some lose it again.
             let needs_retransmission = self.is_busy_lane(tip.lane.get_owner()) && self.are_links_lossy();
-            (duration + u32::from(needs_retransmission) * round_trip, fetch_duration)
+            (duration + 3 * u32::from(needs_retransmission) * round_trip, fetch_duration)
         };
         QuorumWait {
             tip,
