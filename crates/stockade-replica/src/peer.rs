@@ -21,6 +21,7 @@ const REPAIR_BURST_BYTES: u64 = 4_000_000;
 /// The part of that quota that does not depend on the other members' requests: this rate for `f` members together.
 const ASSURED_RESPONSE_BYTES_PER_S: u64 = 13_000_000;
 const ASSURED_RESPONSE_BURST_BYTES: u64 = 200_000;
+const RELAY_PARITY_BURST_BYTES: u64 = 200_000;
 /// Bytes of proposals that are relayed under a standing request.
 const RELAY_BYTES_PER_S: u64 = 200_000;
 /// A peer that has sent no status for this long does not count as responsive.
@@ -122,6 +123,8 @@ pub(crate) struct Peer {
     pub repair_budget: TokenBucket,
     pub assured_response_budget: TokenBucket,
     pub relay_budget: TokenBucket,
+    /// The part of `repair_budget` that relayed batches may spend as datagrams, which the transport does not pace.
+    pub relay_parity_budget: TokenBucket,
     pub rejected_frame_count: u64,
 }
 
@@ -143,6 +146,7 @@ impl Default for Peer {
             repair_budget: TokenBucket::new(REPAIR_BYTES_PER_S, REPAIR_BURST_BYTES),
             assured_response_budget: TokenBucket::new(0, ASSURED_RESPONSE_BURST_BYTES),
             relay_budget: TokenBucket::new(RELAY_BYTES_PER_S, RELAY_BYTES_PER_S),
+            relay_parity_budget: TokenBucket::new(0, RELAY_PARITY_BURST_BYTES),
             rejected_frame_count: 0,
         }
     }

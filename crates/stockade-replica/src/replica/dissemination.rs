@@ -113,6 +113,11 @@ impl Replica {
         let (leader_round_trip, interval) = (self.get_leader_round_trip(), self.get_block_interval());
         let (is_parity_affordable, is_prompt) = (self.is_parity_affordable(), self.are_adverts_prompt());
         let max_relayed_bytes = self.get_max_relayed_bytes();
+        // Only `f` members can be skipped unpunished, and their relays may carry twice the mean.
+        let lane_rates =
+            self.membership.members.iter().map(|owner| self.lane_watch.get_advertised_rate(owner));
+        let relay_parity_bytes_per_s = (2 * lane_rates.sum::<u64>()).min(self.config.uplink_bytes_per_s / 5)
+            / self.membership.thresholds.max_faulty.max(1) as u64;
         // Each batch is framed once, and all peers share the frame.
         let mut frames = std::collections::BTreeMap::new();
         let mut forgers = Vec::new();
@@ -120,7 +125,8 @@ impl Replica {
         for peer_id in std::iter::once(leader).chain(self.peer_set.without(leader).iter()) {
             let peer = &mut self.peers[peer_id.to_index()];
             let needs_parity = (is_light || is_parity_affordable) && peer.needs_batch_parity(now);
-            let is_lossy = peer.is_lossy(now);
+            let (is_lossy, needs_redundancy) = (peer.is_lossy(now), peer.needs_redundancy(now));
+            peer.relay_parity_budget.set_rate(relay_parity_bytes_per_s);
             // A voter needs a batch only when the proposal reaches it, so the batch can share a packet with a vote.
             let detour = leader_round_trip + Duration::from_millis(peer.position.leader_round_trip_ms.into());
             let slack = (detour.saturating_sub(peer.round_trip) / 2).saturating_sub(SHARED_PACKET_MARGIN);
@@ -181,6 +187,12 @@ impl Replica {
                         (true, false) if needs_parity => &[Channel::Protected],
                         (true, false) => &[Channel::Batch],
                         (true, true) => &[Channel::Bulk],
+                        (false, _)
+                            if needs_redundancy
+                                && peer.relay_parity_budget.try_consume(now, batch.charge_bytes) =>
+                        {
+                            &[Channel::Protected]
+                        }
                         (false, _) => &[Channel::Repair],
                     };
                     self.outputs.extend(channels.iter().map(|&channel| Output::Send {

@@ -206,6 +206,7 @@ impl Replica {
                     member.advertised_bytes_per_s,
                     added_bytes.saturating_mul(1_000) / elapsed.as_millis() as u64,
                 );
+                member.recent_bytes_per_s = sample;
                 member.advertised_bytes_per_s = (rate + sample.min(3 * rate + RATE_STEP_BYTES_PER_S)) / 2;
             }
         }

@@ -9,7 +9,7 @@ use std::time::Duration;
 use stockade_consensus::{compute_fair_share, select_largest};
 use stockade_types::{LaneId, MemberSet, Parameters, ReplicaId};
 
-use super::CERTIFIED_PATH_BACKOFF;
+use super::{CERTIFIED_PATH_BACKOFF, MemberWatch};
 use crate::{
     peer::{Peer, REPAIR_BYTES_PER_S},
     replica::Replica,
@@ -20,6 +20,15 @@ const RELAYED_LANE_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 5 * 4;
 const RELAYED_HOLDER_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 3;
 const MAX_RELAYED_BYTES_PER_S: u64 = 12_000_000;
 const LACKED_DURATION: Duration = Duration::from_secs(2);
+/// A lane with more unordered bytes is watched before its rate is known.
+const MIN_WATCHED_BYTES: u64 = 128 << 10;
+
+impl MemberWatch {
+    /// The advertised rate rises slowly, so a sample far above it counts too.
+    fn estimate_rate(&self) -> u64 {
+        self.advertised_bytes_per_s.max(self.recent_bytes_per_s / 5 * 3)
+    }
+}
 
 impl Replica {
     /// A member that lacks the final batches of more than `f` owners is lagging or hostile, so no wait helps it.
@@ -57,7 +66,7 @@ impl Replica {
     }
 
     pub(super) fn is_busy_lane(&self, owner: ReplicaId) -> bool {
-        self.lane_watch.get_advertised_rate(owner) > self.get_assured_lane_rate()
+        self.lane_watch.members[owner.to_index()].estimate_rate() > self.get_assured_lane_rate()
     }
 
     fn watch_lacking_members(&mut self, owner: ReplicaId) {
@@ -86,22 +95,26 @@ impl Replica {
 
     pub(super) fn limit_lacked_lanes(&mut self) {
         let (now, owners) = (self.now.instant, self.membership.members);
-        if !owners.iter().any(|owner| self.is_busy_lane(owner)) {
+        let is_any_busy = owners.iter().any(|owner| self.is_busy_lane(owner));
+        for owner in owners.iter() {
+            if is_any_busy || self.get_lane(LaneId::main_of(owner)).get_chain_bytes() > MIN_WATCHED_BYTES {
+                self.watch_lacking_members(owner);
+            }
+        }
+        if !is_any_busy {
             return;
         }
-        owners.iter().for_each(|owner| self.watch_lacking_members(owner));
-        let (relayed_bytes_per_s, assured_bytes_per_s) =
-            (self.get_relayed_rate(), self.get_assured_lane_rate());
-        let lane_bytes_per_s = self.scale_by_capacity(RELAYED_LANE_BYTES_PER_S);
-        let is_lacked =
-            |member: &&mut super::MemberWatch| now < member.lacked_until.max(member.rate_limit.until);
-        let members = &mut self.lane_watch.members;
-        let rates =
-            members.iter_mut().filter(is_lacked).map(|member| member.advertised_bytes_per_s).collect();
+        let is_lacked = |member: &MemberWatch| now < member.lacked_until.max(member.rate_limit.until);
+        let lacked = self.lane_watch.members.iter().filter(|member| is_lacked(member));
         let limit =
-            compute_fair_share(rates, relayed_bytes_per_s).min(lane_bytes_per_s).max(assured_bytes_per_s);
-        for member in
-            members.iter_mut().filter(is_lacked).filter(|member| member.advertised_bytes_per_s > limit)
+            compute_fair_share(lacked.map(MemberWatch::estimate_rate).collect(), self.get_relayed_rate())
+                .min(self.scale_by_capacity(RELAYED_LANE_BYTES_PER_S))
+                .max(self.get_assured_lane_rate());
+        for member in self
+            .lane_watch
+            .members
+            .iter_mut()
+            .filter(|member| is_lacked(member) && member.estimate_rate() > limit)
         {
             member.mark_heavy(now);
             if now < member.lacked_until {

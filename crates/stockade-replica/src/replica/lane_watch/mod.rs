@@ -99,6 +99,8 @@ struct MemberWatch {
     /// The offset of the main lane that a quorum advertised at the last sample, and its recent growth.
     sampled_offset: u64,
     advertised_bytes_per_s: u64,
+    /// The growth during the last sample alone.
+    recent_bytes_per_s: u64,
     /// An offset of the main lane that is neither proposed nor advertised by a quorum, and since when it is held.
     awaited_offset: (u64, Instant),
     /// The main lane's head when `awaited_offset` was last overdue.

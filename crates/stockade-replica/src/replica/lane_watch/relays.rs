@@ -13,6 +13,7 @@ const RELAY_BACKOFF: Backoff =
     Backoff { initial: Duration::from_secs(5), factor: 6, maximum: Duration::from_secs(600) };
 /// One relay may be hostile or be skipped itself.
 const RELAY_COUNT: usize = 2;
+const MAX_COPIED_BATCH_BYTES: u64 = 6_000;
 /// More lanes would exceed the signature checks that one member may cause.
 const MAX_LANES_PER_RELAY: usize = 3;
 /// Each batch that another member supplies adds 1 to its lane's score, and each that the owner sends in order takes
@@ -101,11 +102,17 @@ impl Replica {
         let rank = self.membership.thresholds.one_honest / 2 + 1;
         let newest_sequence =
             select_largest(responsive.iter().map(get_sequence), rank).unwrap_or(0).max(head.sequence);
+        // Copies of large batches would fill the relays' uplinks. They get parity instead.
+        let (relay_count, max_lane_count) =
+            match self.lane_watch.estimate_batch_bytes(lane) > MAX_COPIED_BATCH_BYTES {
+                true => (1, MAX_LANES_PER_RELAY - 1),
+                false => (RELAY_COUNT, MAX_LANES_PER_RELAY),
+            };
         let [early, others] = [newest_sequence, head.sequence].map(|sequence| {
             let holders =
                 responsive.without(self.get_leader()).iter().filter(|&peer| get_sequence(peer) >= sequence);
             holders
-                .filter(|&peer| self.lane_watch.get_relayed_lanes(peer).count() < MAX_LANES_PER_RELAY)
+                .filter(|&peer| self.lane_watch.get_relayed_lanes(peer).count() < max_lane_count)
                 .collect::<MemberSet>()
         });
         let earliest = others & member.early_holders.1;
@@ -113,8 +120,8 @@ impl Replica {
         let early = if is_known { earliest } else { early };
         // Early adverts may be lies, so one relay is the best-ranked of all holders.
         let first =
-            self.fetcher.choose_holders(now, early, RELAY_COUNT - usize::from(have_stalled && is_relayed));
-        member.relays = first | self.fetcher.choose_holders(now, others - first, RELAY_COUNT - first.len());
+            self.fetcher.choose_holders(now, early, relay_count - usize::from(have_stalled && is_relayed));
+        member.relays = first | self.fetcher.choose_holders(now, others - first, relay_count - first.len());
         member.relays_chosen_at = now;
         self.lane_watch.members[owner.to_index()] = member;
         self.lane_watch.relayed_members.insert(owner);
