@@ -33,6 +33,8 @@ pub(super) struct Need {
     retry_delay: Duration,
     /// Awaited requests that became overdue or were refused.
     failure_count: usize,
+    /// The refusals among them. They show spent quotas, which duplicates would spend further.
+    refusal_count: usize,
 }
 
 impl Need {
@@ -54,6 +56,7 @@ impl Need {
             retry_at: Instant::default(),
             retry_delay: MIN_RETRY_DELAY,
             failure_count: 0,
+            refusal_count: 0,
         }
     }
 
@@ -89,7 +92,7 @@ impl Need {
 
     /// Returns whether a further request would repeat a large one to a holder that may well deliver.
     pub fn is_duplicate_optional(&self) -> bool {
-        !self.awaited.is_empty() && self.failure_count <= 1 && !self.is_small()
+        !self.awaited.is_empty() && self.failure_count - self.refusal_count <= 1 && !self.is_small()
     }
 
     pub fn is_small(&self) -> bool {
@@ -102,6 +105,7 @@ impl Need {
     }
 
     pub fn record_refusal(&mut self, now: Instant, peer: ReplicaId) {
+        self.refusal_count += usize::from(self.awaited.contains(peer));
         self.record_overdue(peer);
         self.asked.remove(peer);
         if self.refused.is_empty() {

@@ -13,7 +13,7 @@ const OWNER: HostId = 6;
 /// Gives the lane's first batch to `receivers`, runs until every honest member has delivered it, and returns its tip.
 fn deliver_first_batch(simulation: &mut Simulation, receivers: &[HostId]) -> Result<LaneTip, Violation> {
     let mut tip = LaneTip::empty(LaneId::main_of(to_replica(OWNER)));
-    let batch = seal_burst(simulation, &mut tip, 1);
+    let batch = seal_batches(simulation, &mut tip, 1, 1_000);
     inject_frames(simulation, OWNER, receivers, &batch);
     wait_for_honest_members(simulation, |status| status.message_count == 1)?;
     Ok(tip)

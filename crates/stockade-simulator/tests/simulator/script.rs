@@ -129,9 +129,18 @@ pub fn broadcast_frame(simulation: &mut Simulation, sender: HostId, frame: &Fram
 
 /// Returns the frames of `batch_count` batches of 25 kB that extend `tip`, and advances `tip`.
 pub fn seal_burst(simulation: &mut Simulation, tip: &mut LaneTip, batch_count: usize) -> Vec<Frame> {
+    seal_batches(simulation, tip, batch_count, 25_000)
+}
+
+pub fn seal_batches(
+    simulation: &mut Simulation,
+    tip: &mut LaneTip,
+    batch_count: usize,
+    payload_bytes: usize,
+) -> Vec<Frame> {
     let (group_id, owner) = (simulation.get_epochs().get_group_id(), tip.lane.get_owner().to_index());
     let seal_batch = |_| {
-        let content = BatchContent::Messages(vec![simulation.create_message(25_000, LIFETIME)]);
+        let content = BatchContent::Messages(vec![simulation.create_message(payload_bytes, LIFETIME)]);
         let batch = Batch::seal(group_id, simulation.get_key(owner), 0, *tip, content);
         *tip = batch.to_tip();
         Frame::Batch(batch.encoding)
