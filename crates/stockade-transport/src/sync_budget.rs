@@ -87,7 +87,18 @@ mod tests {
 
     /// Sends all that the budget allows for one second of iterations, and returns the megabytes.
     fn send_for_one_second(budget: &mut SyncBudget, now: &mut Instant, loop_delay_ms: u64) -> usize {
+        send_with_new_data(budget, now, loop_delay_ms, 0)
+    }
+
+    /// Like [`send_for_one_second`], and records new data at `new_bytes_per_s`.
+    fn send_with_new_data(
+        budget: &mut SyncBudget,
+        now: &mut Instant,
+        loop_delay_ms: u64,
+        new_bytes_per_s: usize,
+    ) -> usize {
         let sizes_bytes = (0..200).map(|_| {
+            budget.record_new_data(new_bytes_per_s / 200);
             *now += Duration::from_millis(5);
             let size_bytes = budget.get_available_bytes(*now) as usize;
             budget.charge_bytes(size_bytes);
@@ -111,5 +122,19 @@ mod tests {
         let mut budget = SyncBudget::new(&Limits::default(), now);
         (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), now));
         assert_eq!(send_for_one_second(&mut budget, &mut now, 1), 30);
+    }
+
+    /// The minimum is twice the rate of new data less 3 MB/s, within 3 MB/s and the configured 30 MB/s.
+    #[test]
+    fn minimum_rate_follows_the_rate_of_new_data() {
+        let mut now = Instant::now();
+        let mut budget = SyncBudget::new(&Limits::default(), now);
+        for (new_bytes_per_s, expected_megabytes) in
+            [(1_000_000, 3), (10_000_000, 16), (50_000_000, 30), (0, 3)]
+        {
+            // The first two seconds cover the change of the moving average.
+            let megabytes = [(); 3].map(|()| send_with_new_data(&mut budget, &mut now, 5, new_bytes_per_s));
+            assert_eq!(megabytes[2], expected_megabytes, "new_bytes_per_s={new_bytes_per_s}");
+        }
     }
 }

@@ -294,3 +294,16 @@ fn replica_that_is_behind_hedges_a_large_need_two_round_trips_later_with_one_req
     assert_eq!(behind_deadline_ms, normal_deadline_ms + 200);
     assert_eq!((normal_count, behind_count), (2, 1));
 }
+
+#[test]
+fn replica_that_is_behind_replaces_each_refused_large_request_with_one_request() {
+    let mut fetcher = create_fetcher(1, 39);
+    let spec = FetchSpec { expected_bytes: 20_000, ..create_spec(create_set(0..39), Urgency::Blocking) };
+    let backlog_spec = FetchSpec { expected_bytes: 300_000, ..create_spec(MemberSet::EMPTY, Urgency::Early) };
+    fetcher.set_needs(at_ms(0), [(0, spec), (1, backlog_spec)]);
+    for refusal_count in 0..5 {
+        let requests = drain_requests(&mut fetcher, refusal_count * 100);
+        assert_eq!(requests.len(), 1, "refusal_count={refusal_count}");
+        answer_request(&mut fetcher, (refusal_count + 1) * 100, requests[0], Outcome::Missing);
+    }
+}

@@ -221,3 +221,50 @@ impl Replica {
         if owners.len() < self.membership.thresholds.majority { owners } else { MemberSet::EMPTY }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::Digest;
+
+    use super::*;
+
+    /// Returns a need of 10 kB per batch.
+    fn create_need(lane: LaneId, (first, last): (u64, u64), digest: Option<Digest>) -> Need {
+        let spec = FetchSpec {
+            holders: MemberSet::EMPTY,
+            fallback: MemberSet::EMPTY,
+            urgency: Urgency::Blocking,
+            expected_bytes: (last - first + 1) * 10_000,
+        };
+        (Artifact::Batches { lane, first, last, digest }, spec)
+    }
+
+    #[test]
+    fn keeps_the_highest_uncovered_run_and_the_digest_only_with_the_last_sequence() {
+        let (lane, digest) = (LaneId(0), Some(Digest::ZERO));
+        for (awaited_ranges, expected) in [
+            (vec![(1, 4), (13, 16)], Some(((5, 12), digest))),
+            (vec![(1, 11)], Some(((12, 12), digest))),
+            (vec![(7, 8)], Some(((9, 12), digest))),
+            (vec![(1, 6), (11, 16)], Some(((7, 10), None))),
+            (vec![(5, 12)], None),
+            (vec![(1, 8), (9, 16)], None),
+        ] {
+            let awaited: Vec<_> =
+                awaited_ranges.iter().map(|&range| create_need(lane, range, None)).collect();
+            assert_eq!(
+                subtract_awaited_ranges(create_need(lane, (5, 12), digest), &awaited),
+                expected.map(|(range, digest)| create_need(lane, range, digest)),
+                "awaited_ranges={awaited_ranges:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn subtracts_neither_the_same_key_nor_a_range_of_another_lane() {
+        let need = create_need(LaneId(0), (5, 12), None);
+        for awaited in [need, create_need(LaneId(2), (1, 16), None)] {
+            assert_eq!(subtract_awaited_ranges(need, &[awaited]), Some(need));
+        }
+    }
+}

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, Fault, Simulation, Violation, adversaries::find_strategy};
-use stockade_types::{BatchStatement, Class, Digest, LaneId, MemberSet, Proof, Record};
+use stockade_types::{Batch, BatchStatement, Class, Digest, LaneId, MemberSet, Proof, Record};
 
 use crate::script::*;
 
@@ -58,5 +59,33 @@ fn blames_nobody_after_reading_seconds_of_queued_traffic_at_once() -> TestResult
     let peers = simulation.get_status(2).unwrap().peers;
     assert_eq!(peers.iter().map(|peer| peer.rejected_frame_count).sum::<u64>(), 0);
     assert_eq!(simulation.get_protocol(2).unwrap().get_governance().get_disconnected(), MemberSet::EMPTY);
+    Ok(())
+}
+
+/// Hosts 5 and 6 send host 1 a malformed frame at the same time.
+#[test]
+fn spaces_records_by_the_round_trip_and_at_least_100_ms() -> TestResult {
+    for (round_trip_ms, expected_ms) in [(20, 100), (300, 300)] {
+        let (mut config, round_trip) = (create_idle_config(7), Duration::from_millis(round_trip_ms));
+        config.network.round_trip = round_trip..=round_trip;
+        let mut simulation = start_steady_group(config)?;
+        let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+        (5..7).for_each(|sender| simulation.inject_frame(sender, 1, vec![0xff].into()));
+        let mut wait_for_batch = |sequence| {
+            let is_match = |sender, frame: &Frame| match frame {
+                Frame::Batch(encoding) => {
+                    sender == 1 && Batch::decode_header(encoding).unwrap().sequence == sequence
+                }
+                _ => false,
+            };
+            simulation.run_until(TIMEOUT, |_| frames.has_frame(is_match)).map(|()| simulation.get_elapsed())
+        };
+        let first_sent_at = wait_for_batch(1)?;
+        let spacing_ms = (wait_for_batch(2)? - first_sent_at).as_millis();
+        assert!(
+            spacing_ms.abs_diff(expected_ms) < 60,
+            "round_trip_ms={round_trip_ms}, spacing_ms={spacing_ms}"
+        );
+    }
     Ok(())
 }

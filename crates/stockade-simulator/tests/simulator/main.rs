@@ -13,6 +13,8 @@ mod epochs;
 mod fuzzing;
 mod hostile_lane;
 mod hostile_leader;
+mod lacked_lanes;
+mod lane_credit;
 mod lane_paths;
 mod leader_changes;
 mod missing_votes;

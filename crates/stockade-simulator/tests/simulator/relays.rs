@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_replica::wire::Frame;
 use stockade_simulator::{HostId, Simulation, Violation};
-use stockade_types::{LaneId, LaneTip};
+use stockade_types::{Channel, LaneId, LaneTip};
 
 use crate::script::*;
 
@@ -76,6 +76,37 @@ fn lane_above_the_relay_quota_is_neither_relayed_nor_requested_from_relays() -> 
             |host: &HostId| frames.has_frame(|sender, frame| sender == *host && is_lane_push(frame, OWNER));
         assert_eq!((2..OWNER).filter(has_relayed).count(), expected_relay_count, "batch_count={batch_count}");
         assert_eq!(list_relays(&mut simulation)?.len(), expected_relay_count, "batch_count={batch_count}");
+    }
+    Ok(())
+}
+
+#[test]
+fn large_batches_have_one_relay_that_adds_parity_on_a_lossy_link() -> TestResult {
+    for (is_lossy, expected_channel) in [(false, Channel::Repair), (true, Channel::Protected)] {
+        let mut simulation = start_steady_group(create_wide_area_config(7))?;
+        FrameLog::install(&mut simulation, move |sender, _, frame| {
+            !(is_lossy
+                && sender == 1
+                && matches!(frame, Frame::Control { credit, .. } if credit.serial % 10 == 0))
+        });
+        simulation.run_for(Duration::from_secs(3))?;
+        let (mut tip, receivers) = (LaneTip::empty(LaneId::main_of(to_replica(OWNER))), [0, 2, 3, 4, 5]);
+        let batches = seal_burst(&mut simulation, &mut tip, 2);
+        inject_frames(&mut simulation, OWNER, &receivers, &batches[..1]);
+        wait_for_honest_members(&mut simulation, |status| status.message_count == 1)?;
+        let relays = list_relays(&mut simulation)?;
+        assert_eq!(relays.len(), 1, "is_lossy={is_lossy}");
+
+        let ((push_sender, pushes), encoding) = (std::sync::mpsc::channel(), batches[1].encode());
+        simulation.set_frame_filter(move |envelope| {
+            if envelope.sender != 0 && envelope.receiver == 1 && envelope.frame == encoding {
+                _ = push_sender.send((envelope.sender, envelope.channel));
+            }
+            true
+        });
+        inject_frames(&mut simulation, OWNER, &receivers, &batches[1..]);
+        simulation.run_for(Duration::from_millis(100))?;
+        assert_eq!(Vec::from_iter(pushes.try_iter()), [(relays[0], expected_channel)], "is_lossy={is_lossy}");
     }
     Ok(())
 }

@@ -178,3 +178,94 @@ fn refetches_a_stored_fragment_only_if_more_than_f_members_advertise_it() -> Tes
     }
     Ok(())
 }
+
+/// Returns the range of batches that `frame` requests.
+fn get_requested_batches(frame: &Frame) -> Option<Artifact> {
+    match frame {
+        Frame::Control {
+            body: Control::Request { artifact: artifact @ Artifact::Batches { .. }, .. },
+            ..
+        } => Some(*artifact),
+        _ => None,
+    }
+}
+
+/// Host 1 requests advertised batches, which it estimates at 4 kB each. A block names them before that is overdue.
+#[test]
+fn requests_an_awaited_range_again_by_its_digest_only_if_it_is_small() -> TestResult {
+    for (batch_count, is_duplicate_expected) in [(3, true), (4, false)] {
+        let mut simulation = start_steady_group(create_wide_area_config(7))?;
+        let frames = FrameLog::install(&mut simulation, |_, _, frame| {
+            !matches!(frame, Frame::Response { .. }) && !is_lane_push(frame, 6)
+        });
+        let is_requested = |has_digest| {
+            frames.has_frame(|sender, frame| {
+                sender == 1
+                    && matches!(get_requested_batches(frame),
+                    Some(Artifact::Batches { digest, .. }) if digest.is_some() == has_digest)
+            })
+        };
+        let mut tip = LaneTip::empty(LaneId::main_of(to_replica(6)));
+        let batches = seal_batches(&mut simulation, &mut tip, batch_count, 4_000);
+        inject_frames(&mut simulation, 6, &[2, 3, 4, 5], &batches);
+        simulation.run_until(TIMEOUT, |_| is_requested(false))?;
+        inject_frames(&mut simulation, 6, &[0], &batches);
+        simulation.run_for(Duration::from_millis(115))?;
+        assert_eq!(is_requested(true), is_duplicate_expected, "batch_count={batch_count}");
+    }
+    Ok(())
+}
+
+/// The lanes of hosts 9 to 12 skip host 1, which gets no response and therefore asks one holder after another.
+#[test]
+fn owners_that_skip_a_replica_are_its_last_choice_as_holders() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(13))?;
+    let (holder_sender, holders) = std::sync::mpsc::channel();
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        if sender == 1 && get_requested_batches(frame).is_some() {
+            _ = holder_sender.send(receiver);
+        }
+        receiver != 1 || !matches!(frame, Frame::Batch(_) | Frame::Response { .. })
+    });
+    (9..13).for_each(|owner| _ = submit_payload(&mut simulation, owner, 16));
+    simulation.run_for(Duration::from_millis(600))?;
+    let holders: Vec<_> = holders.try_iter().collect();
+    // Each of the four lanes starts with two requests.
+    assert!(holders[..8].iter().all(|&holder| holder < 9), "holders={holders:?}");
+    Ok(())
+}
+
+/// The certified lane of host 6 skips hosts 3 and 4, and the colluders advertise only to the leader. Host 3 therefore
+/// sees no quorum, which would end its deferral.
+#[test]
+fn defers_no_fetch_after_a_block_has_named_a_deferred_batch() -> TestResult {
+    let mut config = create_wide_area_config(7);
+    // With this seed, hosts 3 and 4 both defer for nearly 1 s.
+    config.seed = 48;
+    let editor = create_status_editor(|receiver, status| {
+        status.position.late_lanes.insert(to_replica(6));
+        status.adverts.retain(|_| receiver == 0);
+    });
+    config.adversaries.extend([5, 6].map(|host| (host, editor.clone())));
+    let mut simulation = start_steady_group(config)?;
+    // A request has a digest only if a block has named the batch before its fetch ended.
+    let mut count_named_requests = || {
+        let frames = FrameLog::install(&mut simulation, |_, receiver, frame| {
+            ![3, 4].contains(&receiver) || !is_lane_push(frame, 6)
+        });
+        for _ in 0..4 {
+            let expected_count = simulation.get_status(0).unwrap().message_count + 1;
+            submit_payload(&mut simulation, 6, 16);
+            wait_for_honest_members(&mut simulation, |status| status.message_count == expected_count)?;
+        }
+        let requests = frames.list_frames().into_iter().filter_map(|frame| get_requested_batches(&frame));
+        Ok::<_, Violation>(
+            requests.filter(|artifact| matches!(artifact, Artifact::Batches { digest: Some(_), .. })).count(),
+        )
+    };
+    assert_ne!(count_named_requests()?, 0, "no block named a batch that a member lacked");
+    for round in 1..4 {
+        assert_eq!(count_named_requests()?, 0, "round={round}");
+    }
+    Ok(())
+}

@@ -329,4 +329,21 @@ mod tests {
         let error = format!("{:#}", Scenario::from_toml(text, &["network.los=1".into()]).unwrap_err());
         assert!(error.contains("--set network.los=1") && error.contains("unknown field `los`"), "{error}");
     }
+
+    #[test]
+    fn omitted_parameters_have_the_values_of_a_new_group() {
+        for (text, overrides, expected) in [
+            ("", vec![], (40, 4 << 20)),
+            ("[parameters]\nblock_interval_ms = 20", vec![], (20, 4 << 20)),
+            ("", vec!["parameters.block_interval_ms=20".into()], (20, 4 << 20)),
+            ("[parameters]\nlane_window_bytes = 2097152", vec![], (40, 2 << 20)),
+        ] {
+            let parameters = Scenario::from_toml(text, &overrides).unwrap().parameters;
+            assert_eq!(
+                (parameters.block_interval_ms, parameters.lane_window_bytes),
+                expected,
+                "text={text:?}, overrides={overrides:?}"
+            );
+        }
+    }
 }

@@ -6,7 +6,7 @@ mod ids;
 mod receipts;
 
 use serde_json::json;
-use stockade_types::FORMAT_VERSION;
+use stockade_types::{FORMAT_VERSION, GroupFile};
 
 #[test]
 fn committed_vectors_match_the_implementation() {
@@ -34,4 +34,14 @@ fn committed_vectors_match_the_implementation() {
             "section {section} of {path} is outdated; update docs/protocol.md and set STOCKADE_UPDATE_VECTORS=1"
         );
     }
+}
+
+#[test]
+fn group_file_without_lane_window_bytes_means_2_mib_and_keeps_its_group_id() {
+    let (fixture, line) = (fixture::Fixture::new(), "lane_window_bytes = 2097152\n");
+    let text = GroupFile { epochs: fixture.genesis_chain }.to_toml();
+    assert!(text.contains(line), "{text}");
+    let epochs = GroupFile::from_toml(&text.replace(line, "")).unwrap().epochs;
+    assert_eq!(epochs.get_genesis().epoch.parameters.lane_window_bytes, 2 << 20);
+    assert_eq!(epochs.get_group_id(), fixture.group_id);
 }

@@ -1,5 +1,7 @@
 //! The production set-up, in which only public keys are exchanged.
 
+use stockade_types::GroupFile;
+
 use crate::harness::{
     Group, REPLICA_COUNT, assert_command_fails, create_request, run_command, run_json_command,
 };
@@ -27,6 +29,8 @@ fn group_from_separate_keys_and_host_names_saves_a_message() {
     );
     let created = run_json_command(path, &format!("group create {members} --leader-order 2,1"));
     assert_eq!(created["thresholds"]["quorum"], 3);
+    let epochs = GroupFile::read_from(&path.join("group.toml")).unwrap().epochs;
+    assert_eq!(epochs.get_genesis().epoch.parameters.lane_window_bytes, 4 << 20);
 
     for replica in 0..REPLICA_COUNT as u16 {
         let arguments = format!(
