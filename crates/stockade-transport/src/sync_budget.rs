@@ -72,11 +72,11 @@ impl SyncBudget {
         let min_bytes_per_s =
             MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR).max(relayed_bytes_per_s);
         let bytes_per_s = if std::mem::take(&mut self.sent_bytes) > 0 && loop_delay > self.max_loop_delay {
-            (self.bytes_per_s / 2.0).max(min_bytes_per_s)
+            self.bytes_per_s / 2.0
         } else {
             self.bytes_per_s + self.max_bytes_per_s * elapsed.div_duration_f64(RECOVERY_DURATION)
         };
-        self.bytes_per_s = bytes_per_s.min(self.max_bytes_per_s);
+        self.bytes_per_s = bytes_per_s.max(min_bytes_per_s).min(self.max_bytes_per_s);
         self.bucket.set_rate(self.bytes_per_s, BUDGET_BURST, MIN_BURST_BYTES);
     }
 }

@@ -18,7 +18,7 @@ use super::{
 /// A need without an available holder is examined again after this time, in which a request token accrues.
 const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
 /// A replica that lacks more bytes than this is behind, and duplicate responses would keep it there. A large need then
-/// has one request at a time, whose hedge allows for two retransmissions.
+/// has one request at a time, whose hedge allows for a retransmission, or two if the holder has been tested.
 const MAX_BYTES_WITH_DUPLICATES: u64 = 300_000;
 
 impl<K: Ord + Clone> Fetcher<K> {
@@ -211,8 +211,9 @@ impl<K: Ord + Clone> Fetcher<K> {
         let holder = &mut self.holders[peer.to_index()];
         let id = holder.allocate_request_id(now);
         let may_retransmit = self.is_behind && urgency != Urgency::Background && !need.is_small();
-        let retransmission_delay =
-            if may_retransmit { 2 * self.latency.cap_round_trip(holder.round_trip) } else { Duration::ZERO };
+        let retransmission_count =
+            u32::from(may_retransmit) * if holder.get_tier(now) == Tier::Untested { 1 } else { 2 };
+        let retransmission_delay = retransmission_count * self.latency.cap_round_trip(holder.round_trip);
         holder.requests.push(Request {
             id,
             key: key.clone(),

@@ -277,7 +277,7 @@ fn large_needs_spread_beyond_the_proven_holders() {
 }
 
 #[test]
-fn replica_that_is_behind_hedges_a_large_need_two_round_trips_later_with_one_request() {
+fn replica_that_is_behind_hedges_a_large_need_one_round_trip_later_with_one_request() {
     let [(normal_deadline_ms, normal_count), (behind_deadline_ms, behind_count)] =
         [0, 300_000].map(|backlog_bytes| {
             let mut fetcher = create_fetcher(1, 39);
@@ -291,7 +291,7 @@ fn replica_that_is_behind_hedges_a_large_need_two_round_trips_later_with_one_req
             let deadline_ms = fetcher.get_deadline().unwrap().0.div_ceil(1000);
             (deadline_ms, drain_requests(&mut fetcher, deadline_ms).len())
         });
-    assert_eq!(behind_deadline_ms, normal_deadline_ms + 200);
+    assert_eq!(behind_deadline_ms, normal_deadline_ms + 100);
     assert_eq!((normal_count, behind_count), (2, 1));
 }
 
