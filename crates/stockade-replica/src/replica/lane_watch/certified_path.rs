@@ -258,8 +258,9 @@ impl Replica {
                 false => round_trip / 2 + fetch_duration,
             };
             // Most responses with a busy lane's batches then lose a packet, and some lose it again.
-            let needs_retransmission = self.is_busy_lane(tip.lane.get_owner()) && self.are_links_lossy();
-            (duration + 3 * u32::from(needs_retransmission) * round_trip, fetch_duration)
+            let needs_retransmission = self.has_large_fetches(tip.lane) && self.are_links_lossy();
+            let duration = duration + 3 * u32::from(needs_retransmission) * round_trip;
+            (duration.min(self.get_max_wait(tip.lane)), fetch_duration)
         };
         QuorumWait {
             tip,

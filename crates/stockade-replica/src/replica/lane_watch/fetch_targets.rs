@@ -117,7 +117,7 @@ impl Replica {
             } else {
                 Duration::ZERO
             };
-            let is_busy = self.is_busy_lane(lane_id.get_owner());
+            let is_busy = self.has_large_fetches(lane_id);
             let due_at = now + self.get_reorder_grace();
             let target = (self.lane_watch.fetch_targets.entry(lane_id)).or_insert(FetchTarget {
                 sequence,

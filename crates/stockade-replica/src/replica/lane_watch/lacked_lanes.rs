@@ -1,4 +1,4 @@
-//! Finds the busy main lanes that some member gets long after a quorum, and makes those heavy that relays cannot carry.
+//! Finds the busy main lanes that some member reports and gets long after a quorum, and makes those heavy that relays cannot carry.
 //!
 //! Rationale: colluders that vote complete every quorum without the `f` members that their lanes skip. No vote is
 //! delayed, but those members fall behind and their clients wait. On the certified path such a lane waits for them.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use stockade_consensus::{compute_fair_share, select_largest};
 use stockade_types::{LaneId, MemberSet, Parameters, ReplicaId};
 
-use super::{CERTIFIED_PATH_BACKOFF, MemberWatch};
+use super::{Backoff, MemberWatch, certified_path::SLICE_BYTES};
 use crate::{
     peer::{Peer, REPAIR_BYTES_PER_S},
     replica::Replica,
@@ -20,6 +20,9 @@ const RELAYED_LANE_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 5 * 4;
 const RELAYED_HOLDER_BYTES_PER_S: u64 = REPAIR_BYTES_PER_S / 3;
 const MAX_RELAYED_BYTES_PER_S: u64 = 12_000_000;
 const LACKED_DURATION: Duration = Duration::from_secs(2);
+const CONFIRMATION_DELAY: Duration = Duration::from_millis(2_500);
+const RATE_LIMIT_BACKOFF: Backoff =
+    Backoff { initial: Duration::from_secs(3), factor: 8, maximum: Duration::from_secs(1_280) };
 /// A lane with more unordered bytes is watched before its rate is known.
 const MIN_WATCHED_BYTES: u64 = 128 << 10;
 
@@ -65,8 +68,37 @@ impl Replica {
         self.get_relayed_rate() / self.membership.thresholds.max_faulty.max(1) as u64
     }
 
-    pub(super) fn is_busy_lane(&self, owner: ReplicaId) -> bool {
+    /// Returns whether a member that `lane` skips has to fetch large ranges of it. A stalling lane has a low rate.
+    pub(super) fn has_large_fetches(&self, lane: LaneId) -> bool {
+        self.is_busy_lane(lane.get_owner()) || self.get_unproposed_bytes(lane) > 4 * SLICE_BYTES
+    }
+
+    fn is_busy_lane(&self, owner: ReplicaId) -> bool {
         self.lane_watch.members[owner.to_index()].estimate_rate() > self.get_assured_lane_rate()
+    }
+
+    /// Returns the time in which a full window must be ordered, for a lane of `bytes_per_s` to lose a backlog.
+    fn get_window_duration(&self, bytes_per_s: u64) -> Duration {
+        // Messages can use about five sixths of a window, and the backlog needs a fifth of the rate.
+        Duration::from_millis(
+            self.membership.epoch.parameters.lane_window_bytes * 2 / 3 * 1_000 / bytes_per_s,
+        )
+    }
+
+    /// Returns the time from admission to finality on the certified path, without its wait.
+    fn get_certified_latency(&self) -> Duration {
+        3 * self.timing.round_trip + 2 * self.get_block_interval()
+    }
+
+    /// Returns the longest wait that leaves a main lane with a full window the rate that its victims can fetch.
+    pub(super) fn get_max_wait(&self, lane: LaneId) -> Duration {
+        let chain_bytes = self.get_lane(lane).get_chain_bytes();
+        if chain_bytes < self.membership.epoch.parameters.lane_window_bytes / 2 {
+            return Duration::MAX;
+        }
+        (self.get_window_duration(RELAYED_LANE_BYTES_PER_S).max(self.get_fetch_duration(chain_bytes)))
+            .saturating_sub(self.get_certified_latency())
+            .max(self.timing.round_trip / 2)
     }
 
     fn watch_lacking_members(&mut self, owner: ReplicaId) {
@@ -85,11 +117,20 @@ impl Replica {
             .collect();
         let sequences = self.get_other_members().iter().map(get_sequence);
         let quorum_sequence = select_largest(sequences, self.membership.thresholds.quorum - 1).unwrap_or(0);
+        // Loss and a member's own recovery delay its adverts too, but then the owner's batches still reach it.
+        let mut reporters = self.select_members(|peer| peer.position.obstructing_lanes.contains(owner));
+        if self.lane_watch.obstructing_lanes.contains(owner) {
+            reporters.insert(self.id);
+        }
         let member = &mut self.lane_watch.members[owner.to_index()];
         member.quorum_sequence = (quorum_sequence, now);
         // One sample can be a retransmission.
-        if !(std::mem::replace(&mut member.lacking_members, lacking_members) & lacking_members).is_empty() {
+        if !(std::mem::replace(&mut member.lacking_members, lacking_members) & lacking_members & reporters)
+            .is_empty()
+        {
             member.lacked_until = now + LACKED_DURATION;
+        } else {
+            member.supplied_at = now;
         }
     }
 
@@ -110,15 +151,22 @@ impl Replica {
             compute_fair_share(lacked.map(MemberWatch::estimate_rate).collect(), self.get_relayed_rate())
                 .min(self.scale_by_capacity(RELAYED_LANE_BYTES_PER_S))
                 .max(self.get_assured_lane_rate());
-        for member in self
-            .lane_watch
-            .members
-            .iter_mut()
-            .filter(|member| is_lacked(member) && member.estimate_rate() > limit)
-        {
+        if self.get_window_duration(limit) < self.get_certified_latency() {
+            // Even without a wait the lane would carry less than the limit, so an honest one would never lose its backlog.
+            return;
+        }
+        let is_excessive = |member: &MemberWatch| is_lacked(member) && member.estimate_rate() > limit;
+        let members = &mut self.lane_watch.members;
+        // Repeated losses can stall an honest lane's stream. The first lane therefore counts only after a delay, or with a second one.
+        let is_confirmed = members.iter().filter(|member| is_excessive(member)).count() > 1
+            || members.iter().any(|member| {
+                member.rate_limit.is_recent(now, &RATE_LIMIT_BACKOFF)
+                    || (is_excessive(member) && now - member.supplied_at > CONFIRMATION_DELAY)
+            });
+        for member in members.iter_mut().filter(|member| is_confirmed && is_excessive(member)) {
             member.mark_heavy(now);
             if now < member.lacked_until {
-                member.rate_limit.impose_penalty(now, &CERTIFIED_PATH_BACKOFF);
+                member.rate_limit.impose_penalty(now, &RATE_LIMIT_BACKOFF);
             }
         }
     }

@@ -53,10 +53,14 @@ struct Penalty {
 }
 
 impl Penalty {
+    /// Returns whether the measure is in force, or would count as repeated.
+    fn is_recent(&self, now: Instant, backoff: &Backoff) -> bool {
+        now - self.until < backoff.maximum.min(self.duration * backoff.factor * 2)
+    }
+
     fn impose_penalty(&mut self, now: Instant, backoff: &Backoff) {
         if now >= self.until {
-            let is_repeated = now - self.until < backoff.maximum.min(self.duration * backoff.factor * 2);
-            self.duration = if is_repeated {
+            self.duration = if self.is_recent(now, backoff) {
                 (self.duration * backoff.factor).min(backoff.maximum)
             } else {
                 backoff.initial
@@ -121,6 +125,8 @@ struct MemberWatch {
     lacking_members: MemberSet,
     /// Until when an awaited member counts as lacking batches of the main lane.
     lacked_until: Instant,
+    /// The last sample in which no member did.
+    supplied_at: Instant,
     /// Keeps the main lane within the rate that relays can carry.
     rate_limit: Penalty,
 }
