@@ -317,7 +317,8 @@ impl Replica {
             return Ok(false);
         }
         let window_bytes = self.membership.epoch.parameters.get_window_bytes(header.lane);
-        Ok(self.accept_batch(Arc::new(batch), window_bytes / 2))
+        // A correct owner uses up to this much of its window, and any of its datagrams can overtake another.
+        Ok(self.accept_batch(Arc::new(batch), window_bytes / 8 * 7))
     }
 
     /// Stores an authentic batch that no block names, and returns whether it did. A batch that does not extend the
