@@ -8,11 +8,15 @@ use stockade_types::{LaneId, LaneTip, Parameters};
 
 use crate::script::*;
 
-/// Starts a wide-area group in which the last host but one sends no adverts.
+/// Starts a wide-area group in which the last host but one sends no adverts, and reports every lane.
 fn start_group_with_hidden_adverts(member_count: usize) -> Result<Simulation, Violation> {
     let mut config = create_wide_area_config(member_count);
     config.parameters = Parameters::for_new_group();
-    config.adversaries.insert(member_count - 2, create_status_editor(|_, status| status.adverts.clear()));
+    let editor = create_status_editor(move |_, status| {
+        status.adverts.clear();
+        status.position.obstructing_lanes = (0..member_count).map(to_replica).collect();
+    });
+    config.adversaries.insert(member_count - 2, editor);
     start_steady_group(config)
 }
 

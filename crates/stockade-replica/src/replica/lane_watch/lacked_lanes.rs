@@ -90,13 +90,17 @@ impl Replica {
         3 * self.timing.round_trip + 2 * self.get_block_interval()
     }
 
-    /// Returns the longest wait that leaves a main lane with a full window the rate that its victims can fetch.
+    /// Returns the longest wait that leaves a main lane with a full window its share of the relayed rate.
     pub(super) fn get_max_wait(&self, lane: LaneId) -> Duration {
-        let chain_bytes = self.get_lane(lane).get_chain_bytes();
-        if chain_bytes < self.membership.epoch.parameters.lane_window_bytes / 2 {
+        let window_bytes = self.membership.epoch.parameters.lane_window_bytes;
+        let is_backlogged = |lane: &LaneId| self.get_lane(*lane).get_chain_bytes() > window_bytes / 2;
+        if !is_backlogged(&lane) {
             return Duration::MAX;
         }
-        (self.get_window_duration(RELAYED_LANE_BYTES_PER_S).max(self.get_fetch_duration(chain_bytes)))
+        let lane_count = self.membership.members.iter().map(LaneId::main_of).filter(is_backlogged).count();
+        let bytes_per_s = self.get_relayed_rate()
+            / lane_count.clamp(1, self.membership.thresholds.max_faulty.max(1)) as u64;
+        (self.get_window_duration(bytes_per_s.min(RELAYED_LANE_BYTES_PER_S)))
             .saturating_sub(self.get_certified_latency())
             .max(self.timing.round_trip / 2)
     }
@@ -117,8 +121,12 @@ impl Replica {
             .collect();
         let sequences = self.get_other_members().iter().map(get_sequence);
         let quorum_sequence = select_largest(sequences, self.membership.thresholds.quorum - 1).unwrap_or(0);
+        let is_limited = now < self.lane_watch.members[owner.to_index()].rate_limit.until;
         // Loss and a member's own recovery delay its adverts too, but then the owner's batches still reach it.
-        let mut reporters = self.select_members(|peer| peer.position.obstructing_lanes.contains(owner));
+        let mut reporters = self.select_members(|peer| {
+            // A victim that has fallen far behind reports nothing.
+            peer.position.obstructing_lanes.contains(owner) || (is_limited && peer.is_late_voter)
+        });
         if self.lane_watch.obstructing_lanes.contains(owner) {
             reporters.insert(self.id);
         }
