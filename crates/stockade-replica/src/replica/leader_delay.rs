@@ -135,13 +135,8 @@ impl Replica {
             self.get_peer(self.get_leader()).round_trip
         };
         // On lossy links, and for a dispersed lane, the leader delays the batches of nearby owners.
-        let nearby_delay = match self.get_peer(self.get_leader()).is_lossy(self.now.instant)
-            || self.get_leader() == self.id
-            || self.is_dispersed_lane(lane)
-        {
-            true => self.timing.round_trip.saturating_sub(leader_round_trip) / 2,
-            false => Duration::ZERO,
-        };
+        // Colluders can show loss to the leader alone, so that is always allowed.
+        let nearby_delay = self.timing.round_trip.saturating_sub(leader_round_trip) / 2;
         // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
         let stretch = (self.get_paced_interval() - interval) * 3;
         let turnaround = leader_round_trip
