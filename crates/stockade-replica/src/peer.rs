@@ -110,6 +110,8 @@ pub(crate) struct Peer {
     pub heard_at: Option<Instant>,
     /// While the link loses frames, votes are repeated sooner and the leader's path gets parity.
     pub lossy_until: Instant,
+    /// The same, without the loss that is inferred from other links, which colluders can fake.
+    pub measured_loss_until: Instant,
     /// The peer's votes are missing or too late for any quorum, so no certificate waits for what is sent to it.
     pub is_late_voter: bool,
     /// The peer did something that no correct member does.
@@ -137,6 +139,7 @@ impl Default for Peer {
             position: Position::default(),
             heard_at: None,
             lossy_until: Instant::default(),
+            measured_loss_until: Instant::default(),
             is_late_voter: false,
             is_hostile: false,
             statements: NewestStatements::default(),
@@ -205,6 +208,7 @@ impl Peer {
             (link.missing_frame_count, link.loss_serial) =
                 (link.credit.get_missing_count(), link.status_serial);
             self.lossy_until = now + LOSSY_DURATION;
+            self.measured_loss_until = self.lossy_until;
         }
         has_lost_frame
     }

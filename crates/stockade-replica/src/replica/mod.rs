@@ -188,7 +188,7 @@ impl Replica {
 
     /// Returns whether the link of an honest member loses frames.
     fn are_links_lossy(&self) -> bool {
-        self.select_members(|peer| peer.is_lossy(self.now.instant)).len()
+        self.select_members(|peer| self.now.instant < peer.measured_loss_until).len()
             >= self.membership.thresholds.one_honest
     }
 
