@@ -58,6 +58,12 @@ impl Replica {
         }
         needs = needs.into_iter().filter_map(|need| subtract_awaited_ranges(need, &awaited)).collect();
         awaited.retain(|(artifact, _)| needs.iter().all(|need| need.0 != *artifact));
+        // The first advertisers may be the colluders and one overloaded member.
+        for (artifact, spec) in &mut awaited {
+            if let Artifact::Batches { lane, last, .. } = *artifact {
+                spec.holders = spec.holders | self.get_lane_holders(lane, last);
+            }
+        }
         needs.extend(awaited);
         self.fetching.large_batch_needs = needs.iter().copied().filter(is_large_need).collect();
         needs
