@@ -1,8 +1,20 @@
 # Independent check of the promises
 
-In seven checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
+In nine checks, newest first below, a model that wrote none of the product recorded what clients sent and received while replicas
 failed, and checked the record against what the documents promise. Three of the models listed the promises and wrote their own driver and
 oracle in Python, which are not in the repository. The list, with repository commands, is in `docs/threat-model.md` and `docs/testing.md`.
+
+## Checks of `d6cdacb` and `57713f3`
+
+Two models ran the twelve schedules below, once per commit, with up to eight groups on 32 cores. No run lost, reordered or duplicated a saved message, or expelled an honest member.
+
+| Schedule | `57713f3` | `d6cdacb` |
+|---|---|---|
+| `complaint_abuse`, which exceeds `f` faults | **Failed** as before | **Failed** as before |
+| `withholding_bursts` | Held | **Failed** promise 2: up to 1.25, and 1.35 at the worst entry replica. Host contention and a regression were not separated |
+| The other ten | Held | Held |
+| Upgrade from `cc4f143` by drain, by SIGKILL, and with the change of `lane_window_bytes` | Held. After its SIGKILL, one honest member was demoted for slow leading for 20 s; the cause is not known | Not run |
+| `faults.toml`, `time_scale=0.25` | Interrupted in its last fault, without a verdict. [The author's run](../docs/performance.md#faults) had one violation | Not run |
 
 ## Check of `cc4f143`
 

@@ -58,7 +58,25 @@ Simulated clients retry a busy replica after a second, whereas real ones turn to
 Its 120 ms were no cost of the flood: the leader was replaced, and the entry `f` later is in a worse region. The first guess was that complaints exceed the optimistic window at long round trips.
 Spacing them by the round trip changed nothing, and was kept. The members near the leader suspected it, at the time when the flooders' frames went missing at the leader. The inferred cause is that it
 took all links for lossy and delayed nearby lanes, while their owners saw no loss and allowed no delay. The allowance is now unconditional, and the delay needs `f + 1` links with measured loss.
+**That did not fix the cell:** the leader is still replaced in that stage, for a cause that was not traced, and the run had 672 ms (1.52).
 
 ## Filler without the disk
 
 `cc4f143` at n = 40 with loss had 416 on tmpfs and 766 on the disk, both valid. On tmpfs the episodes after 50 s are gone. Onsets and scheduling remain: a sync that does no I/O took up to 144 ms.
+
+## All other runs
+
+**A regression that only the full table showed.** At `57713f3`, `partial_adverts` with loss at n = 40 had 408 and 412 ms, each with a view change; the simulator showed none. An awaited range kept the holders
+of its first request, which can be the colluders and one overloaded member. With new advertisers added (`d6cdacb`) it had 297 and 293.
+
+From `d6cdacb` are that cell, `filler` with loss, stages 5 and 6 at n = 13, and `withholding`, `slow_leader` and `equivocation` at n = 40 without loss. Stages 5 and 6 at n = 40 are from `b53ff18`, and the rest from `57713f3`.
+
+| Run | p99, ms |
+|---|---|
+| Four voting lanes of 5 MB/s, n = 13, 22 s, shortly before `b53ff18` | 391, with single seconds up to 522 |
+| `withholding` stage 2, n = 40, 25 s, shortly before `b53ff18` | 369 |
+| `burst.toml`, n = 40, first version | 737, invalid |
+| The flood on eight regions, with 8% steal time | 7,995, invalid. On 12 cores, `cc4f143` had 1,655 and that build 1,982 |
+
+`withholding` at n = 13 without loss was invalid, because its members held nothing back. They own the skipping lanes, so they are now asked last. No scenario yet divides those two roles among the colluders.
+In `complaint_abuse` at n = 40 with loss, recovery from the partition took 22 s instead of 4; the limit is 30.
