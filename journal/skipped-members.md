@@ -49,7 +49,7 @@ A second model compared about 900 simulated runs of `8b5f502` with `cc4f143`. It
 | Loss, or a short pause of any member, made a lane of 4 to 10 MB/s heavy, and left up to half of its messages unsaved | The member must also report the lane, and a single lane must stay lacked for 2.5 s |
 | One member that hid adverts kept a lane of 2.2 MB/s overloaded for good, because a window per wait was less than its load | Waits leave a full window its share, and the rule is off where the path itself is too slow |
 
-Of 169 simulated scenarios from both attempts and the new attack, 50 were then over 15% better than `cc4f143` and 15 over 15% worse. The last three commits were not compared.
+Of 169 simulated scenarios from both attempts and the new attack, 50 were then over 15% better than `cc4f143` and 15 over 15% worse. The last four changes were not compared.
 The worst are the price of the rule: an honest lane of 4.2 MB/s with hidden adverts and false reports went from 259 to 3,851, and a hot lane with the old window needs 40 s to lose a burst's backlog.
 Simulated clients retry a busy replica after a second, whereas real ones turn to another. The two cases cannot be told apart, so only repair at the group's whole capacity would serve both.
 
