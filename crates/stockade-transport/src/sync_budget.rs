@@ -66,7 +66,7 @@ impl SyncBudget {
     pub fn record_iteration(&mut self, loop_delay: Duration, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted_at, now));
         self.new_data_bytes *= (-elapsed.div_duration_f64(LOAD_TIME_CONSTANT)).exp();
-        // Hostile lanes can skip `f` members, and each of the `f + 1` honest holders then relays two copies of them.
+        // Hostile lanes can skip `f` members, and each of the `f + 1` honest holders then relays up to two copies.
         let relayed_bytes_per_s =
             2.0 * (self.new_data_bytes / LOAD_TIME_CONSTANT.as_secs_f64()) - MIN_BYTES_PER_S;
         let min_bytes_per_s =

@@ -304,10 +304,8 @@ impl Replica {
         let matched: Vec<u64> = responsive.iter().map(get_sequence).collect();
         let quorum_sequence =
             select_largest(matched.iter().copied(), self.membership.thresholds.quorum - 1).unwrap_or(0);
-        let awaited = responsive
-            .iter()
-            .zip(&matched)
-            .filter(|&(member, _)| !self.lane_watch.lagging_members.contains(member));
+        let awaited_members = self.get_awaited_members();
+        let awaited = responsive.iter().zip(&matched).filter(|&(member, _)| awaited_members.contains(member));
         let unanimous_sequence =
             awaited.map(|(_, &sequence)| sequence).min().unwrap_or(0).min(quorum_sequence);
         state.certified_sequence = state.certified_sequence.max(unanimous_sequence);

@@ -3,7 +3,7 @@
 //!
 //! Invariant: every conclusion needs `f + 1` members that report or do not vote, so colluders alone can neither
 //! start a fetch nor move an honest lane to the certified path. The exception is a heavy lane: one member can make
-//! adverts prompt, and filler can lower the fair share.
+//! adverts prompt, filler can lower the fair share, and one member can claim to lack a busy lane.
 //! Memory: O(1) per lane.
 
 mod certified_path;
@@ -117,10 +117,10 @@ struct MemberWatch {
     heavy_until: Instant,
     /// Until when a stall keeps the main lane heavy whenever it is busy.
     stall_expires_at: Instant,
-    /// A sequence of the main lane that a quorum advertises, and since when.
-    quorum_sequence: (u64, Instant),
     /// Until when fetches of the main lane are not deferred, because a block has named a batch whose fetch was.
     prompt_fetch_until: Instant,
+    /// A sequence of the main lane that a quorum advertises, and since when.
+    quorum_sequence: (u64, Instant),
     /// The members that lacked the previous such sequence.
     lacking_members: MemberSet,
     /// Until when an awaited member counts as lacking batches of the main lane.
