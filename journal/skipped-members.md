@@ -36,7 +36,8 @@ The first version passed in simulation and still had 720 ms on real processes. T
 | Responses take 210 to 550 ms. A victim that fell into history stayed there, since history always arrives late | Longer waits and hedges; fetch ahead while lagging | 700 | 274 to 305 after the first 5 s |
 | Two relays and a fetch put three copies on one stream (n = 40, 0.7 MB/s) | One relay, with parity; notice a lacked lane sooner | 680 | 330 |
 
-The sync budget's floor now follows the load. It was not measured by itself.
+Kept without a measurement of their own: a floor of the sync budget that follows the load, credit that idle lanes must earn, no deferral after a proposed batch,
+further ranges ahead of the responses, and no duplicate request after refusals. The adversaries run the same replica code, so the window and parity changes also apply to their traffic.
 
 **Dropped:** pacing a lane at the assumed fetch rate even when its victims advertise sooner. At n = 40 that rate equals the relay limit, so the lanes alternated between the paths: 537 over 35 s, with no steady state.
 
