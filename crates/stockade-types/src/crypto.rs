@@ -6,6 +6,7 @@
 use std::{fmt, str::FromStr};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use curve25519_dalek::edwards::CompressedEdwardsY;
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
@@ -111,6 +112,11 @@ impl fmt::Debug for SecretKey {
 }
 
 impl PublicKey {
+    /// Returns whether the key is a point of order 1, 2, 4 or 8, for which anyone can create valid signatures.
+    pub fn has_small_order(&self) -> bool {
+        CompressedEdwardsY(self.0).decompress().is_some_and(|point| point.is_small_order())
+    }
+
     /// Verifies one signature. [`crate::Membership`] caches the parsed keys of an epoch's members.
     pub fn verify_statement(
         &self,

@@ -118,6 +118,8 @@ pub enum EpochError {
     DuplicateKey(ReplicaId),
     #[error("public_key of replica {0} is not an Ed25519 public key")]
     InvalidKey(ReplicaId),
+    #[error("public_key {public_key} of replica {replica} has small order, so anyone can sign for it")]
+    SmallOrderKey { replica: ReplicaId, public_key: PublicKey },
     #[error("leader_order entry {0} is repeated or is not a member")]
     InvalidLeader(ReplicaId),
     #[error("leader_order has {length} entries, but needs more than the {max_faulty} that may be faulty")]
@@ -139,6 +141,17 @@ impl Epoch {
 
     pub fn get_member_set(&self) -> MemberSet {
         self.members.iter().map(|member| member.replica).collect()
+    }
+
+    /// Fails if more than `tolerated_count` members have a key of small order.
+    ///
+    /// Whatever creates a group or adds a key passes 0. An adopted epoch may have such keys, since format version 1
+    /// accepts them; each counts as a faulty member.
+    pub fn check_key_orders(&self, tolerated_count: usize) -> Result<(), EpochError> {
+        let mut members = self.members.iter().filter(|member| member.public_key.has_small_order());
+        members.nth(tolerated_count).map_or(Ok(()), |&Member { replica, public_key, .. }| {
+            Err(EpochError::SmallOrderKey { replica, public_key })
+        })
     }
 
     /// Checks everything except the keys' encoding, which [`crate::Membership::new`] checks.

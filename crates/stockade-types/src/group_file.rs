@@ -12,7 +12,13 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Epoch, EpochChain, EpochChainError, EpochError, EpochProof, encode};
+use crate::{
+    Digest, Epoch, EpochChain, EpochChainError, EpochError, EpochProof, TomlError, encode, parse_toml,
+    read_text_file,
+};
+
+/// Size limit of a group file: about 6,000 epochs of 40 members.
+pub const MAX_GROUP_FILE_BYTES: u64 = 64 << 20;
 
 const HEADER_COMMENT: &str = "\
 # Stockade group file. It holds no secret; every replica and client needs a copy.
@@ -31,7 +37,7 @@ pub enum GroupFileError {
     #[error("group file {path}: {cause}")]
     Invalid { path: PathBuf, cause: Box<GroupFileError> },
     #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    Syntax(#[from] TomlError),
     #[error("[genesis]: {0}")]
     Genesis(EpochError),
     #[error("group_id {stated} is not the digest {computed} of [genesis]; the file was edited or damaged")]
@@ -63,14 +69,14 @@ struct LaterEpoch {
 impl GroupFile {
     /// Reads and verifies the file at `path`.
     pub fn read_from(path: &Path) -> Result<Self, GroupFileError> {
-        let text = std::fs::read_to_string(path)
+        let text = read_text_file(path, MAX_GROUP_FILE_BYTES)
             .map_err(|cause| GroupFileError::Read { path: path.into(), cause })?;
         Self::from_toml(&text)
             .map_err(|cause| GroupFileError::Invalid { path: path.into(), cause: cause.into() })
     }
 
     pub fn from_toml(text: &str) -> Result<Self, GroupFileError> {
-        let document: Document = toml::from_str(text)?;
+        let document: Document = parse_toml(text)?;
         let mut epochs = EpochChain::from_genesis(document.genesis).map_err(GroupFileError::Genesis)?;
         let (stated, computed) = (document.group_id, epochs.get_group_id());
         if stated != computed {
@@ -134,6 +140,20 @@ mod tests {
         let parsed = GroupFile::from_toml(&text).unwrap();
         assert_eq!(parsed.epochs.get_group_id(), file.epochs.get_group_id());
         assert_eq!(parsed.epochs.get_proofs(), file.epochs.get_proofs());
+    }
+
+    #[test]
+    fn refuses_a_key_file_without_printing_it() {
+        let text = format!("stockade-secret-key-v1:{}\n", "ab".repeat(32));
+        let error = GroupFile::from_toml(&text).unwrap_err();
+        let output = format!("{error} {error:?}");
+        assert!(output.contains("private key") && !output.contains("abab"), "{output}");
+    }
+
+    #[test]
+    fn refuses_a_file_above_the_size_limit() {
+        let error = GroupFile::read_from(Path::new("/dev/zero")).unwrap_err().to_string();
+        assert!(error.contains("exceeds the limit of 67108864 bytes"), "{error}");
     }
 
     #[test]

@@ -55,6 +55,7 @@ mod receipt;
 mod record;
 pub mod testing;
 mod time;
+mod toml_file;
 
 pub use address::*;
 pub use batch::*;
@@ -76,6 +77,7 @@ pub use proof::*;
 pub use receipt::*;
 pub use record::*;
 pub use time::*;
+pub use toml_file::*;
 
 /// Version of every hashed, signed and transmitted format.
 pub const FORMAT_VERSION: u16 = 1;

@@ -35,7 +35,10 @@ impl Membership {
                 maximum: 0,
             });
         }
-        Self::new(epoch.compute_digest(), epoch)
+        let membership = Self::new(epoch.compute_digest(), epoch)?;
+        // With more such keys, the holders of real keys never formed a quorum, so the group has no genuine data.
+        membership.epoch.check_key_orders(membership.thresholds.max_faulty)?;
+        Ok(membership)
     }
 
     /// Validates an epoch of the group `group_id`. The caller establishes that the group adopted it.

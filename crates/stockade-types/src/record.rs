@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Complaint, Digest, EvidenceError, Membership, Parameters, Proof, PublicKey, ReplicaId, SecretKey,
-    Signature, Statement, complaint::check_record_time,
+    Complaint, Digest, EpochError, EvidenceError, Membership, Parameters, Proof, PublicKey, ReplicaId,
+    SecretKey, Signature, Statement, complaint::check_record_time,
 };
 
 /// Upper bound on an encoded record.
@@ -136,6 +136,21 @@ pub struct ChangeProposal {
 }
 
 impl ChangeProposal {
+    /// Refuses a new key of small order. It applies before a proposal is approved or queued, and not to an ordered
+    /// record, whose effect format version 1 fixes.
+    pub fn check_new_keys(&self) -> Result<(), EpochError> {
+        self.changes.iter().try_for_each(|change| match *change {
+            Change::Add { replica, public_key, .. }
+            | Change::Replace { replica, public_key, .. }
+            | Change::Rekey { replica, public_key }
+                if public_key.has_small_order() =>
+            {
+                Err(EpochError::SmallOrderKey { replica, public_key })
+            }
+            _ => Ok(()),
+        })
+    }
+
     /// Returns the id by which operators refer to the proposal.
     pub fn compute_digest(&self) -> Digest {
         Digest::of_value("stockade/proposal", self)
