@@ -66,6 +66,7 @@ impl ErrorCode {
             Self::OutcomeUnknown => "outcome_unknown",
             Self::NotFound => "not_found",
             Self::GroupMismatch => "group_mismatch",
+            Self::Forbidden => "forbidden",
         }
     }
 

@@ -74,6 +74,7 @@ impl ApiError {
             ErrorCode::OutcomeUnknown => (StatusCode::GATEWAY_TIMEOUT, Code::DeadlineExceeded),
             ErrorCode::NotFound => (StatusCode::NOT_FOUND, Code::NotFound),
             ErrorCode::GroupMismatch => (StatusCode::BAD_REQUEST, Code::FailedPrecondition),
+            ErrorCode::Forbidden => (StatusCode::FORBIDDEN, Code::PermissionDenied),
         }
     }
 

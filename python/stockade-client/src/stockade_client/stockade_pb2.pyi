@@ -19,6 +19,7 @@ class ErrorCode(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     ERROR_CODE_OUTCOME_UNKNOWN: _ClassVar[ErrorCode]
     ERROR_CODE_NOT_FOUND: _ClassVar[ErrorCode]
     ERROR_CODE_GROUP_MISMATCH: _ClassVar[ErrorCode]
+    ERROR_CODE_FORBIDDEN: _ClassVar[ErrorCode]
 
 class MessageState(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
     __slots__ = ()
@@ -37,6 +38,7 @@ ERROR_CODE_PRUNED: ErrorCode
 ERROR_CODE_OUTCOME_UNKNOWN: ErrorCode
 ERROR_CODE_NOT_FOUND: ErrorCode
 ERROR_CODE_GROUP_MISMATCH: ErrorCode
+ERROR_CODE_FORBIDDEN: ErrorCode
 MESSAGE_STATE_UNSPECIFIED: MessageState
 MESSAGE_STATE_SAVED: MessageState
 MESSAGE_STATE_PENDING: MessageState
