@@ -13,10 +13,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_replica::build_history_response;
-
+use stockade_replica::{SyncRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
-use stockade_types::{Channel, HistoryReader, HistoryRequest, Instant, ReplicaId};
+use stockade_types::{Channel, HistoryReader, Instant, ReplicaId};
 
 use crate::driver::{Notification, Notifier};
 
@@ -31,7 +30,7 @@ struct Read {
     peer: ReplicaId,
     link_number: u64,
     request_id: u64,
-    request: HistoryRequest,
+    request: SyncRequest,
     max_frame_bytes: usize,
 }
 
@@ -44,7 +43,7 @@ pub(crate) struct HistoryResponse {
 #[derive(Default)]
 struct PeerState {
     link_number: u64,
-    requests: VecDeque<(u64, HistoryRequest)>,
+    requests: VecDeque<(u64, SyncRequest)>,
     is_reading: bool,
     next_read: Instant,
 }
@@ -76,7 +75,7 @@ impl HistoryServer {
         Ok(Self { peers: BTreeMap::new(), reads, refill_bytes: REFILL_BYTES.min(limits.queue_bytes) })
     }
 
-    pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: HistoryRequest) {
+    pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
         let requests = &mut self.peers.entry(peer).or_default().requests;
         if requests.len() < MAX_QUEUED_REQUESTS {
             requests.push_back((request_id, request));

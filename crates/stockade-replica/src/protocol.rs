@@ -8,11 +8,11 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_types::{
-    Channel, DeliveredBlock, EpochChain, HistoryRequest, Instant, LogRecord, Member, Message, Now, ReplicaId,
-    SecretKey, SigningState,
+    Channel, DeliveredBlock, EpochChain, Instant, LogRecord, Member, Message, Now, ReplicaId, SecretKey,
+    SigningState,
 };
 
-use crate::{ReplicaStatus, ServiceInput, ServiceOutput};
+use crate::{ReplicaStatus, ServiceInput, ServiceOutput, SyncRequest};
 
 #[derive(Clone, Debug)]
 pub struct ReplicaConfig {
@@ -80,7 +80,7 @@ pub enum Output {
     ServeHistory {
         peer: ReplicaId,
         request_id: u64,
-        request: HistoryRequest,
+        request: SyncRequest,
     },
     /// Replaces a block that [`Input::Damage`] listed.
     Repair(crate::RepairedBlock),

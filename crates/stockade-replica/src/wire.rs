@@ -109,7 +109,7 @@ pub enum Artifact {
         digest: Option<Digest>,
     },
     History(HistoryRequest),
-    Service(crate::ServiceRequest),
+    Service(crate::SyncRequest),
 }
 
 /// The newest statements that a replica holds from one member.
@@ -149,7 +149,7 @@ pub enum Control {
         signer: ReplicaId,
         vote: Vote,
     },
-    Service(crate::ServiceFrame),
+    Service(crate::SyncFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<stockade_types::Certificate>),
     /// The newest blocks up to the prepared block of the report or view start that follows.

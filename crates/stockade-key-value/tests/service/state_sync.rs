@@ -9,7 +9,7 @@ use std::{
 };
 
 use stockade_key_value::KeyValueStore;
-use stockade_replica::{Output, SNAPSHOT_CHUNK_BYTES, ServiceOutput, wire::Frame};
+use stockade_replica::{Output, SNAPSHOT_CHUNK_BYTES, ServiceOutput, SyncRequest, wire::Frame};
 use stockade_types::{Channel, HistoryRequest};
 
 use crate::harness::{Group, enable_retention, wait_until};
@@ -41,7 +41,7 @@ fn run_state_sync(
             Output::ServeHistory {
                 peer,
                 request_id,
-                request: HistoryRequest::SnapshotPart { chunk_index: Some(_), .. },
+                request: SyncRequest::History(HistoryRequest::SnapshotPart { chunk_index: Some(_), .. }),
             } if conduct != Conduct::Correct => {
                 attack_count.fetch_add(1, Ordering::Relaxed);
                 let frame =

@@ -6,41 +6,21 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use stockade_consensus::{BlockId, RangeError, select_largest};
+use stockade_consensus::{BlockId, RangeError};
 use stockade_gossip::{FetchSpec, Outcome, ResponseError, Urgency};
 use stockade_types::{
     Batch, Digest, Instant, LaneId, MAX_BATCH_BODY_BYTES, MemberSet, Proposal, Reason, ReplicaId,
 };
 
 use super::{Replica, ingress::Verdict, serving::MAX_RESPONSE_BYTES};
-use crate::{
-    history::{HistoryPosition, HistorySync},
-    wire::{Artifact, Control},
-};
+use crate::wire::{Artifact, Control};
 
-/// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
-const MAX_LIVE_LAG_BLOCKS: u64 = 16;
-/// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
-/// load they cannot close a larger one, and their refusals lower the rank of the holders of history.
-const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
-/// History requests continue for this long after the last sign of lag.
-const HISTORY_LINGER: Duration = Duration::from_millis(300);
 const MAX_PROPOSALS_PER_REQUEST: u64 = 32;
 
 pub(super) type Need = (Artifact, FetchSpec);
 
 #[derive(Default)]
 pub(super) struct FetchState {
-    pub history: HistorySync,
-    pub repair: crate::BlockRepair,
-    /// The highest height that any peer claims, and that `f + 1` peers claim.
-    highest_claim: u64,
-    honest_claim: u64,
-    history_until: Instant,
-    has_history_buffers: bool,
-    is_catching_up: bool,
-    /// The final height, and since when a peer has claimed a higher one.
-    behind_since: Option<(u64, Instant)>,
     /// The highest proposal that the pipeline lacks.
     pub missing_block: Option<BlockId>,
     missing_block_since: Option<Instant>,
@@ -50,40 +30,15 @@ pub(super) struct FetchState {
     pub unreliable_holders: MemberSet,
 }
 
-/// Borrows the fields of a [`HistoryPosition`] individually, so that `fetching.history` can be borrowed mutably.
-macro_rules! get_history_position {
-    ($replica:expr) => {
-        &HistoryPosition {
-            height: $replica.ledger.get_head().height,
-            digest: $replica.ledger.get_head().digest,
-            lane_tips: &$replica.ledger.get_state().lane_tips,
-            epochs: &$replica.config.epochs,
-        }
-    };
-}
-
 impl Replica {
-    pub(super) fn update_peer_heights(&mut self) {
-        let linked = self.peer_set.iter().map(|peer| self.get_peer(peer)).filter(|peer| peer.link.is_some());
-        let heights: Vec<_> = linked.map(|peer| peer.position.height).collect();
-        self.fetching.highest_claim = heights.iter().copied().max().unwrap_or(0);
-        self.fetching.honest_claim =
-            select_largest(heights, self.config.epochs.get_newest().thresholds.one_honest).unwrap_or(0);
-    }
-
     /// Returns a height that an honest member has reached.
     pub(super) fn get_group_height(&self) -> u64 {
-        self.fetching.honest_claim.max(self.fetching.history.get_certified_height())
-    }
-
-    pub(super) fn is_lagging(&self) -> bool {
-        self.get_group_height() > self.ledger.get_head().height + MAX_LIVE_LAG_BLOCKS
-            || !self.is_in_newest_epoch()
+        self.catch_up.get_group_height()
     }
 
     /// Returns whether this replica's own catch-up may still be the reason that batches reach it indirectly.
     pub(super) fn has_just_caught_up(&self) -> bool {
-        self.now.instant < self.fetching.history_until + Duration::from_secs(1)
+        self.now.instant < self.catch_up.get_history_deadline() + Duration::from_secs(1)
     }
 
     /// A frame that is still in flight on another path arrives within this time.
@@ -93,30 +48,14 @@ impl Replica {
             + self.timing.noise.min(Duration::from_millis(100)) / 2
     }
 
-    pub(super) fn apply_synced_blocks(&mut self) {
-        // A bounded step keeps the event loop responsive during a long catch-up.
-        for _ in 0..64 {
-            let Some(block) = self.fetching.history.poll_block(get_history_position!(self)) else { return };
-            self.finalize_synced_block(block);
-        }
-        self.is_due(self.now.instant + Duration::from_micros(1));
-    }
-
     pub(super) fn request_artifacts(&mut self) {
-        let is_behind = self.get_group_height() > self.ledger.get_head().height + MAX_CAUGHT_UP_LAG_BLOCKS;
-        let is_lagging = self.is_lagging() || (self.fetching.is_catching_up && is_behind);
-        self.fetching.is_catching_up = is_lagging;
-        let mut needs = self.collect_history_needs(is_lagging);
+        let mut needs = self.collect_sync_needs();
+        let is_lagging = self.catch_up.is_catching_up();
         if !is_lagging {
             needs.extend(self.collect_proposal_need());
         }
         needs.extend(self.update_batch_needs(is_lagging));
         self.fetcher.set_demoted(self.fetching.unreliable_holders | self.select_skipping_owners(&needs));
-        needs.extend(self.collect_service_needs());
-        self.outputs
-            .extend(std::iter::from_fn(|| self.fetching.repair.poll_block()).map(crate::Output::Repair));
-        let repair_needs = self.fetching.repair.get_needs(self.now.instant, self.peer_set);
-        needs.extend(repair_needs.into_iter().map(|(request, spec)| (Artifact::History(request), spec)));
         self.fetcher.set_needs(self.now.instant, needs);
         while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(self.now.instant) {
             tracing::debug!(%peer, ?artifact, "requested an artifact");
@@ -131,32 +70,6 @@ impl Replica {
         if let Some(deadline) = self.fetcher.get_deadline() {
             self.is_due(deadline);
         }
-    }
-
-    fn collect_history_needs(&mut self, is_lagging: bool) -> Vec<Need> {
-        let (now, height) = (self.now.instant, self.ledger.get_head().height);
-        let is_behind = self.fetching.highest_claim > height;
-        let state = &mut self.fetching;
-        state.behind_since = state
-            .behind_since
-            .filter(|since| since.0 == height)
-            .or(Some((height, now)))
-            .filter(|_| is_behind);
-        let timeout = 2 * self.timing.round_trip + self.timing.noise + Duration::from_millis(100);
-        if is_lagging || state.behind_since.is_some_and(|(_, since)| now - since > timeout) {
-            state.history_until = now + HISTORY_LINGER;
-        }
-        if now >= state.history_until && std::mem::take(&mut state.has_history_buffers) {
-            state.history = HistorySync::default();
-        }
-        if now >= state.history_until || self.service.sync.is_downloading(now) {
-            return Vec::new();
-        }
-        state.has_history_buffers = true;
-        let linked = self.peer_set.iter().filter(|&peer| self.get_peer(peer).link.is_some());
-        let claims: Vec<_> = linked.map(|peer| (peer, self.get_peer(peer).position.height)).collect();
-        let needs = self.fetching.history.get_needs(get_history_position!(self), &claims);
-        needs.into_iter().map(|(request, spec)| (Artifact::History(request), spec)).collect()
     }
 
     fn collect_proposal_need(&mut self) -> Option<Need> {
@@ -215,7 +128,7 @@ impl Replica {
         };
         let outcome = match (artifact, body) {
             (_, None) => Outcome::Missing,
-            (Artifact::Service(request), Some(body)) => self.handle_service_response(peer, request, body),
+            (Artifact::Service(request), Some(body)) => self.handle_sync_response(peer, request, body),
             (Artifact::Proposals { height, digest, count }, Some(body)) => {
                 self.accept_proposals(BlockId { height, digest }, count, &body)
             }
@@ -225,12 +138,7 @@ impl Replica {
                     None => Outcome::Invalid,
                 }
             }
-            (Artifact::History(request), Some(body)) => {
-                let (now, epochs) = (self.now.instant, &self.config.epochs);
-                self.fetching.repair.handle_response(now, epochs, peer, request, &body).unwrap_or_else(|| {
-                    self.fetching.history.handle_response(get_history_position!(self), request, body)
-                })
-            }
+            (Artifact::History(request), Some(body)) => self.handle_sync_response(peer, request.into(), body),
         };
         self.fetcher.record_outcome(self.now.instant, peer, request_id, outcome);
         if outcome == Outcome::Invalid { Err(Reason::WrongDigest) } else { Ok(()) }

@@ -29,7 +29,7 @@ impl Replica {
         if std::mem::replace(&mut self.peers[peer.to_index()].link, link).is_some() {
             self.fetcher.handle_disconnected(peer);
         }
-        self.reset_service_link(peer, link_key.is_some());
+        self.catch_up.reset_link(self.now.instant, peer, link_key.is_some());
         if link_key.is_some() {
             self.fetcher.handle_connected(peer);
             self.peers[peer.to_index()].lossy_until = self.now.instant + UNMEASURED_LINK_DURATION;
@@ -71,7 +71,7 @@ impl Replica {
             Control::NewView(new_view) => return self.handle_new_view(peer, &new_view),
             Control::Closing(certificate) => return self.handle_closing_certificate(peer, certificate),
             Control::Query { nonce } => self.answer_query(peer, nonce),
-            Control::Service(frame) => self.handle_service_frame(peer, frame),
+            Control::Service(frame) => self.catch_up.handle_frame(self.now.instant, peer, frame),
             Control::Answer { nonce, epoch, statements } => {
                 self.handle_answer(peer, nonce, epoch, &statements)
             }

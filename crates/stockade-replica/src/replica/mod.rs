@@ -7,6 +7,7 @@ mod admission;
 mod authenticity;
 mod backup_push;
 mod batch_needs;
+mod catch_up;
 mod complaints;
 mod dispersal;
 mod dissemination;
@@ -21,10 +22,8 @@ mod proposal_relay;
 mod proposing;
 mod reassembly;
 mod rejoin;
-mod service;
 mod serving;
 mod startup;
-mod state_sync;
 mod status_exchange;
 mod succession;
 mod suspicion;
@@ -119,7 +118,7 @@ pub struct Replica {
     proposal_relays: proposal_relay::ProposalRelays,
     proposer: proposing::Proposer,
     rejoin: rejoin::RejoinState,
-    service: service::ServiceState,
+    catch_up: stockade_sync::CatchUp,
     leader_delay: leader_delay::LeaderDelay,
     succession: succession::Succession,
     suspicion: suspicion::SuspicionState,
@@ -200,7 +199,7 @@ impl Replica {
 
     fn get_certified_height(&self) -> u64 {
         let live_height = self.certificates.last_key_value().map_or(0, |(&height, _)| height);
-        live_height.max(self.fetching.history.get_certified_height()).max(self.ledger.get_head().height)
+        live_height.max(self.catch_up.get_certified_height()).max(self.ledger.get_head().height)
     }
 
     /// Returns whether `due_at` has come, and otherwise schedules a call of `make_progress` for it.
@@ -249,7 +248,7 @@ impl Replica {
             &self.membership,
         );
         self.update_group_clock();
-        self.update_peer_heights();
+        self.tick_catch_up();
         self.mark_late_voters();
         self.update_frame_rates();
         self.update_role();
@@ -261,8 +260,6 @@ impl Replica {
         self.repeat_stalled_pushes();
         self.watch_dispersal();
         self.expire_runs();
-        self.exchange_snapshot_signatures();
-        self.select_snapshot();
     }
 }
 
@@ -279,7 +276,7 @@ impl Protocol for Replica {
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
             Input::Backlog(duration) => self.timing.record_backlog(now.instant, duration),
             Input::Synced { token } => self.handle_synced(token),
-            Input::Damage(blocks) => self.fetching.repair.set_damaged_blocks(&blocks),
+            Input::Damage(blocks) => self.catch_up.set_damaged_blocks(&blocks),
             Input::Service(input) => self.handle_service_input(input),
             Input::Drain(is_draining) => self.set_draining(is_draining),
             Input::SpaceLow(is_low) => self.own_lanes.is_space_low = is_low,

@@ -230,6 +230,7 @@ impl Replica {
         let (height, group_height) = (self.ledger.get_head().height, self.get_group_height());
         let is_eligible = self.role == Role::Voter
             && !self.is_draining
+            && self.catch_up.has_retained_history()
             && voter_count >= membership.thresholds.quorum
             && group_height <= height + MAX_READY_LAG_BLOCKS;
         let ready_height = self.rejoin.ready_height.unwrap_or(group_height).min(group_height);

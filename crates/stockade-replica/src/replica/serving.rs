@@ -13,7 +13,6 @@ use stockade_types::{Batch, Channel, Digest, LaneId, ReplicaId};
 
 use super::Replica;
 use crate::{
-    Output,
     peer::get_assured_response_rate,
     wire::{Artifact, Frame},
 };
@@ -66,10 +65,8 @@ impl Replica {
         let has_quota =
             quotas.repair_budget.try_consume(now, REQUEST_CHARGE_BYTES) && (is_assured || may_burst);
         let (channel, body) = match artifact {
-            Artifact::History(request) => {
-                return self.outputs.push_back(Output::ServeHistory { peer, request_id, request });
-            }
-            Artifact::Service(request) => return self.serve_service_request(peer, request_id, request),
+            Artifact::History(request) => return self.serve_sync_request(peer, request_id, request.into()),
+            Artifact::Service(request) => return self.serve_sync_request(peer, request_id, request),
             _ if !has_quota => (Channel::Control, None),
             Artifact::Proposals { height, digest, count } => {
                 (Channel::Repair, self.encode_proposals(BlockId { height, digest }, count))

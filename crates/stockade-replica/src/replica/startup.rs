@@ -127,7 +127,7 @@ impl Replica {
             fetching: Default::default(),
             lane_watch: Default::default(),
             proposer: Default::default(),
-            service: super::service::ServiceState::new(config.replica),
+            catch_up: stockade_sync::CatchUp::new(config.replica),
             backup_push: Default::default(),
             proposal_relays: Default::default(),
             leader_delay: Default::default(),

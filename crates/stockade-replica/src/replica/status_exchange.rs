@@ -245,6 +245,7 @@ impl Replica {
             };
             self.views.has_news |= get_opinion(position) != get_opinion(peer.position);
             peer.position = position;
+            self.catch_up.record_claim(peer_id, position.height, position.epoch);
             self.update_standing_requests(peer_id, position.epoch, &lane_credits);
             if is_new_request {
                 self.start_proposal_relay(peer_id);

@@ -13,7 +13,6 @@ mod tests;
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Checkpoint, Digest, EpochProof};
 
@@ -101,24 +100,4 @@ pub enum ServiceOutput {
         slot: SlotId,
         body: Option<Bytes>,
     },
-}
-
-/// Sent on the control stream, under frame credit.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum ServiceFrame {
-    Inventory(Inventory),
-    /// The kinds that the sender fetches. It restates all of its adverts after this frame, and so does the receiver.
-    Subscription(Vec<u16>),
-    /// Each entry overwrites the sender's advert for the slot.
-    Adverts(Vec<(SlotId, Option<ArtifactContent>)>),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
-pub enum ServiceRequest {
-    /// The [`EpochProof`] of `epoch`, for a replica that cannot fetch the closing block.
-    EpochProof { epoch: u64 },
-    /// A chunk of the snapshot with this manifest digest; without `chunk_index`, the manifest.
-    SnapshotPart { digest: Digest, chunk_index: Option<u32> },
-    /// The slot's origin answers with its current artifact, even if that has another digest.
-    Artifact { slot: SlotId, digest: Digest },
 }

@@ -7,6 +7,7 @@ use stockade_gossip::Outcome;
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId, encode, testing::TestGroup};
 
 use super::*;
+use crate::{SyncFrame, SyncRequest};
 
 const KIND: ArtifactKind = ArtifactKind {
     id: 7,
@@ -116,7 +117,7 @@ fn deliver_body(
     body: &[u8],
 ) -> Option<Digest> {
     let is_for_slot = |(request, _)| match request {
-        ServiceRequest::Artifact { slot: needed, digest } if needed == slot => Some(digest),
+        SyncRequest::Artifact { slot: needed, digest } if needed == slot => Some(digest),
         _ => None,
     };
     let digest = pool.collect_needs(now).into_iter().find_map(is_for_slot)?;
@@ -147,7 +148,7 @@ fn f_relays_cannot_write_a_slot_and_f_plus_one_can_until_they_retract() {
 
     pool.handle_subscription(now, to_id(4), &[KIND.id]);
     pool.send_adverts(now + Duration::from_secs(1), |_, frame| {
-        assert!(!matches!(frame, ServiceFrame::Adverts(_)), "a second-hand artifact is not relayed");
+        assert!(!matches!(frame, SyncFrame::Adverts(_)), "a second-hand artifact is not relayed");
         true
     });
     advertise_body(&mut pool, now, 3, slot, None);

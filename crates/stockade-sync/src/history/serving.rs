@@ -9,6 +9,7 @@ use stockade_types::{HistoryReader, HistoryRequest, encode};
 use super::encoding::{
     EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES, MAX_HEADERS_PER_RESPONSE, append_entry,
 };
+use crate::SyncRequest;
 
 const RESPONSE_FRAME_TAG: u8 = 2;
 /// The tag, the request id, and the byte that is 1 if a body follows.
@@ -18,23 +19,24 @@ pub(super) const RESPONSE_PREFIX_BYTES: usize = 10;
 pub fn build_history_response(
     reader: &dyn HistoryReader,
     request_id: u64,
-    request: HistoryRequest,
+    request: impl Into<SyncRequest>,
     max_frame_bytes: usize,
 ) -> Bytes {
     let mut frame = encode(&(RESPONSE_FRAME_TAG, request_id, true));
-    match request {
-        HistoryRequest::Headers { first_height } => {
+    match request.into() {
+        SyncRequest::History(HistoryRequest::Headers { first_height }) => {
             append_headers(&mut frame, reader, first_height, max_frame_bytes);
         }
-        HistoryRequest::Batches { height, first_entry, entry_count } => {
+        SyncRequest::History(HistoryRequest::Batches { height, first_entry, entry_count }) => {
             append_entries(&mut frame, reader, (height, first_entry), entry_count, max_frame_bytes);
         }
-        HistoryRequest::SnapshotPart { digest, chunk_index } => {
+        SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
             frame.extend(reader.read_snapshot_part(digest, chunk_index).unwrap_or_default());
         }
-        HistoryRequest::FinalBlock { height } => {
+        SyncRequest::History(HistoryRequest::FinalBlock { height }) => {
             frame.extend(reader.read_final_block(height).map(|block| encode(&block)).unwrap_or_default());
         }
+        SyncRequest::EpochProof { .. } | SyncRequest::Artifact { .. } => {}
     }
     if frame.len() == RESPONSE_PREFIX_BYTES || frame.len() > max_frame_bytes {
         frame = encode(&(RESPONSE_FRAME_TAG, request_id, false));

@@ -13,7 +13,7 @@ use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
 use super::{ArtifactContent, ArtifactPool, Stage};
-use crate::service::{ArtifactKind, ArtifactPriority, MIN_ARTIFACT_CHARGE_BYTES, ServiceRequest, SlotId};
+use crate::{ArtifactKind, ArtifactPriority, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncRequest};
 
 const MAX_FETCHES_PER_URGENCY: usize = 8;
 /// Larger artifacts are background traffic, so that withheld ones cannot occupy the budget of batches.
@@ -56,7 +56,7 @@ impl ArtifactPool {
     }
 
     /// Starts the fetches that the quotas allow, and returns all that are in progress.
-    pub fn collect_needs(&mut self, now: Instant) -> Vec<(ServiceRequest, FetchSpec)> {
+    pub fn collect_needs(&mut self, now: Instant) -> Vec<(SyncRequest, FetchSpec)> {
         let (mut origins, mut ended, mut needs) = (std::mem::take(&mut self.origins), Vec::new(), Vec::new());
         for OriginState { queues, fetches } in origins.values_mut() {
             let is_over = |fetch: &mut Fetch| {
@@ -89,7 +89,7 @@ impl ArtifactPool {
                 let (holders, expected_bytes) = (self.get_holders(id, content), content.size_bytes.into());
                 let spec = FetchSpec { holders, fallback: MemberSet::EMPTY, urgency, expected_bytes };
                 let priority = self.kinds.check_artifact(id.kind, id.slot, 0).map(|kind| kind.priority).ok();
-                needs.push((priority, (ServiceRequest::Artifact { slot: id, digest: content.digest }, spec)));
+                needs.push((priority, (SyncRequest::Artifact { slot: id, digest: content.digest }, spec)));
             }
         }
         self.origins = origins;

@@ -8,11 +8,10 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{Instant, MemberSet};
+use stockade_types::{HistoryRequest, Instant, MemberSet};
 
 use super::{
-    SNAPSHOT_CHUNK_BYTES, ServiceOutput, ServiceRequest, SnapshotId, SnapshotManifest,
-    manifest::compute_manifest_digest,
+    SNAPSHOT_CHUNK_BYTES, ServiceOutput, SnapshotId, SnapshotManifest, manifest::compute_manifest_digest,
 };
 
 /// Bounds the chunks that are requested or wait for the disk: 32 MiB.
@@ -53,10 +52,10 @@ impl Download {
         self.missing_chunks.take_if(|missing| missing.is_empty() && is_epoch_known).is_some()
     }
 
-    pub fn get_needs(&self, holders: MemberSet, unwritten_count: usize) -> Vec<(ServiceRequest, FetchSpec)> {
+    pub fn get_needs(&self, holders: MemberSet, unwritten_count: usize) -> Vec<(HistoryRequest, FetchSpec)> {
         let create_need = |chunk_index, urgency, expected_bytes| {
             let spec = FetchSpec { holders, fallback: MemberSet::EMPTY, urgency, expected_bytes };
-            (ServiceRequest::SnapshotPart { digest: self.id.digest, chunk_index }, spec)
+            (HistoryRequest::SnapshotPart { digest: self.id.digest, chunk_index }, spec)
         };
         let Some(missing) = &self.missing_chunks else {
             return Vec::from_iter(

@@ -108,7 +108,10 @@ impl Certifier {
         {
             for id in &self.held {
                 let own_signature = self.signatures.entry(*id).or_default().entry(replica);
-                own_signature.or_insert_with(|| key.sign_statement(membership.group_id, id));
+                own_signature.or_insert_with(|| {
+                    self.informed = MemberSet::EMPTY;
+                    key.sign_statement(membership.group_id, id)
+                });
             }
         }
         let threshold = membership.thresholds.one_honest;

@@ -149,6 +149,11 @@ impl BlockRepair {
         });
     }
 
+    /// A member's successor does not vouch for the records that the member returned.
+    pub fn reset_member(&mut self, peer: ReplicaId) {
+        self.jobs.values_mut().for_each(|job| _ = job.record_digests.remove(&peer));
+    }
+
     /// Returns the requests that should be in flight. No peer has advertised an old block, so all are fallbacks.
     pub fn get_needs(&mut self, now: Instant, peers: MemberSet) -> Vec<(HistoryRequest, FetchSpec)> {
         self.jobs.retain(|_, job| now - job.progressed_at < JOB_TIMEOUT);

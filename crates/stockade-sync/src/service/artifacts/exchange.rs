@@ -10,7 +10,7 @@ use stockade_gossip::TokenBucket;
 use stockade_types::{Channel, Digest, Instant, MemberSet, ReplicaId};
 
 use super::{ArtifactContent, ArtifactPool, fetching::is_urgent};
-use crate::service::{MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, ServiceFrame, SlotId};
+use crate::{MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncFrame};
 
 const MAX_ADVERTS_PER_FRAME: usize = 64;
 /// The shortest time between two frames to one peer.
@@ -123,11 +123,7 @@ impl ArtifactPool {
     }
 
     /// Passes each due frame to `send_frame`, which returns whether the peer's frame credit allowed it.
-    pub fn send_adverts(
-        &mut self,
-        now: Instant,
-        mut send_frame: impl FnMut(ReplicaId, ServiceFrame) -> bool,
-    ) {
+    pub fn send_adverts(&mut self, now: Instant, mut send_frame: impl FnMut(ReplicaId, SyncFrame) -> bool) {
         let mut restated = Vec::new();
         for (&peer, state) in self.peers.iter_mut().filter(|(peer, _)| self.connected.contains(**peer)) {
             restated.extend(
@@ -135,7 +131,7 @@ impl ArtifactPool {
             );
             if state.subscribed_at.is_none_or(|at| now - at >= RESTATE_INTERVAL) {
                 let kinds = self.kinds.as_slice().iter().map(|kind| kind.id);
-                if !send_frame(peer, ServiceFrame::Subscription(kinds.collect())) {
+                if !send_frame(peer, SyncFrame::Subscription(kinds.collect())) {
                     continue;
                 }
                 (state.subscribed_at, state.sent_version) = (Some(now), 0);
@@ -150,7 +146,7 @@ impl ArtifactPool {
                 .take(MAX_ADVERTS_PER_FRAME)
                 .collect();
             let adverts = changes.iter().map(|&(_, id)| (*id, self.slots[id].advertised));
-            if changes.is_empty() || send_frame(peer, ServiceFrame::Adverts(adverts.collect())) {
+            if changes.is_empty() || send_frame(peer, SyncFrame::Adverts(adverts.collect())) {
                 let last_of_full_frame = changes.get(MAX_ADVERTS_PER_FRAME - 1);
                 state.has_backlog = last_of_full_frame.is_some();
                 state.sent_version = last_of_full_frame.map_or(self.version, |(version, _)| **version);

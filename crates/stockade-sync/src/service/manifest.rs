@@ -2,11 +2,8 @@
 //!
 //! Invariant: every byte is a function of the log, so correct replicas compute the same manifest for a height.
 
-use std::io;
-
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_consensus::Ledger;
-use stockade_types::{Checkpoint, Digest, HistoryReader, Statement, encode};
+use stockade_types::{Digest, Statement, encode};
 
 pub const SNAPSHOT_FORMAT_VERSION: u16 = 1;
 pub const SNAPSHOT_CHUNK_BYTES: usize = 512 << 10;
@@ -70,23 +67,4 @@ impl SnapshotManifest {
     pub fn verify_chunk(&self, index: u32, chunk: &[u8]) -> bool {
         self.chunk_digests.get(index as usize) == Some(&compute_chunk_digest(chunk))
     }
-}
-
-/// Writes the replica's part of a snapshot: the checkpoint's ledger state and governance, then the deduplication
-/// table, which is rebuilt from stored blocks. Returns the epoch of the next block.
-pub fn write_replica_state(
-    checkpoint: &Checkpoint,
-    reader: &dyn HistoryReader,
-    output: &mut dyn io::Write,
-) -> io::Result<u64> {
-    let read_block = |height| {
-        let block = reader.read_final_block(height);
-        block.ok_or_else(|| io::Error::other(format!("the block at height {height} is not readable")))
-    };
-    let header = read_block(checkpoint.height)?.header.clone();
-    output.write_all(&checkpoint.state)?;
-    for height in checkpoint.replay_from_height..=checkpoint.height {
-        output.write_all(&Ledger::encode_live_entries(&*read_block(height)?, header.timestamp_ms))?;
-    }
-    Ok(header.epoch + u64::from(header.next_epoch.is_some()))
 }

@@ -1,0 +1,363 @@
+//! The component that a replica calls: it routes frames, requests and inputs to the parts of this crate.
+//!
+//! Invariant: a height that a peer merely claims starts a request for a certificate and nothing else.
+//! Memory: that of the parts, and a claim and two quotas per member.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
+use stockade_types::{
+    Channel, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS, MemberSet, ReplicaId, encode,
+};
+
+use crate::{
+    BlockRepair, DamagedBlock, HistorySync, ServiceInput, SyncContext, SyncEvent, SyncFrame, SyncRequest,
+    SyncResponse, SyncedBlock,
+    service::{ArtifactPool, Certifier},
+    state_sync::StateSync,
+};
+
+/// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
+const MAX_LIVE_LAG_BLOCKS: u64 = 16;
+/// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
+/// load they cannot close a larger one, and their refusals lower the rank of the holders of history.
+const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
+/// History requests continue for this long after the last sign of lag.
+const HISTORY_LINGER: Duration = Duration::from_millis(300);
+/// Added to two round trips, the time for which a peer may be ahead before the next block is requested.
+const BEHIND_MARGIN: Duration = Duration::from_millis(100);
+const SIGNATURE_CHECKS_PER_S: u64 = 100;
+const SIGNATURE_CHECK_BURST: u64 = 400;
+const EPOCH_PROOFS_PER_S: u64 = 100;
+
+#[derive(Debug)]
+struct Peer {
+    /// The peer's claim of its delivered height and epoch.
+    height: u64,
+    epoch: u64,
+    signature_quota: TokenBucket,
+    epoch_proof_quota: TokenBucket,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            height: 0,
+            epoch: 0,
+            signature_quota: TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST),
+            epoch_proof_quota: TokenBucket::new(EPOCH_PROOFS_PER_S, EPOCH_PROOFS_PER_S),
+        }
+    }
+}
+
+/// Fetches what a replica lacks outside the live data path.
+///
+/// The replica passes inputs to the `handle_*`, `record_*` and `reset_*` methods. At least every 50 ms it calls
+/// [`Self::run_tick`]. In each step it delivers the blocks of [`Self::poll_block`], gives
+/// [`Self::collect_needs`] to its fetcher, and calls [`Self::send_frames`]. It drains [`Self::poll_event`] after
+/// every call that takes `&mut self` and a [`SyncContext`], before it changes that context.
+#[derive(Debug)]
+pub struct CatchUp {
+    replica: ReplicaId,
+    /// Indexed by replica id.
+    peers: Vec<Peer>,
+    linked: MemberSet,
+    /// The highest height that any linked peer claims, and that `f + 1` of them claim.
+    highest_claim: u64,
+    vouched_claim: u64,
+    /// The delivered height, and since when a peer has claimed a higher one.
+    behind_since: Option<(u64, Instant)>,
+    is_catching_up: bool,
+    history_until: Instant,
+    /// `None` while no history is requested, which frees the buffers.
+    history: Option<HistorySync>,
+    repair: BlockRepair,
+    snapshot_interval_blocks: Option<u64>,
+    certifier: Certifier,
+    state_sync: StateSync,
+    artifacts: ArtifactPool,
+    events: VecDeque<SyncEvent>,
+}
+
+impl CatchUp {
+    pub fn new(replica: ReplicaId) -> Self {
+        Self {
+            replica,
+            peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
+            linked: MemberSet::EMPTY,
+            highest_claim: 0,
+            vouched_claim: 0,
+            behind_since: None,
+            is_catching_up: false,
+            history_until: Instant::default(),
+            history: None,
+            repair: BlockRepair::default(),
+            snapshot_interval_blocks: None,
+            certifier: Certifier::default(),
+            state_sync: StateSync::default(),
+            artifacts: ArtifactPool::new(replica),
+            events: VecDeque::new(),
+        }
+    }
+
+    /// Returns a height that a correct member has reached, as of the last tick.
+    pub fn get_group_height(&self) -> u64 {
+        self.vouched_claim.max(self.get_certified_height())
+    }
+
+    /// Returns the greatest height that a fetched certificate has proven final, or 0.
+    pub fn get_certified_height(&self) -> u64 {
+        self.history.as_ref().map_or(0, HistorySync::get_certified_height)
+    }
+
+    /// Returns whether the replica is too far behind for the live data path, or is not in the newest epoch.
+    pub fn is_lagging(&self, context: &SyncContext) -> bool {
+        let epoch = context.delivered_epochs.get_newest().epoch.number;
+        self.get_group_height() > context.position.height + MAX_LIVE_LAG_BLOCKS
+            || epoch != context.signing_epoch
+            || epoch != context.position.epochs.get_newest().epoch.number
+    }
+
+    /// Returns whether the last [`Self::collect_needs`] was fetching whole blocks, so that live repairs should pause.
+    pub fn is_catching_up(&self) -> bool {
+        self.is_catching_up
+    }
+
+    /// Returns until when history is, or was last, requested.
+    pub fn get_history_deadline(&self) -> Instant {
+        self.history_until
+    }
+
+    /// Returns `false` while the replica lacks blocks that the group retains. It may vote, but must not be ready.
+    pub fn has_retained_history(&self) -> bool {
+        !self.state_sync.is_stalled()
+    }
+
+    /// Returns whether the replica should output [`crate::ServiceOutput::CreateSnapshot`] for `block`, which it has
+    /// just made final.
+    pub fn is_snapshot_due(&self, block: &FinalBlock, _parent_timestamp_ms: u64) -> bool {
+        let height = block.header.height;
+        // A snapshot that the group has already replaced is of no use.
+        self.snapshot_interval_blocks.is_some_and(|interval_blocks| {
+            height.is_multiple_of(interval_blocks) && self.get_group_height() < height + interval_blocks
+        })
+    }
+
+    /// Starts a new link with `peer`, or ends the current one.
+    pub fn reset_link(&mut self, now: Instant, peer: ReplicaId, is_connected: bool) {
+        self.linked = if is_connected { self.linked.with(peer) } else { self.linked.without(peer) };
+        self.certifier.reset_link(peer);
+        self.artifacts.reset_link(now, peer, is_connected);
+    }
+
+    /// Forgets what belongs to the previous key or incarnation of `peer`.
+    pub fn reset_member(&mut self, peer: ReplicaId) {
+        self.peers[peer.to_index()] = Peer::default();
+        self.repair.reset_member(peer);
+    }
+
+    /// Records the delivered height and epoch that `peer` has stated.
+    pub fn record_claim(&mut self, peer: ReplicaId, height: u64, epoch: u64) {
+        let state = &mut self.peers[peer.to_index()];
+        (state.height, state.epoch) = (height, epoch);
+    }
+
+    /// Replaces the list of stored blocks that cannot be read.
+    pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
+        self.repair.set_damaged_blocks(blocks);
+    }
+
+    /// No frame is blamable.
+    pub fn handle_frame(&mut self, now: Instant, peer: ReplicaId, frame: SyncFrame) {
+        match frame {
+            SyncFrame::Inventory(inventory) => self.certifier.handle_inventory(peer, inventory),
+            SyncFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
+            SyncFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
+        }
+    }
+
+    pub fn handle_input(&mut self, context: &SyncContext, input: ServiceInput) {
+        let now = context.now;
+        match input {
+            ServiceInput::ConfigureSnapshots { interval_blocks, has_retention } => {
+                self.snapshot_interval_blocks = interval_blocks;
+                self.state_sync.set_retention(has_retention);
+            }
+            ServiceInput::FirstHeight(height) => self.certifier.set_first_height(height),
+            ServiceInput::SnapshotStored(id) => self.certifier.add_snapshot(id),
+            ServiceInput::DownloadOpened { digest, missing_chunks } => {
+                self.state_sync.set_missing_chunks(now, digest, missing_chunks);
+            }
+            ServiceInput::ChunkStored => self.state_sync.record_stored_chunk(),
+            ServiceInput::DownloadFinished { digest, replica_state } => {
+                if let Some(event) = self.state_sync.finish_download(context, digest, replica_state) {
+                    (self.history, self.repair) = Default::default();
+                    self.events.push_back(event);
+                }
+            }
+            ServiceInput::DownloadFailed => self.state_sync.cancel_download(),
+            ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
+            ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),
+            ServiceInput::Verdict { slot, digest, verdict } => {
+                self.artifacts.handle_verdict(now, slot, digest, verdict);
+            }
+        }
+    }
+
+    /// Charges `peer`'s own quotas for what is served from memory.
+    pub fn serve_request(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        request: SyncRequest,
+    ) -> SyncResponse {
+        let response = match request {
+            SyncRequest::History(_) => return SyncResponse::Stored,
+            SyncRequest::EpochProof { epoch } => {
+                let proofs = context.position.epochs.get_proofs();
+                let proof = epoch.checked_sub(1).and_then(|index| proofs.get(usize::try_from(index).ok()?));
+                let quota = &mut self.peers[peer.to_index()].epoch_proof_quota;
+                let proof = proof.filter(|_| quota.try_consume(context.now, 1));
+                proof.map(|proof| (Channel::Repair, encode(proof).into()))
+            }
+            SyncRequest::Artifact { slot, digest } => {
+                self.artifacts.serve_artifact(context.now, peer, slot, digest)
+            }
+        };
+        let (channel, body) = response.unzip();
+        SyncResponse::Ready { channel: channel.unwrap_or(Channel::Control), body }
+    }
+
+    /// Verifies the body of a response. [`Outcome::Invalid`] is blamable: no correct peer causes it.
+    pub fn handle_response(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        request: SyncRequest,
+        body: Bytes,
+    ) -> Outcome {
+        let (now, position) = (context.now, &context.position);
+        match request {
+            SyncRequest::History(HistoryRequest::SnapshotPart { digest, chunk_index }) => {
+                let (outcome, output) = self.state_sync.handle_response(now, digest, chunk_index, body);
+                self.events.extend(output.map(SyncEvent::Service));
+                outcome
+            }
+            SyncRequest::History(request) => (self.repair)
+                .handle_response(now, position.epochs, peer, request, &body)
+                .or_else(|| Some(self.history.as_mut()?.handle_response(position, request, body)))
+                .unwrap_or(Outcome::Missing),
+            SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, epoch, &body),
+            SyncRequest::Artifact { slot, digest } => {
+                self.artifacts.handle_response(now, peer, slot, digest, body)
+            }
+        }
+    }
+
+    fn accept_epoch_proof(&mut self, context: &SyncContext, epoch: u64, body: &[u8]) -> Outcome {
+        let mut epochs = context.position.epochs.clone();
+        let is_new = epoch > epochs.get_newest().epoch.number;
+        let proof =
+            borsh::from_slice::<Arc<EpochProof>>(body).ok().filter(|proof| proof.epoch.number == epoch);
+        // A correct peer may send an epoch of a newer format version, so a failure is not blamable.
+        let Some(proof) = proof.filter(|proof| epochs.append_proof(proof.clone()).is_ok()) else {
+            return Outcome::Missing;
+        };
+        self.events.extend(is_new.then_some(SyncEvent::EpochProof(proof)));
+        Outcome::Delivered
+    }
+
+    fn list_height_claims(&self, context: &SyncContext) -> Vec<(ReplicaId, u64)> {
+        (self.linked & context.peers).iter().map(|peer| (peer, self.peers[peer.to_index()].height)).collect()
+    }
+
+    /// Runs the rules that scan all peers.
+    pub fn run_tick(&mut self, context: &SyncContext) {
+        let (now, newest) = (context.now, context.position.epochs.get_newest());
+        let mut heights: Vec<_> =
+            self.list_height_claims(context).iter().map(|&(_, height)| height).collect();
+        heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
+        self.highest_claim = heights.first().copied().unwrap_or(0);
+        self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
+
+        let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
+        let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
+        let output = self.state_sync.select_snapshot(context, &self.certifier);
+        self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
+    }
+
+    /// Returns the block after the delivered one if it is complete. The replica must then deliver it.
+    pub fn poll_block(&mut self, context: &SyncContext) -> Option<SyncedBlock> {
+        self.history.as_mut()?.poll_block(&context.position)
+    }
+
+    pub fn poll_event(&mut self) -> Option<SyncEvent> {
+        self.events.extend(self.artifacts.outputs.drain(..).map(SyncEvent::Service));
+        self.events.pop_front().or_else(|| self.repair.poll_block().map(SyncEvent::Repaired))
+    }
+
+    /// Returns every request that should be in flight now, most urgent first within each urgency.
+    pub fn collect_needs(&mut self, context: &SyncContext) -> Vec<(SyncRequest, FetchSpec)> {
+        let now = context.now;
+        let mut history_needs = self.collect_history_needs(context);
+        history_needs.extend(self.state_sync.get_needs(&self.certifier));
+        history_needs.extend(self.repair.get_needs(now, context.peers));
+        let mut needs: Vec<_> =
+            history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
+        needs.extend(self.collect_epoch_proof_need(context));
+        if !self.artifacts.is_unused() {
+            self.artifacts
+                .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
+            self.artifacts.repeat_deferred_validations(now);
+            needs.extend(self.artifacts.collect_needs(now));
+        }
+        needs
+    }
+
+    fn collect_history_needs(&mut self, context: &SyncContext) -> Vec<(HistoryRequest, FetchSpec)> {
+        let (now, height) = (context.now, context.position.height);
+        self.is_catching_up = self.is_lagging(context)
+            || (self.is_catching_up && self.get_group_height() > height + MAX_CAUGHT_UP_LAG_BLOCKS);
+        let since = self.behind_since.filter(|since| since.0 == height).unwrap_or((height, now));
+        self.behind_since = (self.highest_claim > height).then_some(since);
+        let timeout = 2 * context.round_trip + BEHIND_MARGIN;
+        if self.is_catching_up || self.behind_since.is_some_and(|(_, since)| now - since > timeout) {
+            self.history_until = now + HISTORY_LINGER;
+        }
+        if now >= self.history_until {
+            self.history = None;
+        }
+        if now >= self.history_until || self.state_sync.is_downloading(now) {
+            return Vec::new();
+        }
+        let claims = self.list_height_claims(context);
+        self.history.get_or_insert_default().get_needs(&context.position, &claims)
+    }
+
+    fn collect_epoch_proof_need(&self, context: &SyncContext) -> Option<(SyncRequest, FetchSpec)> {
+        self.state_sync.is_stalled().then_some(())?;
+        let epoch = context.position.epochs.get_newest().epoch.number + 1;
+        let holders: MemberSet =
+            context.peers.iter().filter(|peer| self.peers[peer.to_index()].epoch >= epoch).collect();
+        let spec = FetchSpec {
+            holders,
+            fallback: MemberSet::EMPTY,
+            urgency: Urgency::Blocking,
+            expected_bytes: 8_000,
+        };
+        (!holders.is_empty()).then_some((SyncRequest::EpochProof { epoch }, spec))
+    }
+
+    /// Passes each due frame to `send_frame`, which returns whether the peer's frame credit allowed it.
+    pub fn send_frames(&mut self, now: Instant, mut send_frame: impl FnMut(ReplicaId, SyncFrame) -> bool) {
+        for peer in self.certifier.get_uninformed(now, self.linked).iter() {
+            if send_frame(peer, SyncFrame::Inventory(self.certifier.create_inventory())) {
+                self.certifier.mark_informed(peer);
+            }
+        }
+        if !self.artifacts.is_unused() {
+            self.artifacts.send_adverts(now, send_frame);
+        }
+    }
+}

@@ -1,0 +1,15 @@
+//! Everything that a replica fetches outside the live data path: final blocks that it has missed, replacements for
+//! damaged blocks, epoch proofs, certified snapshots and its service's artifacts. The crate performs no I/O.
+//!
+//! [`CatchUp`] is the only component that a replica calls.
+
+mod catch_up;
+mod history;
+mod protocol;
+mod service;
+mod state_sync;
+
+pub use catch_up::CatchUp;
+pub use history::*;
+pub use protocol::*;
+pub use service::*;

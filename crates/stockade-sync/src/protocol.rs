@@ -1,0 +1,83 @@
+//! What [`crate::CatchUp`] exchanges with its replica and with peers.
+
+use std::{sync::Arc, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stockade_types::{
+    Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryRequest, Instant, MemberSet, SecretKey,
+};
+
+use crate::{ArtifactContent, HistoryPosition, Inventory, RepairedBlock, ServiceOutput, SlotId};
+
+/// The replica's state, which may advance between any two calls.
+#[derive(Clone, Copy, Debug)]
+pub struct SyncContext<'a> {
+    pub now: Instant,
+    pub key: &'a SecretKey,
+    /// The delivered block, and the newest known epoch chain.
+    pub position: HistoryPosition<'a>,
+    /// The epochs of the delivered log.
+    pub delivered_epochs: &'a EpochChain,
+    /// The epoch of the signing state. It exceeds the delivered one after damage has set the log back.
+    pub signing_epoch: u64,
+    /// The other members that the replica keeps links with.
+    pub peers: MemberSet,
+    /// The round trip within which the replica reaches a quorum.
+    pub round_trip: Duration,
+}
+
+/// Sent on the control stream, under frame credit.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SyncFrame {
+    Inventory(Inventory),
+    /// The artifact kinds that the sender fetches. It restates all of its adverts after this frame, and so does the
+    /// receiver.
+    Subscription(Vec<u16>),
+    /// Each entry overwrites the sender's advert for the slot.
+    Adverts(Vec<(SlotId, Option<ArtifactContent>)>),
+}
+
+/// The key of a need, and the body of the request for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub enum SyncRequest {
+    History(HistoryRequest),
+    /// The [`EpochProof`] of `epoch`, for a replica that cannot fetch the closing block.
+    EpochProof {
+        epoch: u64,
+    },
+    /// The slot's origin answers with its current artifact, even if that has another digest.
+    Artifact {
+        slot: SlotId,
+        digest: Digest,
+    },
+}
+
+impl From<HistoryRequest> for SyncRequest {
+    fn from(request: HistoryRequest) -> Self {
+        Self::History(request)
+    }
+}
+
+/// How the replica answers a peer's request.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SyncResponse {
+    /// The driver reads the response from storage, with [`crate::build_history_response`].
+    Stored,
+    /// `body` is `None` if the replica lacks the data or the peer's quota is spent.
+    Ready { channel: Channel, body: Option<Bytes> },
+}
+
+#[derive(Clone, Debug)]
+pub enum SyncEvent {
+    /// For the driver.
+    Service(ServiceOutput),
+    /// For the driver.
+    Repaired(RepairedBlock),
+    /// A verified proof of the epoch after the newest known one. The replica appends it to its known chain, and
+    /// links to that epoch's members.
+    EpochProof(Arc<EpochProof>),
+    /// A certified snapshot above the delivered height. The replica continues from `checkpoint` in `epoch`, which it
+    /// knows, and outputs [`ServiceOutput::InstallCheckpoint`].
+    Restored { checkpoint: Checkpoint, epoch: u64 },
+}
