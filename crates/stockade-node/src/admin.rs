@@ -58,14 +58,24 @@ pub struct DrainReport {
     pub spare_vote_count: i64,
     /// The other members that are not voting, are draining, or have violated the protocol.
     pub uncounted_members: Vec<ReplicaId>,
+    /// Height of this replica's newest delivered block.
+    #[serde(default)]
+    pub height: u64,
+    /// Each counted member, with the height in the status that shows that it is not draining.
+    #[serde(default)]
+    pub counted_heights: Vec<(ReplicaId, u64)>,
 }
 
 impl DrainReport {
+    /// Returns whether an operation may rely on `peer` for a quorum.
+    pub fn is_counted(peer: &PeerStatus) -> bool {
+        peer.is_voting() && !peer.is_draining && !peer.has_violated_protocol
+    }
+
     fn from_snapshot(snapshot: &NodeSnapshot) -> Self {
         let status = &snapshot.status;
-        let is_counted =
-            |peer: &&PeerStatus| peer.is_voting() && !peer.is_draining && !peer.has_violated_protocol;
-        let (counted, uncounted): (Vec<_>, Vec<_>) = status.peers.iter().partition(is_counted);
+        let (counted, uncounted): (Vec<_>, Vec<_>) =
+            status.peers.iter().partition(|peer| Self::is_counted(peer));
         Self {
             replica: status.replica,
             is_draining: status.is_draining,
@@ -73,6 +83,8 @@ impl DrainReport {
             unordered_bytes: status.unordered_bytes,
             spare_vote_count: counted.len() as i64 - snapshot.epochs.get_newest().thresholds.quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
+            height: status.height,
+            counted_heights: counted.iter().map(|peer| (peer.replica, peer.height)).collect(),
         }
     }
 

@@ -6,7 +6,7 @@ use std::{
     fs,
     io::{self, Write},
     net::SocketAddr,
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::{Path, PathBuf},
 };
 
@@ -105,13 +105,19 @@ impl GroupSpec {
             parameters: self.parameters,
             members,
         };
+        genesis.check_key_orders(0)?;
         Ok(GroupFile { epochs: EpochChain::from_genesis(genesis)? })
     }
 }
 
 fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError> {
     let write_file = || {
-        fs::create_dir_all(path.parent().unwrap_or(Path::new("")))?;
+        // A directory that is created for a private file is private too.
+        let directory_mode = if mode & 0o077 == 0 { 0o700 } else { 0o755 };
+        fs::DirBuilder::new()
+            .recursive(true)
+            .mode(directory_mode)
+            .create(path.parent().unwrap_or(Path::new("")))?;
         let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
         file.write_all(text.as_bytes())?;
         file.sync_all()

@@ -1,13 +1,17 @@
 //! `group check` and `config check`: what can be known about a deployment before it starts.
 
-use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf};
+use std::{collections::BTreeMap, net::SocketAddr, path::PathBuf, sync::Arc};
 
 use anyhow::ensure;
 use serde_json::{Value, json};
 use stockade_node::{MemoryBudget, NodeConfig, load_identity};
 use stockade_types::{GroupFile, Membership, ReplicaId, Thresholds};
 
-use crate::output::OutputFormat;
+use crate::{
+    options::GroupsOption,
+    output::OutputFormat,
+    resources::{DiskEstimate, ExpectedLoad, check_host_limits},
+};
 
 /// Check that no host has more members of a group than the group tolerates
 ///
@@ -16,20 +20,21 @@ use crate::output::OutputFormat;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade group check --group groups/*.toml")]
 pub struct GroupCheckArguments {
-    /// One or more group files
-    #[arg(long = "group", value_name = "FILE", required = true, num_args = 1..)]
-    groups: Vec<PathBuf>,
+    #[command(flatten)]
+    groups: GroupsOption,
     #[command(flatten)]
     format: OutputFormat,
 }
 
-/// Check a replica's configuration, key and group file, and print its worst-case memory and bandwidth
+/// Check a replica's configuration, key, group file and TLS files, and print its use of memory, bandwidth and disk
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade config check --config local/replica-0/config.toml")]
 pub struct ConfigCheckArguments {
     /// The replica's configuration file
     #[arg(long, value_name = "FILE")]
     config: PathBuf,
+    #[command(flatten)]
+    load: ExpectedLoad,
     #[command(flatten)]
     format: OutputFormat,
 }
@@ -84,22 +89,26 @@ fn describe_worst_case(config: &NodeConfig, membership: &Membership) -> (Value, 
 
 pub fn run_group_check(arguments: GroupCheckArguments) -> anyhow::Result<()> {
     let (mut results, mut texts, mut failures) = (Vec::new(), Vec::new(), Vec::new());
-    for path in &arguments.groups {
+    for path in &arguments.groups.groups {
         let membership = GroupFile::read_from(path)?.epochs.get_newest().clone();
         let (path, group_id, epoch) = (path.display(), membership.group_id, membership.epoch.number);
         let address = SocketAddr::from(([0; 4], 0));
         let default_config = NodeConfig::new(group_id, ReplicaId::from_index(0), address, address);
         let (worst_case, worst_case_text) = describe_worst_case(&default_config, &membership);
-        let problems = find_overloaded_hosts(&membership);
+        let mut problems = find_overloaded_hosts(&membership);
+        let key_check = membership.epoch.check_key_orders(0);
+        problems
+            .extend(key_check.err().map(|error| format!("{error}; change it with `member propose --rekey`")));
+        let verdict = if problems.is_empty() { "passed" } else { "failed" };
         let Thresholds { member_count, max_faulty, quorum, .. } = membership.thresholds;
         texts.push(format!(
-            "{path}: group {group_id}, epoch {epoch}\n\
+            "Check {verdict} for {path}: group {group_id}, epoch {epoch}\n\
              {member_count} members: tolerates {max_faulty} faulty, quorum {quorum}\n{worst_case_text}"
         ));
         failures.extend(problems.iter().map(|problem| format!("{path}: {problem}")));
         results.push(json!({
             "group_file": path.to_string(), "group_id": group_id, "epoch": epoch, "thresholds": membership.thresholds,
-            "worst_case": worst_case, "problems": problems,
+            "worst_case": worst_case, "problems": problems, "verdict": verdict,
         }));
     }
     arguments.format.print_result(&json!({"groups": results}), texts.join("\n\n"))?;
@@ -107,18 +116,37 @@ pub fn run_group_check(arguments: GroupCheckArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Returns the newest membership of the group file, if a replica with `config` can be a member of it.
+pub fn check_config(config: &NodeConfig) -> anyhow::Result<Arc<Membership>> {
+    let (key, epochs) = load_identity(config)?;
+    let (membership, replica, public_key) =
+        (epochs.get_newest().clone(), config.replica, key.get_public_key());
+    // A removed member keeps its key for a reinstatement, so only another key under its id is an error.
+    if let Some(member) = membership.epoch.get_member(replica) {
+        ensure!(
+            member.public_key == public_key,
+            "key_file {} has public key {public_key}, but replica {replica} has {} in epoch {}",
+            config.key_file.display(),
+            member.public_key,
+            membership.epoch.number
+        );
+    }
+    Ok(membership)
+}
+
 pub fn run_config_check(arguments: ConfigCheckArguments) -> anyhow::Result<()> {
     let config = NodeConfig::read_from(&arguments.config)?;
-    let membership = load_identity(&config)?.1.get_newest().clone();
+    let membership = check_config(&config)?;
     let (worst_case, worst_case_text) = describe_worst_case(&config, &membership);
     let (replica, group_id) = (config.replica, config.group_id);
+    let disk = DiskEstimate::measure(&config, arguments.load, 1)?;
+    let limits = check_host_limits(&config, &membership);
+    let verdict = if limits.is_ok() { "passed" } else { "failed" };
     arguments.format.print_result(
-        &json!({"replica": replica, "group_id": group_id, "worst_case": worst_case}),
-        format_args!(
-            "Replica {replica} of group {group_id}: the key and the group file match\n{worst_case_text}"
-        ),
+        &json!({"verdict": verdict, "replica": replica, "group_id": group_id, "worst_case": worst_case, "disk": disk}),
+        format_args!("Check {verdict} for replica {replica} of group {group_id}\n{worst_case_text}\n{disk}"),
     )?;
-    Ok(MemoryBudget::from_config(&config, &membership).check_limit(config.max_memory_bytes)?)
+    limits
 }
 
 #[cfg(test)]

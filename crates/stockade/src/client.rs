@@ -2,39 +2,49 @@
 
 use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use stockade_client::{Client, ClientConfig, ClientTlsConfig, TlsCertificate, TlsIdentity};
-use stockade_types::ReplicaId;
+use stockade_types::{GroupFile, ReplicaId};
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
 use crate::options::{GroupOption, read_input};
 
+/// Keeps the connections of a large fleet within the default limit of 1,024 file descriptors.
+pub const MAX_CONCURRENT_GROUPS: usize = 12;
 const MAX_PEM_BYTES: usize = 4 << 20;
 /// A client's work is mostly on one task, so more threads only add wake-ups.
 const WORKER_THREAD_COUNT: usize = 4;
 
-#[derive(clap::Args)]
+#[derive(Clone, Default, clap::Args)]
 #[command(next_help_heading = "TLS")]
 pub struct TlsOptions {
     /// Connect with TLS, and trust the certificate authorities in this PEM file
-    #[arg(long, value_name = "FILE")]
-    tls_ca_file: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", env = "STOCKADE_TLS_CA_FILE")]
+    pub tls_ca_file: Option<PathBuf>,
     /// PEM certificate with which this client authenticates
-    #[arg(long, value_name = "FILE", requires_all = ["tls_ca_file", "tls_key_file"])]
-    tls_certificate_file: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", env = "STOCKADE_TLS_CERTIFICATE_FILE")]
+    pub tls_certificate_file: Option<PathBuf>,
     /// PEM private key of --tls-certificate-file
-    #[arg(long, value_name = "FILE", requires = "tls_certificate_file")]
-    tls_key_file: Option<PathBuf>,
+    #[arg(long, value_name = "FILE", env = "STOCKADE_TLS_KEY_FILE")]
+    pub tls_key_file: Option<PathBuf>,
 }
 
 impl TlsOptions {
     pub fn to_client_config(&self) -> anyhow::Result<ClientConfig> {
-        let Some(ca_path) = &self.tls_ca_file else { return Ok(ClientConfig::default()) };
         let read_pem = |path: &PathBuf| read_input(path, MAX_PEM_BYTES);
-        let mut tls = ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(read_pem(ca_path)?));
-        if let (Some(certificate_path), Some(key_path)) = (&self.tls_certificate_file, &self.tls_key_file) {
-            tls = tls.identity(TlsIdentity::from_pem(read_pem(certificate_path)?, read_pem(key_path)?));
-        }
+        let identity = match (&self.tls_certificate_file, &self.tls_key_file) {
+            (None, None) => None,
+            (Some(certificate), Some(key)) => {
+                Some(TlsIdentity::from_pem(read_pem(certificate)?, read_pem(key)?))
+            }
+            _ => bail!("--tls-certificate-file and --tls-key-file must be set together"),
+        };
+        let Some(ca_path) = &self.tls_ca_file else {
+            ensure!(identity.is_none(), "--tls-certificate-file needs --tls-ca-file");
+            return Ok(ClientConfig::default());
+        };
+        let tls = ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(read_pem(ca_path)?));
+        let tls = identity.into_iter().fold(tls, ClientTlsConfig::identity);
         Ok(ClientConfig { tls: Some(tls), ..ClientConfig::default() })
     }
 }
@@ -45,7 +55,7 @@ pub struct ClientOptions {
     #[command(flatten)]
     pub group: GroupOption,
     #[command(flatten)]
-    tls: TlsOptions,
+    pub tls: TlsOptions,
 }
 
 impl ClientOptions {
@@ -55,6 +65,26 @@ impl ClientOptions {
         adjust_config(&mut config);
         Ok(Client::new(self.group.read_epochs()?, config))
     }
+}
+
+/// Runs `query` with a client of each group file, and returns the results in the order of `paths`.
+pub async fn query_groups<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    paths: &[PathBuf],
+    config: &ClientConfig,
+    query: impl Fn(PathBuf, Client) -> F,
+) -> anyhow::Result<Vec<T>> {
+    let mut results = Vec::new();
+    for paths in paths.chunks(MAX_CONCURRENT_GROUPS) {
+        let mut queries = Vec::new();
+        for path in paths {
+            let client = Client::new(GroupFile::read_from(path)?.epochs, config.clone());
+            queries.push(tokio::spawn(query(path.clone(), client)));
+        }
+        for query in queries {
+            results.push(query.await?);
+        }
+    }
+    Ok(results)
 }
 
 pub fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

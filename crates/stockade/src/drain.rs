@@ -1,4 +1,8 @@
 //! `drain`: prepares a local replica for a stop, through its administrative socket.
+//!
+//! Invariant: of two replicas that drain at once, at most one counts the other. A member counts only if it reports,
+//! while not draining, a height above the one at which this replica began to drain. Its own drain then begins at a
+//! greater height than this replica's, which cannot hold in both directions, whatever the delays and clocks.
 
 use std::{
     path::PathBuf,
@@ -45,6 +49,15 @@ struct DrainResult {
     is_safe_to_stop: bool,
 }
 
+/// Stops counting the members whose newest status may precede the drain that began at `drain_height`.
+fn discount_stale_members(report: &mut DrainReport, drain_height: u64) {
+    for (member, _) in report.counted_heights.extract_if(.., |(_, height)| *height <= drain_height) {
+        report.spare_vote_count -= 1;
+        report.uncounted_members.push(member);
+    }
+    report.uncounted_members.sort_unstable();
+}
+
 /// Returns why stopping is not safe; it is safe if the list is empty.
 fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
     let DrainReport { replica, leader, unordered_bytes, spare_vote_count, .. } = *report;
@@ -55,7 +68,7 @@ fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
         (spare_vote_count < min_spare_votes.into()).then(|| {
             format!(
                 "spare votes without it would be {spare_vote_count}, below --min-spare-votes {min_spare_votes} (members \
-                 that are not voting, draining or hostile: {})",
+                 that are not voting, catching up, draining or hostile: {})",
                 format_ids(&report.uncounted_members)
             )
         }),
@@ -73,9 +86,12 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
     };
     let deadline = Instant::now() + arguments.timeout_s;
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
+    let mut drain_height = None;
     let (report, obstacles) = loop {
         std::thread::sleep(POLL_INTERVAL);
-        let report = call_replica(AdminRequest::GetDrainReport)?;
+        let mut report = call_replica(AdminRequest::GetDrainReport)?;
+        drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
+        discount_stale_members(&mut report, drain_height.unwrap_or(0));
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() }) || Instant::now() >= deadline {
             break (report, obstacles);

@@ -5,12 +5,18 @@ mod client;
 mod dev;
 mod diagnosis;
 mod drain;
+mod files;
 mod group_update;
 mod load;
+mod logging;
 mod member;
 mod messages;
 mod options;
 mod output;
+mod parameters;
+mod profile;
+mod replica_init;
+mod resources;
 mod run;
 mod setup;
 mod status;
@@ -18,7 +24,7 @@ mod verify;
 
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use client::block_on;
 
 /// Uses about 5% less CPU than glibc's allocator; see `journal/event-loop.md`.
@@ -31,6 +37,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
+    /// TOML with defaults for group, tls_ca_file, tls_certificate_file and tls_key_file
+    #[arg(long, value_name = "FILE", env = "STOCKADE_PROFILE", global = true, help_heading = "Profile")]
+    profile: Option<std::path::PathBuf>,
 }
 
 #[derive(Subcommand)]
@@ -43,11 +52,11 @@ enum Command {
     },
     Init(setup::InitArguments),
     Keygen(setup::KeygenArguments),
-    /// Create, check or update a group file
+    /// Create, check, show or update a group file
     #[command(subcommand, after_help = "Example:\n  stockade group update --group group.toml")]
     Group(GroupCommand),
     /// Set up a replica on its own host
-    #[command(subcommand, after_help = setup::REPLICA_INIT_EXAMPLE)]
+    #[command(subcommand, after_help = replica_init::REPLICA_INIT_EXAMPLE)]
     Replica(ReplicaCommand),
     /// Check a replica's configuration
     #[command(
@@ -71,12 +80,13 @@ enum Command {
 enum GroupCommand {
     Create(setup::GroupCreateArguments),
     Check(check::GroupCheckArguments),
+    Show(parameters::GroupShowArguments),
     Update(group_update::GroupUpdateArguments),
 }
 
 #[derive(Subcommand)]
 enum ReplicaCommand {
-    Init(setup::ReplicaInitArguments),
+    Init(replica_init::ReplicaInitArguments),
 }
 
 #[derive(Subcommand)]
@@ -84,20 +94,24 @@ enum ConfigCommand {
     Check(check::ConfigCheckArguments),
 }
 
-fn run_command(command: Command) -> anyhow::Result<()> {
-    match command {
+fn run_command() -> anyhow::Result<ExitCode> {
+    let matches = profile::apply_profile(CommandLine::command())?.get_matches();
+    let result = match CommandLine::from_arg_matches(&matches)?.command {
         Command::Dev(arguments) => block_on(dev::run_dev(arguments)),
         Command::DevCleanup { directory } => dev::run_cleanup(&directory),
         Command::Group(GroupCommand::Check(arguments)) => check::run_group_check(arguments),
         Command::Config(ConfigCommand::Check(arguments)) => check::run_config_check(arguments),
-        Command::Run(arguments) => run::run_replica(arguments),
+        Command::Run(arguments) => return run::run_replica(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),
-        Command::Replica(ReplicaCommand::Init(arguments)) => setup::run_replica_init(arguments),
+        Command::Replica(ReplicaCommand::Init(arguments)) => {
+            block_on(replica_init::run_replica_init(arguments))
+        }
         Command::Group(GroupCommand::Update(arguments)) => {
             block_on(group_update::run_group_update(arguments))
         }
+        Command::Group(GroupCommand::Show(arguments)) => block_on(parameters::run_group_show(arguments)),
         Command::Submit(arguments) => block_on(messages::run_submit(arguments)),
         Command::Subscribe(arguments) => block_on(messages::run_subscribe(arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),
@@ -107,15 +121,13 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Load(arguments) => block_on(load::run_load(arguments)),
         Command::Member(arguments) => block_on(member::run_member(arguments)),
         Command::Verify(arguments) => verify::run_verify(arguments),
-    }
+    };
+    result.map(|()| ExitCode::SUCCESS)
 }
 
 fn main() -> ExitCode {
-    match run_command(CommandLine::parse().command) {
-        Ok(()) => ExitCode::SUCCESS,
-        Err(error) => {
-            output::print_progress(format_args!("error: {error:#}"));
-            ExitCode::FAILURE
-        }
-    }
+    run_command().unwrap_or_else(|error| {
+        output::print_progress(output::format_error(&error));
+        ExitCode::FAILURE
+    })
 }

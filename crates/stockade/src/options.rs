@@ -13,7 +13,7 @@ use stockade_types::{EpochChain, GroupFile, MAX_MEMBERS, MIN_MEMBERS, Parameters
 #[derive(clap::Args)]
 pub struct GroupOption {
     /// The group file
-    #[arg(long, value_name = "FILE")]
+    #[arg(long, value_name = "FILE", env = "STOCKADE_GROUP")]
     pub group: PathBuf,
 }
 
@@ -21,6 +21,13 @@ impl GroupOption {
     pub fn read_epochs(&self) -> anyhow::Result<EpochChain> {
         Ok(GroupFile::read_from(&self.group)?.epochs)
     }
+}
+
+#[derive(clap::Args)]
+pub struct GroupsOption {
+    /// One or more group files
+    #[arg(long = "group", value_name = "FILE", env = "STOCKADE_GROUP", required = true, num_args = 1..)]
+    pub groups: Vec<PathBuf>,
 }
 
 /// What all members of a new group agree on, besides each other's keys and addresses.
@@ -39,7 +46,7 @@ pub struct GroupSettings {
 
 impl GroupSettings {
     pub fn override_parameters(&self, parameters: Parameters) -> anyhow::Result<Parameters> {
-        apply_assignments(parameters, "--parameter", &self.parameters)
+        crate::parameters::override_parameters(&parameters, &self.parameters)
     }
 }
 

@@ -26,6 +26,10 @@ pub fn print_line(text: impl Display) -> anyhow::Result<()> {
     writeln!(io::stdout(), "{text}").context("cannot write to standard output")
 }
 
+pub fn format_error(error: &anyhow::Error) -> String {
+    format!("error: {error:#}")
+}
+
 /// Writes a line to standard error. A failure is ignored, since it has nowhere to be reported.
 pub fn print_progress(text: impl Display) {
     writeln!(io::stderr(), "{text}").ok();

@@ -1,12 +1,14 @@
 //! `run`: one replica in the foreground.
 
-use std::{io, path::PathBuf};
+use std::{io, path::PathBuf, process::ExitCode};
 
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
 };
 use stockade_node::{NodeConfig, run_node};
+
+use crate::{logging::LogQueue, output::format_error};
 
 /// Run one replica until SIGTERM, which first drains it for up to 3 s, or SIGINT
 #[derive(clap::Args)]
@@ -26,24 +28,20 @@ pub struct RunArguments {
     stop_on_stdin_close: bool,
 }
 
-pub fn run_replica(arguments: RunArguments) -> anyhow::Result<()> {
-    let subscriber = tracing_subscriber::fmt()
-        .with_writer(io::stderr)
-        .log_internal_errors(false)
-        .with_max_level(arguments.log_level)
-        .with_target(false);
-    if arguments.log_json {
-        subscriber.json().flatten_event(true).init()
-    } else {
-        subscriber.init()
-    }
+pub fn run_replica(arguments: RunArguments) -> anyhow::Result<ExitCode> {
+    let log = LogQueue::install(arguments.log_level, arguments.log_json)?;
     if arguments.stop_on_stdin_close {
         std::thread::spawn(|| {
             wait_for_stdin_close();
             kill(Pid::this(), Signal::SIGTERM)
         });
     }
-    Ok(run_node(&NodeConfig::read_from(&arguments.config)?, |replica, _| replica)?)
+    let config = NodeConfig::read_from(&arguments.config)?;
+    let result = run_node(&config, |replica, _| replica);
+    // The error passes through the queue too, so that a blocked standard error cannot prevent the exit.
+    let result = result.map_err(|error| log.enqueue_line((format_error(&error.into()) + "\n").into()));
+    log.wait_until_written();
+    Ok(if result.is_ok() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 pub fn wait_for_stdin_close() {

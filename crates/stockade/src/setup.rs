@@ -1,22 +1,24 @@
-//! `init`, `keygen`, `group create` and `replica init`.
+//! `init`, `keygen` and `group create`.
 
 use std::{
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    path::{self, Path, PathBuf},
+    net::{Ipv4Addr, SocketAddr},
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, bail, ensure};
 use serde::Deserialize;
 use serde_json::json;
 use stockade_node::{
-    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, NodeConfig, generate_seed, initialize_replica,
-    read_key_file, write_group_file, write_key_file,
+    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, generate_seed, read_key_file, write_group_file,
+    write_key_file,
 };
-use stockade_types::{EpochChain, Parameters, SecretKey, Thresholds};
+use stockade_types::{EpochChain, Parameters, SecretKey, Thresholds, read_toml_file};
 
 use crate::{
-    options::{ConfigSettings, GroupOption, GroupSettings, check_base_port, parse_replica_count},
-    output::{OutputFormat, print_progress},
+    files::create_all_or_none,
+    options::{ConfigSettings, GroupSettings, check_base_port, parse_replica_count},
+    output::OutputFormat,
+    resources::{DiskEstimate, ExpectedLoad},
 };
 
 /// Write the files of a group that runs on this machine
@@ -41,6 +43,8 @@ pub struct InitArguments {
     group: GroupSettings,
     #[command(flatten)]
     config: ConfigSettings,
+    #[command(flatten)]
+    load: ExpectedLoad,
     #[command(flatten)]
     format: OutputFormat,
 }
@@ -72,12 +76,19 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     for config in &mut group.configs {
         *config = arguments.config.override_config(config.clone())?;
     }
-    let config_paths = group.write_to(output_directory)?;
+    let directories = (0..*replicas).map(|replica| output_directory.join(format!("replica-{replica}")));
+    let replica_files =
+        directories.flat_map(|path| ["replica.key", "config.toml", "data"].map(|name| path.join(name)));
+    let new_paths: Vec<_> = replica_files.chain([output_directory.join("group.toml")]).collect();
+    let config_paths = create_all_or_none(&new_paths, || Ok(group.write_to(output_directory)?))?;
+    let first_config = group.configs[0].clone().resolve_paths(&config_paths[0]);
+    let disk = DiskEstimate::measure(&first_config, arguments.load, *replicas)?;
 
     let (mut result, mut text) =
         describe_group(&output_directory.join("group.toml"), &group.group_file.epochs);
     result["config_files"] = serde_json::to_value(&config_paths)?;
-    text += "\nStart each replica:";
+    result["disk"] = json!(disk);
+    text += &format!("\n{disk}\nStart each replica:");
     for (path, config) in config_paths.iter().zip(&group.configs) {
         text +=
             &format!("\n  stockade run --config {}  # http://{}", path.display(), config.api_listen_address);
@@ -164,10 +175,8 @@ pub fn parse_member(text: &str) -> anyhow::Result<MemberSpec> {
 }
 
 pub fn run_group_create(arguments: GroupCreateArguments) -> anyhow::Result<()> {
-    let read_members =
-        |path| anyhow::Ok(toml::from_str::<MembersFile>(&std::fs::read_to_string(path)?)?.members);
     let members = match &arguments.members_file {
-        Some(path) => read_members(path).with_context(|| format!("--members-file {}", path.display()))?,
+        Some(path) => read_toml_file::<MembersFile>(path).context("--members-file")?.members,
         None => arguments.members,
     };
     let parameters = arguments.group.override_parameters(Parameters::for_new_group())?;
@@ -176,88 +185,4 @@ pub fn run_group_create(arguments: GroupCreateArguments) -> anyhow::Result<()> {
     write_group_file(&arguments.output_file, &group_file)?;
     let (result, text) = describe_group(&arguments.output_file, &group_file.epochs);
     arguments.format.print_result(&result, text)
-}
-
-pub const REPLICA_INIT_EXAMPLE: &str = "Example:
-  stockade replica init --group group.toml --key-file replica.key --output-directory /var/lib/stockade/payments \\
-    --api-listen-address 0.0.0.0:7000";
-
-/// Write a member's config.toml and create its data directory
-///
-/// Run it once per key. A replica that has lost its data directory must start with an empty one instead, so
-/// that it rejoins and cannot contradict its earlier votes.
-#[derive(clap::Args)]
-#[command(after_help = REPLICA_INIT_EXAMPLE)]
-pub struct ReplicaInitArguments {
-    #[command(flatten)]
-    group: GroupOption,
-    /// The member's private key; it determines the replica id
-    #[arg(long, value_name = "FILE")]
-    key_file: PathBuf,
-    /// Receives config.toml and data/
-    #[arg(long, value_name = "DIR")]
-    output_directory: PathBuf,
-    /// UDP address for peers [default: every interface, at the advertised port]
-    #[arg(long, value_name = "IP:PORT")]
-    peer_listen_address: Option<SocketAddr>,
-    /// TCP address for clients [default: loopback, at the advertised port]
-    #[arg(long, value_name = "IP:PORT")]
-    api_listen_address: Option<SocketAddr>,
-    #[command(flatten)]
-    config: ConfigSettings,
-    #[command(flatten)]
-    format: OutputFormat,
-}
-
-/// Returns the port of `advertised`, with whichever of the two IP addresses has its address family.
-fn derive_listen_address(advertised: &str, ipv4: Ipv4Addr, ipv6: Ipv6Addr) -> anyhow::Result<SocketAddr> {
-    let port = advertised.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
-    let ip = if advertised.starts_with('[') { IpAddr::from(ipv6) } else { ipv4.into() };
-    Ok(SocketAddr::new(ip, port.with_context(|| format!("advertised address {advertised:?} has no port"))?))
-}
-
-pub fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result<()> {
-    let epochs = arguments.group.read_epochs()?;
-    let public_key = read_key_file(&arguments.key_file)?.get_public_key();
-    let epoch = &epochs.get_newest().epoch;
-    let member = epoch.members.iter().find(|member| member.public_key == public_key).with_context(|| {
-        format!(
-            "--key-file {} has public key {public_key}, which is no member's key in epoch {} of --group {}; \
-             if the group has since added it, run `stockade group update`",
-            arguments.key_file.display(),
-            epoch.number,
-            arguments.group.group.display()
-        )
-    })?;
-    let peer_listen_address = match arguments.peer_listen_address {
-        Some(address) => address,
-        None => derive_listen_address(&member.peer_address, Ipv4Addr::UNSPECIFIED, Ipv6Addr::UNSPECIFIED)?,
-    };
-    let api_listen_address = match arguments.api_listen_address {
-        Some(address) => address,
-        None => derive_listen_address(&member.api_address, Ipv4Addr::LOCALHOST, Ipv6Addr::LOCALHOST)?,
-    };
-    let config = arguments.config.override_config(NodeConfig {
-        group_file: path::absolute(&arguments.group.group)?,
-        key_file: path::absolute(&arguments.key_file)?,
-        ..NodeConfig::new(epochs.get_group_id(), member.replica, peer_listen_address, api_listen_address)
-    })?;
-    let config_path = arguments.output_directory.join("config.toml");
-    initialize_replica(&config_path, &config)?;
-
-    let (listened, advertised) = (config.api_listen_address, &member.api_address);
-    if listened.ip().is_loopback() && listened.to_string() != *advertised {
-        print_progress(format_args!(
-            "note: the API listens on {listened}, but clients connect to {advertised:?}; \
-             change api_listen_address in config.toml to serve other hosts"
-        ));
-    }
-    let (replica, path) = (config.replica, config_path.display());
-    arguments.format.print_result(
-        &json!({"replica": replica, "group_id": config.group_id, "config_file": path.to_string()}),
-        format_args!(
-            "Initialized replica {replica} of group {}\nStart it:\n  stockade run --config {path}",
-            config.group_id
-        ),
-    )
 }

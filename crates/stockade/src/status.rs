@@ -9,16 +9,15 @@ use anyhow::ensure;
 use serde::Serialize;
 use serde_json::Value;
 use stockade_client::{Client, ClientConfig};
-use stockade_types::{Digest, GroupFile, Member, ReplicaId};
+use stockade_types::{Digest, Member, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::{
-    client::{TlsOptions, parse_seconds},
+    client::{TlsOptions, parse_seconds, query_groups},
+    options::GroupsOption,
     output::OutputFormat,
 };
 
-/// Keeps the connections of a large fleet within the default limit of 1,024 file descriptors.
-const MAX_CONCURRENT_GROUPS: usize = 12;
 /// A smaller distance from the group's height is normal.
 const CATCH_UP_LAG_BLOCKS: u64 = 100;
 
@@ -28,9 +27,8 @@ const CATCH_UP_LAG_BLOCKS: u64 = 100;
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade status --group groups/*.toml")]
 pub struct StatusArguments {
-    /// One or more group files
-    #[arg(long = "group", value_name = "FILE", required = true, num_args = 1..)]
-    groups: Vec<PathBuf>,
+    #[command(flatten)]
+    groups: GroupsOption,
     /// How long to wait for each member
     #[arg(long, value_name = "S", default_value = "2", value_parser = parse_seconds)]
     timeout_s: Duration,
@@ -87,7 +85,7 @@ pub async fn query_current_members(client: &Client) -> Vec<MemberStatus> {
     if is_outdated && client.refresh_epochs().await.is_ok() { query_members(client).await } else { replicas }
 }
 
-async fn query_group(group_file: String, client: Client) -> GroupStatus {
+async fn query_group(group_file: PathBuf, client: Client) -> GroupStatus {
     let replicas = query_current_members(&client).await;
     let membership = client.get_epochs().get_newest().clone();
     let get_attested = |field: &str| {
@@ -96,7 +94,7 @@ async fn query_group(group_file: String, client: Client) -> GroupStatus {
         values.into_iter().nth_back(membership.thresholds.max_faulty)
     };
     GroupStatus {
-        group_file,
+        group_file: group_file.display().to_string(),
         name: membership.epoch.name.clone(),
         group_id: membership.group_id,
         epoch: membership.epoch.number,
@@ -189,17 +187,7 @@ impl GroupStatus {
 
 pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let config = ClientConfig { request_timeout: arguments.timeout_s, ..arguments.tls.to_client_config()? };
-    let mut groups = Vec::new();
-    for paths in arguments.groups.chunks(MAX_CONCURRENT_GROUPS) {
-        let mut queries = Vec::new();
-        for path in paths {
-            let client = Client::new(GroupFile::read_from(path)?.epochs, config.clone());
-            queries.push(tokio::spawn(query_group(path.display().to_string(), client)));
-        }
-        for query in queries {
-            groups.push(query.await?);
-        }
-    }
+    let groups = query_groups(&arguments.groups.groups, &config, query_group).await?;
     let mut text = format_groups(&groups);
     if let [group] = &groups[..] {
         write!(text, "\n\n{}", group.format_members())?;

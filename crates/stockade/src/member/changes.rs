@@ -7,7 +7,8 @@ use stockade_node::MemberSpec;
 use stockade_types::{Change, ChangeProposal, Epoch, EpochChain, PublicKey, ReplicaId, Thresholds};
 
 use crate::{
-    options::{apply_assignments, parse_replica_id},
+    options::parse_replica_id,
+    parameters::override_parameters,
     setup::{parse_member, parse_public_key},
 };
 
@@ -83,7 +84,7 @@ impl ChangeOptions {
         );
         changes.extend(self.address);
         if !self.parameter.is_empty() {
-            let parameters = apply_assignments(current.parameters.clone(), "--parameter", &self.parameter)?;
+            let parameters = override_parameters(&current.parameters, &self.parameter)?;
             changes.push(Change::SetParameters { parameters });
         }
         if !self.leader_order.is_empty() {
@@ -133,7 +134,17 @@ pub struct Preview {
     pub text: String,
 }
 
-pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::Result<Preview> {
+impl Preview {
+    pub fn add_warning(&mut self, warning: String) {
+        self.text += &format!("\nWarning: {warning}");
+        if let Some(warnings) = self.json["warnings"].as_array_mut() {
+            warnings.push(warning.into());
+        }
+    }
+}
+
+/// Also returns the epoch that the proposal would start.
+pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::Result<(Preview, Epoch)> {
     let (membership, id) = (epochs.get_newest(), proposal.compute_digest());
     let next = apply_changes(epochs, membership, &proposal.changes)
         .with_context(|| format!("the proposal does not apply to epoch {}", membership.epoch.number))?;
@@ -154,28 +165,16 @@ pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::
         after.complaint,
     ));
 
-    let mut warnings = Vec::new();
+    let json = json!({
+        "id": id, "proposer": proposal.proposer, "changes": proposal.changes, "expires_at_ms": proposal.get_expiry_ms(),
+        "thresholds": before, "new_thresholds": after, "warnings": [],
+    });
+    let mut preview = Preview { json, text: lines.join("\n") };
     if after.max_faulty < before.max_faulty {
-        warnings.push(format!(
+        preview.add_warning(format!(
             "the number of faulty members that the group tolerates falls to {}",
             after.max_faulty
         ));
     }
-    let unchanged_count = (next.members.iter())
-        .filter_map(|member| Some((member, membership.epoch.get_member(member.replica)?)))
-        .filter(|(new, old)| (new.incarnation, &new.peer_address) == (old.incarnation, &old.peer_address))
-        .count();
-    if unchanged_count < after.quorum {
-        warnings.push(format!(
-            "only {unchanged_count} members keep their incarnation and address, fewer than the quorum {}; \
-             the group stops until enough of the others run, and cannot undo the change meanwhile",
-            after.quorum
-        ));
-    }
-    lines.extend(warnings.iter().map(|warning| format!("Warning: {warning}")));
-    let json = json!({
-        "id": id, "proposer": proposal.proposer, "changes": proposal.changes, "expires_at_ms": proposal.get_expiry_ms(),
-        "thresholds": before, "new_thresholds": after, "warnings": warnings,
-    });
-    Ok(Preview { json, text: lines.join("\n") })
+    Ok((preview, next))
 }

@@ -20,9 +20,14 @@ use tempfile::TempDir;
 pub const REPLICA_COUNT: usize = 4;
 pub const TIMEOUT: Duration = Duration::from_secs(90);
 
+/// `STOCKADE_TEST_BINARY` selects another build, to confirm that a regression test fails on it.
+pub fn get_binary_path() -> PathBuf {
+    std::env::var_os("STOCKADE_TEST_BINARY").unwrap_or(env!("CARGO_BIN_EXE_stockade").into()).into()
+}
+
 /// Returns a command for the binary. `arguments` is split at spaces.
 pub fn create_command(directory: &Path, arguments: &str) -> Command {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_stockade"));
+    let mut command = Command::new(get_binary_path());
     command.current_dir(directory).args(arguments.split_whitespace());
     command
 }
@@ -124,6 +129,10 @@ impl Group {
 
     pub fn start_replica(&mut self, replica: usize) {
         let log = File::options().create(true).append(true).open(self.get_log_path(replica)).unwrap();
+        self.start_replica_with_stderr(replica, log.into());
+    }
+
+    pub fn start_replica_with_stderr(&mut self, replica: usize, log: Stdio) {
         let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
         let child =
             create_command(self.get_path(), &arguments).stdin(Stdio::piped()).stderr(log).spawn().unwrap();
@@ -184,6 +193,23 @@ impl Group {
         let (status, reply) = self.post_message(replica, request);
         assert_eq!(status, 200, "{reply}");
         reply
+    }
+
+    /// Checks that `changes` take effect with the approval of the last of `quorum` members, and not before.
+    #[track_caller]
+    pub fn adopt_changes(&self, changes: &str, quorum: usize) {
+        let path = self.get_path();
+        let mut result =
+            run_json_command(path, &format!("member propose --config replica-0/config.toml {changes}"));
+        for approver in 1..quorum {
+            assert_eq!(result["state"], "pending", "{result}");
+            let id = result["id"].as_str().unwrap();
+            result = run_json_command(
+                path,
+                &format!("member approve --config replica-{approver}/config.toml {id}"),
+            );
+        }
+        assert_eq!(result["state"], "adopted", "{result}");
     }
 
     /// Waits until every replica returns `message_count` messages, checks that they are equal, and returns them.

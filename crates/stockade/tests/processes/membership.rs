@@ -15,20 +15,6 @@ use crate::harness::{
     Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
 };
 
-/// Checks that `changes` take effect with the approval of the last of `quorum` members, and not before.
-fn adopt_changes(group: &Group, changes: &str, quorum: usize) {
-    let path = group.get_path();
-    let mut result =
-        run_json_command(path, &format!("member propose --config replica-0/config.toml {changes}"));
-    for approver in 1..quorum {
-        assert_eq!(result["state"], "pending", "{result}");
-        let id = result["id"].as_str().unwrap();
-        result =
-            run_json_command(path, &format!("member approve --config replica-{approver}/config.toml {id}"));
-    }
-    assert_eq!(result["state"], "adopted", "{result}");
-}
-
 fn create_prepare_proof(group: &Group, culprit: usize) -> Record {
     let key = read_key_file(&group.get_path().join(format!("replica-{culprit}/replica.key"))).unwrap();
     let [first, second] = [1, 2].map(|digest_byte| {
@@ -67,11 +53,11 @@ fn operators_reinstate_rekey_add_and_remove_members() {
     assert_eq!(run_json_command(&path, "verify --group group.toml sanction.json")["replica"], 3);
 
     // The reinstatement is epoch 1, and the rejoin that follows it is epoch 2.
-    adopt_changes(&group, "--reinstate 3", 3);
+    group.adopt_changes("--reinstate 3", 3);
     save_through_replica_3(&group, 2);
     assert_eq!(group.send_request(0, "/v1/records", Some(proof.as_bytes())).0, 400);
 
-    adopt_changes(&group, &format!("--rekey 3,{}", generate_key("second")), 3);
+    group.adopt_changes(&format!("--rekey 3,{}", generate_key("second")), 3);
     assert_command_fails(
         &path,
         "member propose --config replica-3/config.toml --reinstate 1",
@@ -88,9 +74,9 @@ fn operators_reinstate_rekey_add_and_remove_members() {
     let (peer_socket, api_listener) =
         (UdpSocket::bind("127.0.0.1:0").unwrap(), TcpListener::bind("127.0.0.1:0").unwrap());
     let addresses = format!("{},{}", peer_socket.local_addr().unwrap(), api_listener.local_addr().unwrap());
-    adopt_changes(&group, &format!("--add 4,{},{addresses}", generate_key("added")), 3);
+    group.adopt_changes(&format!("--add 4,{},{addresses}", generate_key("added")), 3);
     save_through_replica_3(&group, 4);
-    adopt_changes(&group, "--remove 4", 4);
+    group.adopt_changes("--remove 4", 4);
     wait_for_state(&group, 4, "removed");
     assert_eq!(run_json_command(&path, "member pending --group group.toml")["proposals"], json!([]));
     group.read_common_log(3);

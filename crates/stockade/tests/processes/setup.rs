@@ -1,9 +1,11 @@
 //! The production set-up, in which only public keys are exchanged.
 
+use std::fs;
+
 use stockade_types::GroupFile;
 
 use crate::harness::{
-    Group, REPLICA_COUNT, assert_command_fails, create_request, run_command, run_json_command,
+    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_command, run_json_command,
 };
 
 #[test]
@@ -27,6 +29,8 @@ fn group_from_separate_keys_and_host_names_saves_a_message() {
         &format!("group create {members} --parameter block_interval=5"),
         "block_interval",
     );
+    let weak_member = format!("--member {},localhost:1,localhost:1", "0".repeat(64));
+    assert_command_fails(path, &format!("group create {members} {weak_member}"), "small order");
     let created = run_json_command(path, &format!("group create {members} --leader-order 2,1"));
     assert_eq!(created["thresholds"]["quorum"], 3);
     let epochs = GroupFile::read_from(&path.join("group.toml")).unwrap().epochs;
@@ -50,6 +54,10 @@ fn group_from_separate_keys_and_host_names_saves_a_message() {
         "no member's key",
     );
 
+    // The paths in config.toml are relative, so the files can be moved together.
+    assert!(
+        !fs::read_to_string(path.join("replica-0/config.toml")).unwrap().contains(path.to_str().unwrap())
+    );
     group.start_all();
     assert_eq!(group.save_message(0, &create_request(b"hello"))["index"], 0);
 }
@@ -65,4 +73,82 @@ fn every_command_has_an_example() {
         let names = entries.map_while(|line| line.split_whitespace().next()).filter(|&name| name != "help");
         commands.extend(names.map(|name| format!("{command} {name}")));
     }
+}
+
+#[test]
+fn errors_never_quote_a_key_file() {
+    let group = Group::initialize("");
+    let key = "replica-0/replica.key";
+    let text = fs::read_to_string(group.get_path().join(key)).unwrap();
+    let secret = text.trim().rsplit(':').next().unwrap();
+    for arguments in [
+        format!("replica init --group {key} --key-file group.toml --output-directory other"),
+        format!("group create --members-file {key}"),
+        format!("status --group group.toml --profile {key}"),
+        format!("verify --group group.toml {key}"),
+    ] {
+        let output = create_command(group.get_path(), &arguments).output().unwrap();
+        let message = String::from_utf8_lossy(&output.stderr);
+        assert!(message.contains(key) && !message.contains(&secret[..16]), "{arguments}: {message}");
+    }
+}
+
+#[test]
+fn failed_init_leaves_nothing_and_keeps_existing_files() {
+    let group = Group::new();
+    let path = group.get_path();
+    // The second replica finds that the shared data directory belongs to the first.
+    let shared = format!("--set data_directory={}/shared", path.display());
+    assert_command_fails(path, &format!("init --replicas 4 --output-directory new/local {shared}"), "shared");
+    assert!(!path.join("new").exists());
+
+    fs::create_dir_all(path.join("local/replica-2")).unwrap();
+    fs::write(path.join("local/replica-2/replica.key"), "existing").unwrap();
+    assert_command_fails(path, "init --replicas 4 --output-directory local", "already exists");
+    assert_eq!(path.join("local").read_dir().unwrap().count(), 1);
+    assert_eq!(fs::read_to_string(path.join("local/replica-2/replica.key")).unwrap(), "existing");
+}
+
+#[test]
+fn config_check_compares_the_link_and_estimates_the_disk() {
+    let group = Group::initialize("--set max_disk_bytes=1_000_000_000 --set snapshots.retention_s=600");
+    let (path, check) = (group.get_path(), "config check --config replica-0/config.toml");
+    let disk = &run_json_command(path, check)["disk"];
+    assert_eq!(disk["bytes_per_day"].as_u64().unwrap() / 1_000_000_000, 217);
+    assert!(disk["seconds_until_full"].as_u64().unwrap() < 400, "{disk}");
+    assert!(run_json_command(path, &format!("{check} --rate 10"))["disk"]["seconds_until_full"].is_null());
+
+    run_command(path, "init --replicas 4 --output-directory slow --set uplink_bytes_per_s=37_500_000");
+    assert_command_fails(
+        path,
+        "config check --config slow/replica-0/config.toml",
+        "32000000 exceeds 14062500",
+    );
+}
+
+#[test]
+fn options_override_the_environment_which_overrides_the_profile() {
+    let group = Group::new();
+    let path = group.get_path();
+    for name in ["profile", "environment", "option"] {
+        run_command(
+            path,
+            &format!(
+                "init --replicas 4 --output-directory {name} --name {name} --base-port {}",
+                group.base_port
+            ),
+        );
+    }
+    fs::write(path.join("profile/client.toml"), "\u{feff}group = \"group.toml\"\r\n").unwrap();
+    let get_name = |options: &str, variables: &[(&str, &str)]| {
+        let mut command = create_command(path, &format!("group show --json {options}"));
+        let output = command.envs(variables.iter().copied()).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).unwrap()["name"].clone()
+    };
+    let variables =
+        [("STOCKADE_PROFILE", "profile/client.toml"), ("STOCKADE_GROUP", "environment/group.toml")];
+    assert_eq!(get_name("--profile profile/client.toml", &[]), "profile");
+    assert_eq!(get_name("", &variables[..1]), "profile");
+    assert_eq!(get_name("", &variables), "environment");
+    assert_eq!(get_name("--group option/group.toml", &variables), "option");
 }

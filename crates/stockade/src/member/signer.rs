@@ -1,0 +1,262 @@
+//! Signs and submits a member's approvals.
+//!
+//! Invariant: unless forced, no approval is signed for an epoch that would lack a quorum now, or that exceeds the limits
+//! of the signer's own configuration. Every approver checks, so the check also precedes the adopting approval.
+
+use std::{
+    path::Path,
+    time::{Duration, Instant, SystemTime},
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use stockade_accountability::{PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport};
+use stockade_client::Client;
+use stockade_node::{NodeConfig, load_identity};
+use stockade_types::{
+    Change, ChangeProposal, Digest, Epoch, EpochChain, Membership, Record, ReplicaId, SecretKey, encode,
+};
+
+use super::{
+    append_approvers,
+    availability::check_next_quorum,
+    changes::{Preview, build_preview},
+    choose_replica, fetch_report, find_adoption, find_proposal,
+};
+use crate::{
+    client::{TlsOptions, parse_seconds},
+    output::print_progress,
+    parameters::check_changed_parameters,
+    resources::check_host_limits,
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a replica may take to show what another member has already confirmed.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Copy, clap::Args)]
+pub struct ApprovalOptions {
+    /// Print the preview and sign nothing
+    #[arg(long)]
+    pub dry_run: bool,
+    /// Sign even if the new epoch lacks a running quorum or exceeds this replica's limits
+    #[arg(long)]
+    force: bool,
+    /// Time to wait for the log to contain the approval
+    #[arg(long = "timeout-s", value_name = "S", default_value = "30", value_parser = parse_seconds)]
+    timeout: Duration,
+}
+
+/// A current member's key, and the replica through which its approvals enter the log.
+pub struct Signer {
+    options: ApprovalOptions,
+    config: NodeConfig,
+    replica: ReplicaId,
+    key: SecretKey,
+    pub epochs: EpochChain,
+    client: Client,
+    entry_replica: ReplicaId,
+}
+
+impl Signer {
+    pub async fn connect(
+        config_path: &Path,
+        options: ApprovalOptions,
+        entry_replica: Option<ReplicaId>,
+        tls: &TlsOptions,
+    ) -> anyhow::Result<Self> {
+        let config = NodeConfig::read_from(config_path)?;
+        let (key, stored_epochs) = load_identity(&config)?;
+        let (replica, mut client_config) = (config.replica, tls.to_client_config()?);
+        // An API that listens on loopback is not reachable at its advertised address, whose name TLS needs.
+        if config.api_listen_address.ip().is_loopback() && client_config.tls.is_none() {
+            client_config.api_addresses.insert(replica, config.api_listen_address.to_string());
+        }
+        let client = Client::new(stored_epochs, client_config);
+        client.refresh_epochs().await?;
+        let entry_replica = choose_replica(&client, entry_replica, Some(replica)).await?;
+        // The members that answer first may not have entered the entry replica's epoch yet.
+        let entry_epoch = fetch_report(&client, entry_replica).await?.epoch;
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        while client.get_epochs().get_membership(entry_epoch).is_none() && Instant::now() < deadline {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            client.refresh_epochs().await?;
+        }
+        let epochs = client.get_epochs();
+        let epoch = &epochs.get_newest().epoch;
+        ensure!(
+            epoch.get_member(replica).is_some_and(|member| member.public_key == key.get_public_key()),
+            "the key of --config {} is not the key of a member in epoch {}",
+            config_path.display(),
+            epoch.number
+        );
+        Ok(Self { options, config, replica, key, epochs, client, entry_replica })
+    }
+
+    /// Returns the first report that satisfies `is_current`, or the last one within [`PROPAGATION_TIMEOUT`].
+    async fn wait_for_report(
+        &self,
+        is_current: impl Fn(&ProposalReport) -> bool,
+    ) -> anyhow::Result<ProposalReport> {
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        loop {
+            let report = fetch_report(&self.client, self.entry_replica).await?;
+            if is_current(&report) || Instant::now() >= deadline {
+                return Ok(report);
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub async fn propose_changes(&self, changes: Vec<Change>) -> anyhow::Result<Preview> {
+        let epoch = &self.epochs.get_newest().epoch;
+        let mut proposal = ChangeProposal {
+            base_epoch: epoch.number,
+            proposer: self.replica,
+            created_at_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            changes,
+        };
+        let report = self.wait_for_report(|report| report.epoch >= epoch.number).await?;
+        if let Some(open) = report.proposals.iter().find(|open| open.proposal.proposer == self.replica) {
+            if open.proposal.changes == proposal.changes {
+                // A repeated command keeps the approvals that the proposal has collected.
+                proposal.clone_from(&open.proposal);
+            } else {
+                let earliest_ms = open.proposal.created_at_ms.saturating_add(PROPOSAL_INTERVAL_MS);
+                proposal.created_at_ms =
+                    earliest_ms.clamp(proposal.created_at_ms, proposal.created_at_ms + PROPOSAL_INTERVAL_MS);
+                print_progress(format_args!("note: this proposal replaces proposal {}", open.id));
+            }
+        }
+        self.submit_approval(proposal, report).await
+    }
+
+    pub async fn approve_proposal(&self, id: Digest) -> anyhow::Result<Preview> {
+        let report = self
+            .wait_for_report(|report| {
+                find_proposal(report, id).is_some() || find_adoption(report, id).is_some()
+            })
+            .await?;
+        if let Some(adopted) = find_adoption(&report, id) {
+            let json = json!({"id": id, "state": "adopted", "epoch": adopted.epoch});
+            return Ok(Preview {
+                json,
+                text: format!("Proposal {id} was adopted in epoch {}", adopted.epoch),
+            });
+        }
+        let pending = find_proposal(&report, id).with_context(|| {
+            format!(
+                "proposal {id} is not open at replica {}; see `stockade member pending`",
+                self.entry_replica
+            )
+        })?;
+        self.submit_approval(pending.proposal.clone(), report).await
+    }
+
+    /// Checks `next` against the limits on parameters, this replica's configuration and the running members.
+    async fn check_next_epoch(&self, next: Epoch) -> anyhow::Result<()> {
+        let (current, next) = (self.epochs.get_newest(), Membership::new(self.epochs.get_group_id(), next)?);
+        check_changed_parameters(&current.epoch.parameters, &next.epoch.parameters)?;
+        // A limit that is already exceeded must not block a replacement or a removal.
+        if check_host_limits(&self.config, current).is_ok()
+            || current.epoch.parameters != next.epoch.parameters
+        {
+            check_host_limits(&self.config, &next).context("the new epoch exceeds this replica's limits")?;
+        }
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        loop {
+            let status = serde_json::from_value(self.client.get_status(self.entry_replica).await?)
+                .with_context(|| format!("replica {} sent a malformed status", self.entry_replica))?;
+            match check_next_quorum(&current.epoch, &next, &status) {
+                Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+                result => return result,
+            }
+        }
+    }
+
+    async fn submit_approval(
+        &self,
+        proposal: ChangeProposal,
+        report: ProposalReport,
+    ) -> anyhow::Result<Preview> {
+        let (id, (mut preview, next)) = (proposal.compute_digest(), build_preview(&proposal, &self.epochs)?);
+        proposal.check_new_keys()?;
+        if let Err(error) = self.check_next_epoch(next).await {
+            // The other members' approvals may have completed the quorum meanwhile.
+            let is_adopted =
+                find_adoption(&fetch_report(&self.client, self.entry_replica).await?, id).is_some();
+            ensure!(self.options.force || is_adopted, "nothing was signed: {error:#}; --force signs anyway");
+            preview.add_warning(format!("{error:#}"));
+        }
+        if self.options.dry_run {
+            preview.json["state"] = "not_signed".into();
+            preview.text += "\nNothing was signed (--dry-run)";
+            return Ok(preview);
+        }
+        if !find_proposal(&report, id).is_some_and(|pending| pending.approvers.contains(&self.replica)) {
+            let record = Record::create_approval(
+                &self.key,
+                self.epochs.get_group_id(),
+                self.replica,
+                proposal.clone(),
+            );
+            let submission = self.client.submit_record(self.entry_replica, encode(&record).into()).await;
+            // The other members' approvals may have completed the quorum meanwhile.
+            if submission.is_err()
+                && find_adoption(
+                    &self.wait_for_report(|report| find_adoption(report, id).is_some()).await?,
+                    id,
+                )
+                .is_none()
+            {
+                submission?;
+            }
+        }
+        let timeout = self.options.timeout;
+        tokio::time::timeout(timeout, self.wait_for_approval(&proposal, &mut preview)).await.with_context(
+            || {
+                format!(
+                    "replica {} did not confirm the approval of proposal {id} within --timeout-s {}; \
+                 check this host's clock and `stockade member pending`",
+                    self.entry_replica,
+                    timeout.as_secs_f64()
+                )
+            },
+        )??;
+        Ok(preview)
+    }
+
+    /// Waits until the log contains the approval and, if a quorum has approved, until the new epoch has begun.
+    async fn wait_for_approval(
+        &self,
+        proposal: &ChangeProposal,
+        preview: &mut Preview,
+    ) -> anyhow::Result<()> {
+        let id = proposal.compute_digest();
+        loop {
+            let report = fetch_report(&self.client, self.entry_replica).await?;
+            if let Some(adopted) = report.last_adopted.filter(|adopted| adopted.epoch > proposal.base_epoch) {
+                ensure!(
+                    adopted.id == id,
+                    "proposal {id} was cancelled by the adoption of proposal {}",
+                    adopted.id
+                );
+                if self.client.refresh_epochs().await?.get_membership(adopted.epoch).is_some() {
+                    (preview.json["state"], preview.json["epoch"]) = ("adopted".into(), adopted.epoch.into());
+                    preview.text += &format!(
+                        "\nAdopted in epoch {}; run `stockade group update` to store it",
+                        adopted.epoch
+                    );
+                    return Ok(());
+                }
+            } else if let Some(PendingProposal { approvers, .. }) = find_proposal(&report, id)
+                && approvers.contains(&self.replica)
+                && approvers.len() < report.quorum
+            {
+                append_approvers(preview, approvers, report.quorum);
+                return Ok(());
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! A replica whose standard error is a full pipe.
+
+use std::{io::Write, process::Stdio};
+
+use nix::{
+    fcntl::{FcntlArg, fcntl},
+    sys::signal::Signal,
+};
+
+use crate::harness::{Group, create_request, wait_until};
+
+#[test]
+fn replica_votes_and_stops_while_standard_error_is_blocked() {
+    let mut group = Group::initialize("");
+    let (_reader, mut writer) = std::io::pipe().unwrap();
+    let capacity_bytes = fcntl(&writer, FcntlArg::F_GETPIPE_SZ).unwrap();
+    writer.write_all(&vec![b'\n'; capacity_bytes as usize]).unwrap();
+    group.start_replica_with_stderr(0, Stdio::from(writer));
+    // Without replica 3, every certificate needs the vote of replica 0.
+    (1..3).for_each(|replica| group.start_replica(replica));
+    wait_until("replica 0 is ready", || group.get(0, "/readyz").0 == 200);
+    group.save_message(0, &create_request(b"message"));
+    assert!(group.stop_replica(0, Signal::SIGTERM));
+}

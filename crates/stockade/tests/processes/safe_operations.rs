@@ -1,0 +1,154 @@
+//! No operation leaves the group without a quorum, or a member without the group's settings, unless it is forced.
+
+use std::{
+    fs,
+    net::{SocketAddr, UdpSocket},
+    process::Stdio,
+    sync::{Arc, mpsc},
+    thread,
+    time::{Duration, Instant},
+};
+
+use nix::sys::signal::Signal;
+use stockade_node::NodeConfig;
+
+use crate::harness::{
+    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_command,
+    run_json_command, wait_until,
+};
+
+const LINK_DELAY: Duration = Duration::from_millis(150);
+
+/// Starts a group whose peer traffic passes through relays that delay it by [`LINK_DELAY`].
+fn start_delayed_group() -> Group {
+    let relays: Arc<[_]> = (0..REPLICA_COUNT).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+    let addresses: Vec<_> = relays.iter().map(|relay| relay.local_addr().unwrap().to_string()).collect();
+    let mut group = Group::initialize(&format!("--advertised-peer-addresses {}", addresses.join(",")));
+    let first_port = group.base_port + REPLICA_COUNT as u16;
+    for receiver in 0..REPLICA_COUNT {
+        let (sender, datagrams) = mpsc::channel::<(Instant, SocketAddr, Vec<u8>)>();
+        let (receiving_relays, sending_relays) = (relays.clone(), relays.clone());
+        thread::spawn(move || {
+            let mut buffer = [0; 1 << 16];
+            while let Ok((length, source)) = receiving_relays[receiver].recv_from(&mut buffer) {
+                sender.send((Instant::now() + LINK_DELAY, source, buffer[..length].into())).unwrap();
+            }
+        });
+        thread::spawn(move || {
+            for (due_at, source, datagram) in datagrams {
+                thread::sleep(due_at.saturating_duration_since(Instant::now()));
+                let relay = &sending_relays[usize::from(source.port() - first_port)];
+                relay.send_to(&datagram, ("127.0.0.1", first_port + receiver as u16)).unwrap();
+            }
+        });
+    }
+    group.start_all();
+    group
+}
+
+#[test]
+fn at_most_one_of_two_concurrent_drains_is_safe() {
+    let group = start_delayed_group();
+    let path = group.get_path();
+    let leader = group.get(0, "/v1/status").1["leader"].as_u64().unwrap() as usize;
+    let drains = [1, 2].map(|offset| format!("drain --config replica-{}/config.toml", (leader + offset) % 4));
+    let start_drain = |drain: &String| {
+        let mut command = create_command(path, &format!("{drain} --timeout-s 4"));
+        command.stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let results = drains.each_ref().map(start_drain).map(|mut child| child.wait().unwrap().success());
+    assert_ne!(results, [true, true]);
+    run_command(path, &format!("{} --undo", drains[1]));
+    assert_eq!(run_json_command(path, &drains[0])["is_safe_to_stop"], true);
+}
+
+fn describe_new_member(group: &Group, replica: usize, sockets: &mut Vec<UdpSocket>) -> String {
+    let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
+    sockets.push(UdpSocket::bind("127.0.0.1:0").unwrap());
+    let address = sockets.last().unwrap().local_addr().unwrap();
+    format!("{replica},{},{address},127.0.0.1:{}", key.trim(), group.base_port + replica as u16)
+}
+
+#[test]
+fn change_that_leaves_no_running_quorum_is_refused_unless_forced() {
+    let mut group = Group::start("");
+    let (path, mut sockets) = (&group.get_path().to_owned(), Vec::new());
+    let addition = format!("--add {}", describe_new_member(&group, 8, &mut sockets));
+    let propose = "member propose --config replica-0/config.toml";
+    let id = run_json_command(path, &format!("{propose} {addition}"))["id"].as_str().unwrap().to_owned();
+
+    // The proposal was harmless when it was made.
+    group.stop_replica(3, Signal::SIGKILL);
+    wait_until("replica 3 is missed", || {
+        run_json_command(path, "peers --group group.toml --replica 1")["peers"][2]["is_voting"] == false
+    });
+    let approve = format!("member approve --config replica-1/config.toml {id}");
+    assert_command_fails(path, &approve, "needs a quorum of 4, but only replicas 0, 1, 2 are available");
+    let rekey = format!("{propose} --rekey 2,{}", run_command(path, "keygen --output-file new.key"));
+    assert_command_fails(path, &rekey, "needs a quorum of 3, but only replicas 0, 1 are available");
+    assert_eq!(
+        run_json_command(path, "member pending --group group.toml")["proposals"][0]["approvers"],
+        serde_json::json!([0])
+    );
+
+    let forced = run_json_command(path, &format!("{approve} --force"));
+    assert!(
+        forced["approvers"][1] == 1 && forced["warnings"][0].as_str().unwrap().contains("quorum"),
+        "{forced}"
+    );
+    group.save_message(0, &create_request(b"still saved"));
+}
+
+#[test]
+fn parameters_that_cannot_work_are_refused() {
+    let group = Group::start("");
+    let path = group.get_path();
+    for (assignment, expected) in [
+        ("block_interval_ms=1000", "block_interval_ms 1000 exceeds 500"),
+        ("capacity_bytes_per_s=100000", "capacity_bytes_per_s 100000 is below"),
+        // Replicas would run on, and then fail at their next start.
+        ("max_live_messages=1000000000", "max_memory_bytes"),
+        ("capacity_bytes_per_s=50000000", "3/8 of uplink_bytes_per_s 125000000"),
+    ] {
+        let command = format!("member propose --config replica-0/config.toml --parameter {assignment}");
+        assert_command_fails(path, &command, expected);
+    }
+    assert_command_fails(
+        path,
+        "init --replicas 4 --output-directory new --parameter block_interval_ms=1000",
+        "exceeds",
+    );
+
+    group.adopt_changes("--parameter block_interval_ms=50", 3);
+    wait_until("the parameter is shown", || {
+        run_json_command(path, "group show --group group.toml")["parameters"]["block_interval_ms"] == 50
+    });
+}
+
+#[test]
+fn replacement_member_cannot_silently_lack_the_service() {
+    let mut group =
+        Group::initialize("--set service.socket_path=service.sock --set snapshots.retention_s=3600");
+    let (path, mut sockets) = (&group.get_path().to_owned(), Vec::new());
+    // No service listens, so the members vote but are not ready. A change must be possible in that state too.
+    (0..3).for_each(|replica| group.start_replica(replica));
+    wait_until("blocks are final", || {
+        (0..3).all(|replica| group.get(replica, "/v1/status").1["height"].as_u64() > Some(0))
+    });
+    group.adopt_changes(&format!("--replace {}", describe_new_member(&group, 3, &mut sockets)), 3);
+    wait_until("the epoch is stored", || {
+        run_json_command(path, "group update --group group.toml")["epoch"] == 1
+    });
+    assert_command_fails(path, "config check --config replica-3/config.toml", "but replica 3 has");
+
+    let initialize = "replica init --group group.toml --key-file 3.key --output-directory new";
+    assert_command_fails(path, initialize, "lacks service.socket_path");
+    assert!(!path.join("new").exists());
+    run_command(path, &format!("{initialize} --settings-from replica-0/config.toml"));
+    let config = NodeConfig::from_toml(&fs::read_to_string(path.join("new/config.toml")).unwrap()).unwrap();
+    assert_eq!(
+        (config.service.socket_path, config.snapshots.retention_s),
+        (Some("service.sock".into()), Some(3600))
+    );
+    assert_eq!((config.replica.to_index(), config.key_file), (3, "../3.key".into()));
+}
