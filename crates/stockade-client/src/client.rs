@@ -11,14 +11,14 @@ use stockade_types::{Digest, EpochChain, Message, ReplicaId};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::{
-    ClientError, ClientTlsConfig, SavedMessage, SubmitOptions, SubmitOutcome,
+    ClientError, ClientTlsConfig, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     dispatcher::{Command, run_dispatcher},
-    error::Failure,
     group::{Group, Stub},
     proto,
     submission::Submission,
 };
 
+/// The options of a [`Client`].
 #[derive(Clone, Debug)]
 pub struct ClientConfig {
     /// Time from [`Client::create_message`] to the message's expiry, at most half of the group's
@@ -30,7 +30,7 @@ pub struct ClientConfig {
     /// Timeout of every other call to one replica. Default: 5 s.
     pub request_timeout: Duration,
     /// Whether a submission waits for capacity until `submit_timeout`, instead of ending as
-    /// [`ClientError::Busy`] once `f + 1` members are busy. Default: `false`.
+    /// [`ClientError::Busy`] once no member has room and `f + 1` are busy. Default: `false`.
     pub retries_busy: bool,
     /// Submissions beyond this many pending bytes end as [`ClientError::Busy`]. Default: 1 GiB.
     pub max_pending_bytes: usize,
@@ -78,6 +78,7 @@ impl Client {
         (Self { group: group.clone(), commands }, run_dispatcher(group, receiver))
     }
 
+    /// Returns the digest of the group's first epoch.
     pub fn get_group_id(&self) -> Digest {
         self.group.id
     }
@@ -136,7 +137,14 @@ impl Client {
         self.commands.send(Command::Submit(submissions)).is_ok()
     }
 
-    /// Returns the document of `GET /v1/status`, which is the replica's own unverified claim.
+    /// Returns the replica's own unverified claim about its state.
+    pub async fn read_status(&self, replica: ReplicaId) -> Result<ReplicaStatus, ClientError> {
+        ReplicaStatus::from_document(self.get_status(replica).await?).map_err(|error| {
+            ReplicaFailure::from_invalid_answer(replica, format!("malformed status: {error}")).into()
+        })
+    }
+
+    /// Returns the whole document of `GET /v1/status`, for tools that pass it on. See [`Self::read_status`].
     pub async fn get_status(&self, replica: ReplicaId) -> Result<serde_json::Value, ClientError> {
         let call = |mut stub: Stub| async move { stub.get_status(proto::StatusRequest {}).await };
         parse_document(replica, &self.group.call_replica(replica, call).await?.json)
@@ -175,6 +183,7 @@ impl Client {
 }
 
 fn parse_document(replica: ReplicaId, json: &str) -> Result<serde_json::Value, ClientError> {
-    serde_json::from_str(json)
-        .map_err(|error| Failure::new(replica, format!("malformed JSON: {error}")).into())
+    serde_json::from_str(json).map_err(|error| {
+        ReplicaFailure::from_invalid_answer(replica, format!("malformed JSON: {error}")).into()
+    })
 }

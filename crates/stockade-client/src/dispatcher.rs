@@ -1,26 +1,31 @@
 //! The task that owns every pending submission: it sends, hedges, retries and completes them.
 //!
 //! Invariant: each submission completes exactly once. Every attempt carries the same message, so retries get
-//! one index. A final refusal needs `f + 1` members, except for busy, which promises nothing.
+//! one index. A submission ends as busy only if no correct replica can have admitted it, `f + 1` members are
+//! congested, and no other member is left to try; so `f` members cannot cause it.
 //! Rationale: one task and coarse timers cost about a microsecond per message; a task per message would not.
 //! Memory: `max_pending_bytes` of messages, and one timer entry per attempt.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
-use tokio::{sync::mpsc, time::Instant};
+use stockade_types::{MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
-    ClientError, ErrorCode, SavedMessage, SubmitOutcome,
-    entries::{Candidates, EntrySelector, RETRY_INTERVAL},
-    error::Failure,
-    group::Group,
-    link::{Attempt, LinkEvent, LinkHandle, start_link},
+    ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure, SavedMessage, SubmitOutcome,
+    entries::{Candidates, EntrySelector, MAX_HEDGE_DELAY, RETRY_INTERVAL},
+    epochs::EPOCH_CHECK_LIFETIME,
+    group::{Group, lock},
+    link::{LinkEvent, LinkHandle, start_link},
+    link_queue::{Attempt, MAX_QUEUE_DELAY},
     pending::{HedgeBudget, Pending, PendingTable},
+    refusals::{Refusals, is_about_message, is_unadmitted},
     submission::Submission,
     window::CongestionWindow,
 };
 
+/// Pause of a message whose refusal cannot be returned yet.
+const RECHECK_DELAY: Duration = Duration::from_secs(1);
 const TIMER_TICK_MS: u64 = 8;
 /// Charged per pending message in addition to its encoding.
 const PENDING_OVERHEAD_BYTES: usize = 384;
@@ -52,8 +57,22 @@ pub(crate) struct Dispatcher {
     unsent: Vec<Vec<Attempt>>,
     windows: Vec<CongestionWindow>,
     events: mpsc::UnboundedSender<LinkEvent>,
-    /// The newest failure of each replica.
-    failures: BTreeMap<ReplicaId, Failure>,
+    /// The members whose links have attempts that HTTP/2 has not taken, or had them in the previous step.
+    queueing: MemberSet,
+    /// Those of them whose queue is full.
+    backlogged: MemberSet,
+    /// The members that were busy recently.
+    congested: MemberSet,
+    /// Indexed by replica id: the epoch in which the member's address last changed. Older links lead to a former member.
+    address_epochs: Vec<u64>,
+    /// At most one epoch check. It returns the tags that waited for it, and whether the epoch is confirmed.
+    epoch_checks: JoinSet<(Vec<u64>, bool)>,
+    epoch_checked_at: Option<Instant>,
+    /// Messages with a final refusal, which wait for the next epoch check.
+    unconfirmed_tags: Vec<u64>,
+    /// Whether a message has failed at `f + 1` members, which a stale membership can cause.
+    may_epoch_be_stale: bool,
+    failures: Failures,
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
     newest_saved_sent_at: Instant,
@@ -73,19 +92,28 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
             timer.as_mut().reset(deadline);
         }
+        let mut epoch_check = None;
         tokio::select! {
             biased;
             _ = events.recv_many(&mut ready_events, 1024) => {}
             count = commands.recv_many(&mut ready_commands, 1024), if is_open => is_open = count > 0,
+            Some(Ok(result)) = dispatcher.epoch_checks.join_next() => epoch_check = Some(result),
             () = &mut timer, if deadline.is_some() => {}
         }
         ready_commands.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(1024));
         dispatcher.begin_step();
         ready_events.drain(..).for_each(|event| dispatcher.handle_event(event));
+        dispatcher.withdraw_overdue_attempts();
         dispatcher.update_candidates();
+        if let Some((tags, is_confirmed)) =
+            epoch_check.or_else(|| dispatcher.epoch_checks.try_join_next()?.ok())
+        {
+            dispatcher.handle_epoch_check(tags, is_confirmed);
+        }
         ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
         dispatcher.handle_due_timers();
         dispatcher.flush_attempts();
+        dispatcher.start_epoch_check();
     }
 }
 
@@ -103,11 +131,19 @@ impl Dispatcher {
             timers: BTreeMap::new(),
             started_at: now,
             now,
-            links: vec![None; MAX_MEMBERS],
+            links: std::iter::repeat_with(|| None).take(MAX_MEMBERS).collect(),
             unsent: std::iter::repeat_with(Vec::new).take(MAX_MEMBERS).collect(),
             windows: vec![CongestionWindow::default(); MAX_MEMBERS],
             events,
-            failures: BTreeMap::new(),
+            queueing: MemberSet::EMPTY,
+            backlogged: MemberSet::EMPTY,
+            congested: MemberSet::EMPTY,
+            address_epochs: vec![0; MAX_MEMBERS],
+            epoch_checks: JoinSet::new(),
+            epoch_checked_at: None,
+            unconfirmed_tags: Vec::new(),
+            may_epoch_be_stale: false,
+            failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
             resumed_at: now,
@@ -134,6 +170,7 @@ impl Dispatcher {
                 {
                     // The link ends and reports its attempts as failed.
                     self.links[member.replica.to_index()] = None;
+                    self.address_epochs[member.replica.to_index()] = newest.epoch.number;
                 }
             }
             self.selector.set_members(newest.members);
@@ -142,12 +179,17 @@ impl Dispatcher {
     }
 
     fn update_candidates(&mut self) {
-        let is_backlogged = |member: &ReplicaId| {
-            self.links[member.to_index()].as_ref().is_some_and(LinkHandle::is_backlogged)
-                || self.windows[member.to_index()].is_full(self.now)
+        let select = |predicate: fn(&CongestionWindow, Instant) -> bool| -> MemberSet {
+            let members = self.membership.members.iter();
+            members.filter(|member| predicate(&self.windows[member.to_index()], self.now)).collect()
         };
-        let backlogged = self.membership.members.iter().filter(is_backlogged).collect();
-        self.candidates = self.selector.get_candidates(self.now, backlogged);
+        self.congested = select(CongestionWindow::is_active) | self.backlogged;
+        self.candidates =
+            self.selector.get_candidates(self.now, select(CongestionWindow::is_full) | self.backlogged);
+    }
+
+    fn is_overloaded(&self) -> bool {
+        self.congested.len() >= self.membership.thresholds.one_honest
     }
 
     fn handle_command(&mut self, command: Command) {
@@ -167,12 +209,12 @@ impl Dispatcher {
             submission,
             tag: self.pending.allocate_tag(),
             suspects: MemberSet::EMPTY,
-            deadline: self.now + self.group.config.submit_timeout,
+            submitted_at: self.now,
             outstanding: MemberSet::EMPTY,
             first_entry: None,
             last_attempt: None,
             attempt_count: 0,
-            refusals: Vec::new(),
+            refusals: Refusals::default(),
         };
         if self.pending_bytes > self.group.config.max_pending_bytes {
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after: RETRY_INTERVAL }));
@@ -188,17 +230,18 @@ impl Dispatcher {
         let Pending { submission, first_entry, attempt_count, refusals, .. } = pending;
         let Submission { message, handle_outcome, .. } = submission;
         self.pending_bytes -= get_pending_charge(&message);
-        handle_outcome(SubmitOutcome { message, result, first_entry, attempt_count, refusals });
+        handle_outcome(SubmitOutcome {
+            message,
+            result,
+            first_entry,
+            attempt_count,
+            refusals: refusals.into_history(),
+        });
     }
 
-    /// Queues the message for one more replica, and returns how long to wait for its receipt.
-    fn send_attempt(&mut self, pending: &mut Pending) -> Option<Duration> {
-        let Submission { message, options, .. } = &pending.submission;
-        let final_refusers =
-            pending.get_refusers(&[ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge]);
-        let all_refusers = pending.refusals.iter().map(|&(replica, _)| replica).collect();
-        let mut candidates = self.candidates;
-        if let Some(entry) = options.entry.filter(|&entry| !candidates.is_trusted(entry)) {
+    fn choose_entry(&self, pending: &Pending) -> Option<ReplicaId> {
+        let (preferred, mut candidates) = (pending.submission.options.entry, self.candidates);
+        if let Some(entry) = preferred.filter(|&entry| !candidates.is_trusted(entry)) {
             // A third of the members that this client has never used may be hostile.
             let recent_start = self.now.checked_sub(3 * self.selector.get_hedge_delay(entry));
             let recent_start = recent_start.unwrap_or(self.started_at).max(self.started_at);
@@ -207,14 +250,37 @@ impl Dispatcher {
         if let Some((_, sent_at)) = pending.last_attempt.filter(|_| !pending.outstanding.is_empty()) {
             candidates = candidates.prefer_members(self.selector.get_serving_members(sent_at));
         }
-        let replica = [all_refusers, final_refusers]
-            .into_iter()
-            .find_map(|excluded| candidates.choose_entry(options.entry, pending.outstanding | excluded))?;
+        if self.is_overloaded() {
+            candidates = candidates.omit_untrusted();
+        } else if !self.congested.is_empty() {
+            candidates = candidates.prefer_members(self.membership.members - self.congested);
+        }
+        let can_end_as_busy = pending.is_unadmitted() && !self.group.config.retries_busy;
+        if !pending.is_unadmitted() && self.now - pending.submitted_at > MAX_HEDGE_DELAY {
+            // New messages fill every window, and must not keep this one from its receipt or its expiry.
+            candidates = candidates.include_congested();
+        }
+        let choose_except = |excluded| candidates.choose_entry(preferred, pending.outstanding | excluded);
+        let (refusers, epoch) = (pending.refusals.list_refusers(), self.membership.epoch.number);
+        if pending.refusals.is_last_busy() {
+            // A congested member probably refuses too, and pays for reading the message.
+            let uncongested = choose_except(refusers | self.congested);
+            if uncongested.is_some() || (can_end_as_busy && self.is_overloaded()) {
+                return uncongested;
+            }
+        }
+        choose_except(refusers).or_else(|| choose_except(pending.refusals.list_claimants(epoch)))
+    }
+
+    /// Queues the message for one more replica, and returns how long to wait for its receipt.
+    fn send_attempt(&mut self, pending: &mut Pending) -> Option<Duration> {
+        let (replica, message) = (self.choose_entry(pending)?, &pending.submission.message);
         let is_first = pending.outstanding.is_empty();
         self.unsent[replica.to_index()].push(Attempt {
             tag: pending.tag,
             message: message.clone(),
             is_first,
+            queued_at: self.now,
         });
         let window = &mut self.windows[replica.to_index()];
         window.record_attempt();
@@ -226,9 +292,8 @@ impl Dispatcher {
         pending.last_attempt = Some((replica, self.now));
         pending.attempt_count += 1;
         // Disseminating a large message takes up to about a microsecond per byte.
-        let large_bytes = Some(message.get_encoding().len()).filter(|&size| size > MAX_INLINE_MESSAGE_BYTES);
-        let delay =
-            self.selector.get_hedge_delay(replica) + Duration::from_micros(large_bytes.unwrap_or(0) as u64);
+        let large_bytes = if pending.is_small() { 0 } else { message.get_encoding().len() };
+        let delay = self.selector.get_hedge_delay(replica) + Duration::from_micros(large_bytes as u64);
         // Each unanswered hedge makes it likelier that the whole group is stalled.
         let excess_count = pending.outstanding.len().saturating_sub(2).min(4);
         Some(delay * (1 << excess_count))
@@ -238,21 +303,36 @@ impl Dispatcher {
         if let Some(delay) = self.send_attempt(&mut pending) {
             return self.wait_for_timer(pending, delay);
         }
-        let is_busy = self.candidates.busy.len() >= self.membership.thresholds.one_honest;
         let retry_after = self.candidates.retry_after;
-        if is_busy && pending.is_unadmitted() && !self.group.config.retries_busy {
+        if self.is_overloaded() && pending.is_unadmitted() && !self.group.config.retries_busy {
+            self.may_epoch_be_stale = true;
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));
+        }
+        if self.membership.members - pending.outstanding
+            == pending.refusals.list_claimants(self.membership.epoch.number)
+        {
+            // The members disagree, so all are asked again.
+            pending.refusals.discard_claims();
+            return self.wait_for_timer(pending, RECHECK_DELAY);
         }
         // The jitter spreads waiting messages, so that they do not all return at once.
         let delay = retry_after + rand::random_range(Duration::ZERO..2 * RETRY_INTERVAL);
         self.wait_for_timer(pending, delay);
     }
 
-    fn wait_for_timer(&mut self, pending: Pending, delay: Duration) {
-        let due_ms = ((self.now + delay).min(pending.deadline) - self.started_at).as_millis() as u64;
-        let tick = due_ms / TIMER_TICK_MS + 1;
+    fn get_tick(&self, delay: Duration) -> u64 {
+        (self.now - self.started_at).saturating_add(delay).as_millis() as u64 / TIMER_TICK_MS + 1
+    }
+
+    fn set_timer(&mut self, pending: &Pending, delay: Duration) {
+        let remaining = self.group.config.submit_timeout.saturating_sub(self.now - pending.submitted_at);
+        let tick = self.get_tick(delay.min(remaining));
         self.timers.entry(tick).or_default().push(pending.tag);
         self.pending.set_timer(pending.tag, tick);
+    }
+
+    fn wait_for_timer(&mut self, pending: Pending, delay: Duration) {
+        self.set_timer(&pending, delay);
         self.pending.store_pending(pending);
     }
 
@@ -269,9 +349,14 @@ impl Dispatcher {
     }
 
     fn handle_timeout(&mut self, mut pending: Pending) {
-        if self.now >= pending.deadline {
+        if self.now - pending.submitted_at >= self.group.config.submit_timeout {
             let error = self.describe_timeout(&pending);
             return self.complete_submission(pending, Err(error));
+        }
+        if self.find_final_error(&pending).is_some() {
+            // The refusal could not be returned. New attempts yield a receipt, `expired`, or a new epoch check.
+            pending.refusals.discard_claims();
+            pending.last_attempt = None;
         }
         if let Some((replica, sent_at)) =
             pending.last_attempt.filter(|&(last, _)| pending.outstanding.contains(last))
@@ -284,13 +369,14 @@ impl Dispatcher {
             }
             // The margin covers messages that merely caught an earlier block.
             let is_overtaken = self.newest_saved_sent_at > sent_at + hedge_delay / 8;
-            let is_small = pending.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
+            let is_small = pending.is_small();
             if is_overtaken && is_small && self.selector.record_suspicion(self.now, replica) {
                 self.update_candidates();
             }
             if !self.hedge_budget.try_consume(!is_overtaken) {
                 return self.wait_for_timer(pending, ((self.now - sent_at) / 2).min(2 * hedge_delay));
             }
+            self.may_epoch_be_stale |= pending.outstanding.len() >= self.membership.thresholds.one_honest;
             if is_small && (is_overtaken || self.pending.get_count() < SPARSE_PENDING_COUNT) {
                 pending.suspects.insert(replica);
             }
@@ -299,15 +385,15 @@ impl Dispatcher {
     }
 
     fn describe_timeout(&self, pending: &Pending) -> ClientError {
-        if pending.is_unadmitted() && !self.candidates.busy.is_empty() {
+        if pending.is_unadmitted() && self.is_overloaded() {
             return ClientError::Busy { retry_after: self.candidates.retry_after };
         }
-        let detail = match pending.refusals.last().and_then(|(replica, _)| self.failures.get(replica)) {
-            Some(failure) => failure.to_string(),
-            None => format!("replicas {:?} have not answered", pending.outstanding),
-        };
         let (message_id, timeout) = (pending.submission.message.get_id(), self.group.config.submit_timeout);
-        ClientError::OutcomeUnknown { message_id, timeout, detail }
+        let refusers = pending.refusals.list_refusers().iter();
+        let failures = (refusers.filter_map(|replica| self.failures.get_failure(replica).cloned()))
+            .chain(pending.outstanding.iter().map(|replica| ReplicaFailure::from_timeout(replica, timeout)))
+            .collect();
+        ClientError::OutcomeUnknown { message_id, timeout, failures }
     }
 
     fn handle_event(&mut self, event: LinkEvent) {
@@ -333,27 +419,33 @@ impl Dispatcher {
                     self.newest_saved_sent_at.max(newest_sent_at.unwrap_or(self.started_at));
                 messages.into_iter().for_each(|(tag, saved)| self.handle_receipt(tag, saved));
             }
-            LinkEvent::Refused { tags, failure, retry_after } => {
-                match failure.code {
-                    ErrorCode::Busy => self.selector.record_busy(self.now, failure.replica, retry_after),
-                    // These may be the message's fault. They count once another replica saves it.
-                    ErrorCode::Expired | ErrorCode::Invalid | ErrorCode::TooLarge => {}
-                    _ => self.selector.record_failure(self.now, failure.replica),
+            LinkEvent::Refused { tags, mut failure, retry_after, link_epoch } => {
+                if link_epoch < self.address_epochs[failure.replica.to_index()] {
+                    failure.kind = FailureKind::Connection;
                 }
-                self.handle_refusals(&tags, failure.code, failure);
+                self.record_failure(&failure, tags.len(), retry_after);
+                self.handle_refusals(&tags, &failure, !is_unadmitted(failure.get_code()));
             }
-            LinkEvent::Failed { tags, failure } => {
+            LinkEvent::Failed { sent_tags, unsent_tags, mut failure } => {
                 tracing::debug!(%failure, "submission stream ended");
-                self.selector.record_failure(self.now, failure.replica);
-                self.handle_refusals(&tags, ErrorCode::Unspecified, failure);
+                // The status of a whole stream is no claim about any one message.
+                if is_about_message(failure.get_code()) {
+                    failure.kind = FailureKind::InvalidAnswer;
+                }
+                self.record_failure(&failure, sent_tags.len() + unsent_tags.len(), RETRY_INTERVAL);
+                self.handle_refusals(&sent_tags, &failure, !is_unadmitted(failure.get_code()));
+                self.handle_refusals(&unsent_tags, &failure, false);
             }
         }
     }
 
     fn handle_receipt(&mut self, tag: u64, saved: SavedMessage) {
         let Some(pending) = self.pending.take_pending(tag) else { return };
+        for replica in pending.refusals.list_claimants(self.membership.epoch.number).iter() {
+            self.selector.record_failure(self.now, replica);
+        }
         // An expiry claim that a receipt contradicts is a lie.
-        let mut offenders = pending.get_refusers(&[ErrorCode::Expired, ErrorCode::TooLarge]);
+        let mut offenders = pending.refusals.list_expiry_claimants();
         // A receipt that comes too soon to be the hedge's shows that the suspect was merely late.
         let is_saved_by_hedge =
             |(_, hedged_at)| self.now - hedged_at >= self.selector.get_typical_latency() / 2;
@@ -369,23 +461,46 @@ impl Dispatcher {
         self.complete_submission(pending, Ok(saved));
     }
 
-    fn handle_refusals(&mut self, tags: &[u64], code: ErrorCode, failure: Failure) {
+    fn record_failure(&mut self, failure: &ReplicaFailure, attempt_count: usize, retry_after: Duration) {
         let window = &mut self.windows[failure.replica.to_index()];
-        window.release_attempts(tags.len());
-        if code == ErrorCode::Busy {
-            window.record_busy(self.now);
+        window.release_attempts(attempt_count);
+        match failure.get_code() {
+            ErrorCode::Busy => {
+                window.record_busy(self.now);
+                self.selector.record_busy(self.now, failure.replica, retry_after);
+            }
+            // These count against the replica once another one saves the message.
+            code if is_about_message(code) => {}
+            _ => self.selector.record_failure(self.now, failure.replica),
         }
+        self.failures.record_failure(failure.clone());
         self.update_candidates();
-        self.failures.insert(failure.replica, failure.clone());
+    }
+
+    fn handle_refusals(&mut self, tags: &[u64], failure: &ReplicaFailure, may_be_admitted: bool) {
+        let has_every_member_failed = !self.has_reached_group
+            && self.membership.members.iter().all(|member| self.failures.get_failure(member).is_some());
         for &tag in tags {
             let Some(mut pending) = self.pending.take_pending(tag) else { continue };
             pending.outstanding.remove(failure.replica);
-            if !pending.refusals.contains(&(failure.replica, code)) {
-                pending.refusals.push((failure.replica, code));
-            }
+            pending.refusals.record_refusal(self.membership.epoch.number, failure, may_be_admitted);
+            let refuser_count = pending.refusals.list_refusers().len();
+            self.may_epoch_be_stale |= refuser_count >= self.membership.thresholds.one_honest;
             let was_last_attempt = pending.last_attempt.is_some_and(|(last, _)| last == failure.replica);
-            if let Some(error) = self.find_final_error(&pending, code, &failure) {
-                self.complete_submission(pending, Err(error));
+            let is_busy = failure.get_code() == ErrorCode::Busy;
+            if has_every_member_failed && pending.outstanding.is_empty() && !self.is_overloaded() {
+                self.complete_submission(pending, Err(self.failures.to_error(&self.membership)));
+            } else if let Some(error) = self.find_final_error(&pending) {
+                self.handle_final_refusal(pending, &error);
+            } else if is_busy && self.is_overloaded() && pending.refusals.may_be_admitted() {
+                self.wait_for_timer(pending, rand::random_range(RETRY_INTERVAL..RECHECK_DELAY));
+            } else if is_busy
+                && refuser_count > 1
+                && pending.is_small()
+                && self.pending.get_count() < SPARSE_PENDING_COUNT
+            {
+                // No other message finds out which members have room, and one at a time takes `n` round trips.
+                self.send_parallel_attempts(pending);
             } else if was_last_attempt || pending.outstanding.is_empty() {
                 self.send_or_wait(pending);
             } else {
@@ -394,47 +509,106 @@ impl Dispatcher {
         }
     }
 
-    fn find_final_error(&self, pending: &Pending, code: ErrorCode, failure: &Failure) -> Option<ClientError> {
-        let members = self.membership.members;
-        if !self.has_reached_group && members.iter().all(|member| self.failures.contains_key(&member)) {
-            let is_any_attempt_open = !pending.outstanding.is_empty();
-            let failures: Vec<_> = self.failures.values().cloned().collect();
-            return (!is_any_attempt_open).then(|| Failure::summarize_failures(&failures));
-        }
-        if (pending.get_refusers(&[code]) & members).len() < self.membership.thresholds.one_honest {
-            return None;
-        }
-        let message = &pending.submission.message;
-        match code {
-            ErrorCode::Expired => Some(ClientError::Expired {
-                message_id: message.get_id(),
-                expires_at_ms: message.get_expiry_ms(),
-            }),
-            ErrorCode::Invalid => Some(ClientError::Invalid(failure.to_string())),
-            ErrorCode::TooLarge => Some(ClientError::TooLarge(failure.to_string())),
-            ErrorCode::Busy if pending.is_unadmitted() && !self.group.config.retries_busy => {
-                Some(ClientError::Busy { retry_after: self.candidates.retry_after })
+    /// Replaces one refused attempt with two, at members that have not been busy.
+    fn send_parallel_attempts(&mut self, mut pending: Pending) {
+        for _ in 0..2 {
+            if self.choose_entry(&pending).is_some_and(|replica| !self.congested.contains(replica))
+                && let Some(delay) = self.send_attempt(&mut pending)
+            {
+                self.set_timer(&pending, delay);
             }
-            _ => None,
+        }
+        if pending.outstanding.is_empty() {
+            self.send_or_wait(pending);
+        } else {
+            self.pending.store_pending(pending);
+        }
+    }
+
+    fn find_final_error(&self, pending: &Pending) -> Option<ClientError> {
+        pending.refusals.find_final_error(&self.membership, &pending.submission.message)
+    }
+
+    fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {
+        if Self::is_conclusive(&pending, error) {
+            self.unconfirmed_tags.push(pending.tag);
+            self.wait_for_timer(pending, Duration::MAX);
+        } else {
+            self.wait_for_timer(pending, RECHECK_DELAY);
+        }
+    }
+
+    /// A rejection says nothing about a copy that another replica has admitted, and that may still be saved.
+    fn is_conclusive(pending: &Pending, error: &ClientError) -> bool {
+        pending.is_unadmitted() || matches!(error, ClientError::Expired { .. } | ClientError::Pruned(_))
+    }
+
+    fn start_epoch_check(&mut self) {
+        let is_refresh_due = std::mem::take(&mut self.may_epoch_be_stale)
+            && self.epoch_checked_at.is_none_or(|checked_at| self.now - checked_at > EPOCH_CHECK_LIFETIME);
+        if self.epoch_checks.is_empty() && (is_refresh_due || !self.unconfirmed_tags.is_empty()) {
+            self.epoch_checked_at = Some(self.now);
+            let (group, tags) = (self.group.clone(), std::mem::take(&mut self.unconfirmed_tags));
+            self.epoch_checks.spawn(async move { (tags, group.confirm_epoch(Duration::ZERO).await.is_ok()) });
+        }
+    }
+
+    fn handle_epoch_check(&mut self, tags: Vec<u64>, is_confirmed: bool) {
+        for tag in tags {
+            let Some(pending) = self.pending.take_pending(tag) else { continue };
+            match self.find_final_error(&pending) {
+                Some(error) if is_confirmed && Self::is_conclusive(&pending, &error) => {
+                    self.complete_submission(pending, Err(error));
+                }
+                Some(_) => self.wait_for_timer(pending, RECHECK_DELAY),
+                None => self.send_or_wait(pending),
+            }
         }
     }
 
     fn open_link(&mut self, replica: ReplicaId) -> &LinkHandle {
         let link = &mut self.links[replica.to_index()];
-        link.take_if(|link| link.attempts.is_closed());
+        link.take_if(|link| lock(&link.queue).is_closed());
         link.get_or_insert_with(|| start_link(self.group.clone(), replica, self.events.clone()))
     }
 
     fn flush_attempts(&mut self) {
         for replica in self.membership.members.iter() {
-            let attempts = std::mem::take(&mut self.unsent[replica.to_index()]);
-            if !attempts.is_empty()
-                && let Err(unsent) = self.open_link(replica).attempts.send(attempts)
-            {
-                let tags = unsent.0.iter().map(|attempt| attempt.tag).collect();
-                let failure = Failure::new(replica, "the stream has ended");
-                let _ = self.events.send(LinkEvent::Failed { tags, failure });
+            let mut attempts = std::mem::take(&mut self.unsent[replica.to_index()]);
+            // The link can end between the two calls.
+            while !attempts.is_empty() {
+                lock(&self.open_link(replica).queue).append_attempts(&mut attempts);
+                self.queueing.insert(replica);
             }
+            self.unsent[replica.to_index()] = attempts;
+        }
+        if !self.queueing.is_empty() {
+            self.timers.entry(self.get_tick(MAX_QUEUE_DELAY / 4)).or_default();
+        }
+    }
+
+    /// Treats a replica that reads more slowly than the client writes as busy. The withdrawn attempts never left
+    /// the client, so they are certainly not admitted.
+    fn withdraw_overdue_attempts(&mut self) {
+        self.backlogged = MemberSet::EMPTY;
+        let mut withdrawals = Vec::new();
+        for replica in std::mem::take(&mut self.queueing).iter() {
+            let Some(link) = &self.links[replica.to_index()] else { continue };
+            let mut queue = lock(&link.queue);
+            let tags = queue.withdraw_overdue_attempts(self.now);
+            withdrawals.extend((!tags.is_empty()).then_some((replica, tags)));
+            if queue.has_unsent_attempts() {
+                self.queueing.insert(replica);
+            }
+            if queue.is_full() {
+                self.backlogged.insert(replica);
+            }
+        }
+        for (replica, tags) in withdrawals {
+            let detail = format!("the replica did not read the message within {MAX_QUEUE_DELAY:?}");
+            let failure = ReplicaFailure::new(replica, FailureKind::Refused(ErrorCode::Busy), detail);
+            self.record_failure(&failure, tags.len(), RETRY_INTERVAL);
+            self.handle_refusals(&tags, &failure, false);
         }
     }
 }

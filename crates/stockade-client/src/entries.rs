@@ -12,7 +12,7 @@ use tokio::time::Instant;
 const INITIAL_HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// Added to every hedge delay; about one block interval.
 const HEDGE_MARGIN: Duration = Duration::from_millis(30);
-const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+pub(crate) const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// A replica without a newer sample counts as adequate again, so that it gets measured again.
 const SAMPLE_LIFETIME: Duration = Duration::from_secs(30);
 const RANKING_INTERVAL: Duration = Duration::from_millis(100);
@@ -212,13 +212,14 @@ impl EntrySelector {
     }
 
     /// Returns which members are usable at `now`. The result serves a whole batch of messages. `backlogged`
-    /// members count as busy.
+    /// members have no room.
     pub fn get_candidates(&self, now: Instant, backlogged: MemberSet) -> Candidates {
         let select = |predicate: &dyn Fn(&Entry) -> bool| -> MemberSet {
             self.members.iter().filter(|member| predicate(&self.entries[member.to_index()])).collect()
         };
         let busy = select(&|entry| now < entry.busy_until);
-        let usable = select(&|entry| now >= entry.blocked_until) - busy - backlogged;
+        let unblocked = select(&|entry| now >= entry.blocked_until);
+        let usable = unblocked - busy - backlogged;
         let trusted = usable
             & select(&|entry| {
                 now >= entry.stalled_until.max(entry.suspected_until).max(entry.refusing_until)
@@ -226,7 +227,7 @@ impl EntrySelector {
             });
         let busy_until = busy.iter().map(|member| self.entries[member.to_index()].busy_until).min();
         let retry_after = busy_until.map_or(RETRY_INTERVAL, |busy_until| busy_until - now);
-        Candidates { adequate: trusted - self.slow, trusted, usable, busy: busy | backlogged, retry_after }
+        Candidates { adequate: trusted - self.slow, trusted, usable, unblocked, retry_after }
     }
 
     /// Returns how long a small message waits for the receipt of `replica` before another replica gets it too.
@@ -238,13 +239,14 @@ impl EntrySelector {
     }
 }
 
-/// Each of `adequate`, `trusted` and `usable` is a subset of the next.
+/// Each of `adequate`, `trusted`, `usable` and `unblocked` is a subset of the next.
 #[derive(Clone, Copy)]
 pub(crate) struct Candidates {
     adequate: MemberSet,
     trusted: MemberSet,
     usable: MemberSet,
-    pub busy: MemberSet,
+    /// Includes the members that have no room.
+    unblocked: MemberSet,
     /// Time until the first busy member may be tried again.
     pub retry_after: Duration,
 }
@@ -252,6 +254,16 @@ pub(crate) struct Candidates {
 impl Candidates {
     pub fn is_trusted(&self, replica: ReplicaId) -> bool {
         self.trusted.contains(replica)
+    }
+
+    /// Omits the members that have stalled or failed. An overload would send them everything that the others refuse.
+    pub fn omit_untrusted(self) -> Self {
+        Self { usable: self.trusted, ..self }
+    }
+
+    /// Adds the members that have no room, as the last choice.
+    pub fn include_congested(self) -> Self {
+        Self { usable: self.unblocked, ..self }
     }
 
     /// Prefers the trusted members among `serving`, so that colluders that stall together do not get the hedge.

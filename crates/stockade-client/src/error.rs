@@ -1,98 +1,95 @@
-//! Errors of the client, and failures of single replicas.
+//! The errors that the client returns.
 
-use std::{error::Error, fmt, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use stockade_types::{Digest, MessageError, ReplicaId};
+use stockade_types::{Digest, MessageError};
 
-use crate::ErrorCode;
+use crate::{ErrorCode, Failures, ReplicaFailure};
 
+/// The text of each variant starts with the API's error code, where there is one.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[non_exhaustive]
 pub enum ClientError {
-    /// A hostile replica may save a message that it called busy, so retry with the same `Message`.
+    /// No correct replica has admitted the message during this call. A hostile replica may save a message that
+    /// it called busy, so retry with the same `Message`.
     #[error("busy: the group refused the message; retry with the same message after {retry_after:?}")]
-    Busy { retry_after: Duration },
-    /// Confirmed by `f + 1` members: the message is not saved and never will be.
+    Busy {
+        /// Time until the first busy member accepts a retry.
+        retry_after: Duration,
+    },
+    /// Confirmed by `f + 1` members of the current epoch: the message is not saved and never will be.
     #[error("expired: message_id {message_id} was not saved by its expires_at_ms {expires_at_ms}")]
-    Expired { message_id: Digest, expires_at_ms: u64 },
+    Expired {
+        /// The id of the submitted message.
+        message_id: Digest,
+        /// Its expiry, in Unix time.
+        expires_at_ms: u64,
+    },
+    /// The message may be saved. Retry with the same `Message`.
     #[error(
         "outcome_unknown: no receipt for message_id {message_id} within the timeout {timeout:?}; retry with the \
-         same message ({detail})"
+         same message ({failures})"
     )]
-    OutcomeUnknown { message_id: Digest, timeout: Duration, detail: String },
+    OutcomeUnknown {
+        /// The id of the submitted message.
+        message_id: Digest,
+        /// The value of [`ClientConfig::submit_timeout`](crate::ClientConfig::submit_timeout).
+        timeout: Duration,
+        /// The replicas that got the message.
+        failures: Failures,
+    },
+    /// The request is not valid. No correct replica has admitted the message during this call.
     #[error("invalid: {0}")]
-    Invalid(String),
+    Invalid(Rejection),
+    /// The payload exceeds 2 MiB.
     #[error("too_large: {0}")]
-    TooLarge(String),
-    #[error("pruned: {0}")]
-    Pruned(String),
+    TooLarge(Rejection),
+    /// A quorum of the current epoch lacks the requested history, and no member has served it.
+    #[error("pruned: the group has deleted the requested history ({0})")]
+    Pruned(Failures),
+    /// The addresses of the group file lead to another group.
     #[error("group_mismatch: the replicas do not serve the group of this group file ({0})")]
-    GroupMismatch(String),
+    GroupMismatch(Failures),
+    /// The role of the client's certificate does not permit the call.
+    #[error("forbidden: the role of the client certificate does not permit the call ({0})")]
+    Forbidden(Failures),
+    /// Too few members gave a usable answer. This states nothing about the log.
     #[error("unavailable: no usable answer from the group ({0})")]
-    Unavailable(String),
+    Unavailable(Failures),
     /// The failure of a call that is addressed to one replica.
     #[error("{0}")]
-    Replica(String),
+    Replica(ReplicaFailure),
+    /// The Tokio runtime of the client has shut down. A pending message may be saved.
     #[error("the client's runtime has shut down")]
     Closed,
+}
+
+/// Who refused a message as invalid or too large.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Rejection {
+    /// The message exceeds a limit of the format, and was not sent.
+    #[error("{0}")]
+    Local(Arc<MessageError>),
+    /// At least `f + 1` members refused it. A single member's text may be false.
+    #[error("{0}")]
+    Members(Failures),
 }
 
 impl From<MessageError> for ClientError {
     fn from(error: MessageError) -> Self {
         match error {
-            MessageError::PayloadTooLarge(_) => Self::TooLarge(error.to_string()),
-            _ => Self::Invalid(error.to_string()),
+            MessageError::PayloadTooLarge(_) => Self::TooLarge(Rejection::Local(error.into())),
+            _ => Self::Invalid(Rejection::Local(error.into())),
         }
     }
 }
 
-/// Why one replica gave no usable answer. The code is the replica's own claim.
-#[derive(Clone, Debug)]
-pub(crate) struct Failure {
-    pub replica: ReplicaId,
-    pub code: ErrorCode,
-    pub text: String,
-}
-
-impl Failure {
-    pub fn new(replica: ReplicaId, text: impl fmt::Display) -> Self {
-        Self::with_code(replica, ErrorCode::Unspecified, &text.to_string())
-    }
-
-    /// Truncates `text` and removes control characters, since a replica may have chosen it.
-    pub fn with_code(replica: ReplicaId, code: ErrorCode, text: &str) -> Self {
-        Self { replica, code, text: text.chars().filter(|letter| !letter.is_control()).take(400).collect() }
-    }
-
-    pub fn from_status(replica: ReplicaId, status: &tonic::Status) -> Self {
-        let root_cause = std::iter::successors(status.source(), |&error| error.source()).last();
-        let text = root_cause.map_or_else(|| status.message().to_owned(), ToString::to_string);
-        Self::with_code(replica, ErrorCode::from_status(status), &text)
-    }
-
-    /// Returns the error for a request that the replicas in `failures` have all failed.
-    pub fn summarize_failures(failures: &[Self]) -> ClientError {
-        let find_text = |code| failures.iter().find(|failure| failure.code == code).map(ToString::to_string);
-        let describe_all = || {
-            let examples: Vec<_> = failures.iter().take(3).map(ToString::to_string).collect();
-            format!("{} replicas failed; {}", failures.len(), examples.join("; "))
-        };
-        (find_text(ErrorCode::GroupMismatch).map(ClientError::GroupMismatch))
-            .or_else(|| find_text(ErrorCode::Pruned).map(ClientError::Pruned))
-            .unwrap_or_else(|| ClientError::Unavailable(describe_all()))
-    }
-}
-
-impl fmt::Display for Failure {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "replica {}: {}", self.replica, self.text)
-    }
-}
-
-impl From<Failure> for ClientError {
-    fn from(failure: Failure) -> Self {
-        match failure.code {
-            ErrorCode::GroupMismatch => Self::GroupMismatch(failure.to_string()),
-            _ => Self::Replica(failure.to_string()),
+impl From<ReplicaFailure> for ClientError {
+    fn from(failure: ReplicaFailure) -> Self {
+        match failure.get_code() {
+            ErrorCode::GroupMismatch => Self::GroupMismatch(Failures::from_iter([failure])),
+            ErrorCode::Forbidden => Self::Forbidden(Failures::from_iter([failure])),
+            _ => Self::Replica(failure),
         }
     }
 }

@@ -10,7 +10,10 @@ use std::{
     time::Duration,
 };
 
-use stockade_types::{BlockProof, Digest, EpochChain, EpochProof, Membership, ReceiptError, ReplicaId};
+use stockade_types::{
+    BlockProof, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership, ReceiptError,
+    ReplicaId,
+};
 use tonic::{
     Request, Response, Status,
     metadata::AsciiMetadataValue,
@@ -19,8 +22,8 @@ use tonic::{
 };
 
 use crate::{
-    ClientConfig,
-    error::Failure,
+    ClientConfig, FailureKind, ReplicaFailure,
+    epochs::EpochCheck,
     proto::{self, stockade_client::StockadeClient},
 };
 
@@ -50,6 +53,7 @@ pub(crate) struct Group {
     pub config: ClientConfig,
     pub id: Digest,
     epochs: Arc<Mutex<Arc<EpochChain>>>,
+    pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     /// Each with the address that it connects to.
@@ -63,6 +67,7 @@ impl Group {
             config,
             id,
             epochs: Arc::new(Mutex::new(epochs.into())),
+            epoch_check: Arc::default(),
             proofs: Arc::default(),
             stubs: Mutex::default(),
         }
@@ -70,8 +75,14 @@ impl Group {
 
     /// Returns a view that shares everything verified and has connections of its own.
     pub fn create_sibling(&self) -> Self {
-        let (epochs, proofs) = (self.epochs.clone(), self.proofs.clone());
-        Self { config: self.config.clone(), id: self.id, epochs, proofs, stubs: Mutex::default() }
+        Self {
+            config: self.config.clone(),
+            id: self.id,
+            epochs: self.epochs.clone(),
+            epoch_check: self.epoch_check.clone(),
+            proofs: self.proofs.clone(),
+            stubs: Mutex::default(),
+        }
     }
 
     pub fn get_epochs(&self) -> Arc<EpochChain> {
@@ -82,19 +93,40 @@ impl Group {
         lock(&self.epochs).get_newest().clone()
     }
 
+    pub fn get_epoch_number(&self) -> u64 {
+        lock(&self.epochs).get_newest().epoch.number
+    }
+
+    pub fn append_epoch(&self, proof: EpochProof) -> Result<(), EpochChainError> {
+        Arc::make_mut(&mut lock(&self.epochs)).append_proof(proof.into())
+    }
+
+    /// Returns the summary of the highest block that this client has verified.
+    pub fn get_newest_summary(&self) -> Option<DeliverySummary> {
+        lock(&self.proofs).last_key_value().map(|(_, proof)| proof.summaries[0])
+    }
+
     /// Returns a stub that connects on first use and reconnects after a failure.
-    pub fn get_stub(&self, replica: ReplicaId) -> Result<Stub, Failure> {
+    pub fn get_stub(&self, replica: ReplicaId) -> Result<Stub, ReplicaFailure> {
         let membership = self.get_membership();
         let member_address = membership.epoch.get_member(replica).map(|member| &member.api_address);
         let address = (self.config.api_addresses.get(&replica).or(member_address)).ok_or_else(|| {
-            Failure::new(replica, format!("not a member of epoch {}", membership.epoch.number))
+            ReplicaFailure::new(
+                replica,
+                FailureKind::Connection,
+                format!("not a member of epoch {}", membership.epoch.number),
+            )
         })?;
         let mut stubs = lock(&self.stubs);
         if let Some((_, stub)) = stubs.get(&replica).filter(|(known_address, _)| known_address == address) {
             return Ok(stub.clone());
         }
         let endpoint = (self.create_endpoint(address)).map_err(|error| {
-            Failure::new(replica, format!("api_address {address:?} is not usable: {error:?}"))
+            ReplicaFailure::new(
+                replica,
+                FailureKind::Connection,
+                format!("api_address {address:?} is not usable: {error:?}"),
+            )
         })?;
         let header = GroupHeader(self.id.to_string().parse().expect("hex is a valid header value"));
         let stub = StockadeClient::with_interceptor(endpoint.connect_lazy(), header)
@@ -122,34 +154,13 @@ impl Group {
         &self,
         replica: ReplicaId,
         start_call: impl FnOnce(Stub) -> Call,
-    ) -> Result<T, Failure> {
+    ) -> Result<T, ReplicaFailure> {
         let timeout = self.config.request_timeout;
         match tokio::time::timeout(timeout, start_call(self.get_stub(replica)?)).await {
             Ok(result) => {
-                result.map(Response::into_inner).map_err(|error| Failure::from_status(replica, &error))
+                result.map(Response::into_inner).map_err(|error| ReplicaFailure::from_status(replica, &error))
             }
-            Err(_) => Err(Failure::new(replica, format!("no answer within request_timeout {timeout:?}"))),
-        }
-    }
-
-    /// Appends the epochs that `replica` can prove.
-    pub async fn fetch_epochs(&self, replica: ReplicaId) -> Result<(), Failure> {
-        loop {
-            let from_epoch = self.get_membership().epoch.number + 1;
-            let request = proto::EpochsRequest { from_epoch };
-            let response =
-                self.call_replica(replica, |mut stub| async move { stub.get_epochs(request).await }).await?;
-            let mut epochs = lock(&self.epochs);
-            for encoding in &response.proofs {
-                let proof: EpochProof = borsh::from_slice(encoding)
-                    .map_err(|error| Failure::new(replica, format!("epoch proof is malformed: {error}")))?;
-                Arc::make_mut(&mut epochs)
-                    .append_proof(proof.into())
-                    .map_err(|error| Failure::new(replica, error))?;
-            }
-            if !(from_epoch..response.newest_epoch).contains(&epochs.get_newest().epoch.number) {
-                return Ok(());
-            }
+            Err(_) => Err(ReplicaFailure::from_timeout(replica, timeout)),
         }
     }
 
@@ -161,9 +172,10 @@ impl Group {
         &self,
         replica: ReplicaId,
         encoding: &[u8],
-    ) -> Result<Arc<BlockProof>, Failure> {
-        let proof = borsh::from_slice(encoding)
-            .map_err(|error| Failure::new(replica, format!("block_proof is malformed: {error}")))?;
+    ) -> Result<Arc<BlockProof>, ReplicaFailure> {
+        let proof = borsh::from_slice(encoding).map_err(|error| {
+            ReplicaFailure::from_invalid_answer(replica, format!("block_proof is malformed: {error}"))
+        })?;
         self.verify_proof(replica, proof).await
     }
 
@@ -172,11 +184,11 @@ impl Group {
         &self,
         replica: ReplicaId,
         proof: BlockProof,
-    ) -> Result<Arc<BlockProof>, Failure> {
-        if proof.certificate.block.epoch > self.get_membership().epoch.number {
+    ) -> Result<Arc<BlockProof>, ReplicaFailure> {
+        if proof.certificate.block.epoch > self.get_epoch_number() {
             self.fetch_epochs(replica).await?;
         }
-        self.verify_and_cache(proof).map_err(|error| Failure::new(replica, error))
+        self.verify_and_cache(proof).map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))
     }
 
     /// Holds the lock during the signature check, so that tasks which receive one block together check it once.

@@ -15,24 +15,35 @@
 //! # Ok(()) }
 //! ```
 
+#![warn(missing_docs)]
+
 mod client;
 mod dispatcher;
 mod entries;
+mod epochs;
 mod error;
+mod failure;
 mod group;
 mod link;
+mod link_queue;
 pub mod load;
 mod pending;
+#[allow(missing_docs, reason = "the schema documents the generated code")]
 pub mod proto;
+mod query;
 mod reads;
+mod refusals;
+mod status;
 mod submission;
 mod subscription;
 mod window;
 
 pub use client::{Client, ClientConfig};
-pub use error::ClientError;
+pub use error::{ClientError, Rejection};
+pub use failure::{FailureKind, Failures, ReplicaFailure};
 pub use proto::ErrorCode;
 pub use reads::{LogMessage, Lookup};
+pub use status::{MemberState, MemberStatus, ReplicaRole, ReplicaStatus};
 pub use submission::{SavedMessage, SubmitOptions, SubmitOutcome};
 pub use subscription::Subscription;
 pub use tonic::transport::{Certificate as TlsCertificate, ClientTlsConfig, Identity as TlsIdentity};

@@ -6,15 +6,15 @@
 
 use std::time::Duration;
 
-use stockade_types::{MemberSet, ReplicaId};
+use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MemberSet, ReplicaId};
 use tokio::time::Instant;
 
-use crate::{ErrorCode, submission::Submission};
+use crate::{refusals::Refusals, submission::Submission};
 
 pub(crate) struct Pending {
     pub submission: Submission,
     pub tag: u64,
-    pub deadline: Instant,
+    pub submitted_at: Instant,
     /// Replicas that have the message and have not answered.
     pub outstanding: MemberSet,
     pub first_entry: Option<ReplicaId>,
@@ -22,18 +22,17 @@ pub(crate) struct Pending {
     /// Replicas whose receipt was overdue while the group saved later messages.
     pub suspects: MemberSet,
     pub attempt_count: u32,
-    pub refusals: Vec<(ReplicaId, ErrorCode)>,
+    pub refusals: Refusals,
 }
 
 impl Pending {
-    /// Returns whether every replica that got the message says that it did not admit it.
+    /// Returns whether no correct replica can have admitted the message.
     pub fn is_unadmitted(&self) -> bool {
-        let is_refusal = |&(_, code): &(_, _)| matches!(code, ErrorCode::Busy | ErrorCode::Unavailable);
-        self.outstanding.is_empty() && self.refusals.iter().all(is_refusal)
+        self.outstanding.is_empty() && !self.refusals.may_be_admitted()
     }
 
-    pub fn get_refusers(&self, codes: &[ErrorCode]) -> MemberSet {
-        self.refusals.iter().filter(|(_, code)| codes.contains(code)).map(|&(replica, _)| replica).collect()
+    pub fn is_small(&self) -> bool {
+        self.submission.message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES
     }
 }
 

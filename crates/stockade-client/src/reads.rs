@@ -1,42 +1,43 @@
-//! Verified reads, lookups and epoch queries.
+//! Verified reads, lookups and blocks.
 //!
-//! Invariant: a proven answer is taken from any one replica. An answer that cannot be proven, such as "no more
-//! messages" or "expired", needs `f + 1` members.
+//! Invariant: "not saved so far" needs a quorum, so `f` hostile members and up to `f` correct ones that lag cannot
+//! hide a saved message. It is never believed below a block that this client has verified. "Expired" needs
+//! `f + 1` members, since a correct one says so only from history that covers the message's lifetime.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
-use rand::seq::SliceRandom;
 use stockade_types::{
-    BlockHeader, BlockProof, DeliverySummary, Digest, EpochChain, Message, PartialTree, Receipt, ReplicaId,
+    BlockHeader, BlockProof, DeliverySummary, Digest, Message, PartialTree, Receipt, ReplicaId, Thresholds,
 };
-use tokio::task::JoinSet;
 
 use crate::{
-    Client, ClientError, ErrorCode,
-    error::Failure,
-    group::Group,
+    Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
+    group::{Group, Stub},
     proto::{self, MessageState},
+    query::{Answer, Query, Verdict, run_query},
 };
-
-/// Time without an answer after which one more replica is asked.
-const QUERY_HEDGE_DELAY: Duration = Duration::from_millis(400);
 
 /// A message whose content and index the client has verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct LogMessage {
+    /// The index in the log, from 0.
     pub index: u64,
+    /// The height of the message's block.
     pub height: u64,
     /// The timestamp of the message's block.
     pub timestamp_ms: u64,
+    /// The payload, nonce, expiry and id.
     pub message: Message,
 }
 
+/// The result of [`Client::lookup_message`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lookup {
+    /// The verified receipt.
     Saved(Receipt),
-    /// At least one of `f + 1` members claims to be waiting for the message's block.
+    /// A quorum has no receipt, and at least one member claims to be waiting for the message's block.
     Pending,
-    /// `f + 1` members have no receipt. The message may still be saved.
+    /// A quorum has no receipt. The message may still be saved.
     Unknown,
     /// Confirmed by `f + 1` members: the message is not saved and never will be.
     Expired,
@@ -48,7 +49,7 @@ pub(crate) async fn verify_page(
     replica: ReplicaId,
     from_index: u64,
     page: proto::Page,
-) -> Result<(Vec<LogMessage>, Option<DeliverySummary>), Failure> {
+) -> Result<(Vec<LogMessage>, Option<DeliverySummary>), ReplicaFailure> {
     if page.sections.is_empty() && page.block_proof.is_empty() {
         return Ok((Vec::new(), None));
     }
@@ -59,7 +60,7 @@ pub(crate) async fn verify_page(
         let (first_index, height) = (from_index + messages.len() as u64, section.height);
         newest_summary =
             verify_section(group.id, &proof, first_index, section, &mut messages).ok_or_else(|| {
-                Failure::new(
+                ReplicaFailure::from_invalid_answer(
                     replica,
                     format!(
                         "the page does not prove its messages from index {first_index} at height {height}"
@@ -68,7 +69,10 @@ pub(crate) async fn verify_page(
             })?;
     }
     if messages.is_empty() && newest_summary.get_end_index() > from_index {
-        return Err(Failure::new(replica, format!("the page omits the message at index {from_index}")));
+        return Err(ReplicaFailure::from_invalid_answer(
+            replica,
+            format!("the page omits the message at index {from_index}"),
+        ));
     }
     Ok((messages, Some(newest_summary)))
 }
@@ -100,140 +104,143 @@ fn verify_section(
     PartialTree::verify_multiproof(summary.root, summary.message_count, leaves, siblings).map(|_| summary)
 }
 
-pub(crate) fn shuffle_members(group: &Group) -> Vec<ReplicaId> {
-    let mut members: Vec<_> = group.get_membership().members.iter().collect();
-    members.shuffle(&mut rand::rng());
-    members
+#[derive(Clone)]
+struct PageQuery(proto::ReadRequest);
+
+impl Query for PageQuery {
+    type Output = Vec<LogMessage>;
+    /// The log ends before `from_index`.
+    type Claim = ();
+
+    async fn ask_replica(
+        &self,
+        group: &Group,
+        replica: ReplicaId,
+    ) -> Result<Answer<Self::Output, ()>, ReplicaFailure> {
+        let (request, proven) = (self.0, group.get_newest_summary());
+        let page =
+            group.call_replica(replica, |mut stub: Stub| async move { stub.read(request).await }).await?;
+        let (mut messages, _) = verify_page(group, replica, request.from_index, page).await?;
+        if !messages.is_empty() {
+            messages.truncate(if request.limit == 0 { usize::MAX } else { request.limit as usize });
+            return Ok(Answer::Proven(messages));
+        }
+        if proven.is_some_and(|summary| request.from_index < summary.get_end_index()) {
+            let detail = format!("the replica lacks the saved message at index {}", request.from_index);
+            return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));
+        }
+        Ok(Answer::Claimed(()))
+    }
+
+    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Verdict<Self::Output>> {
+        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(Vec::new()))
+    }
+}
+
+#[derive(Clone)]
+struct LookupQuery {
+    message_id: Digest,
+    expires_at_ms: Option<u64>,
+}
+
+impl Query for LookupQuery {
+    type Output = Lookup;
+    type Claim = MessageState;
+
+    async fn ask_replica(
+        &self,
+        group: &Group,
+        replica: ReplicaId,
+    ) -> Result<Answer<Lookup, MessageState>, ReplicaFailure> {
+        let Self { message_id, expires_at_ms } = *self;
+        let request = proto::LookupRequest { message_id: message_id.0.to_vec().into(), expires_at_ms };
+        let response =
+            group.call_replica(replica, |mut stub: Stub| async move { stub.lookup(request).await }).await?;
+        Ok(match response.state() {
+            MessageState::Saved => Answer::Proven(Lookup::Saved(
+                verify_receipt(group, replica, message_id, &response.receipt).await?,
+            )),
+            state => Answer::Claimed(state),
+        })
+    }
+
+    fn evaluate_claims(claims: &[MessageState], thresholds: &Thresholds) -> Option<Verdict<Lookup>> {
+        if claims.iter().filter(|&&state| state == MessageState::Expired).count() >= thresholds.one_honest {
+            return Some(Verdict::Final(Lookup::Expired));
+        }
+        let lookup = if claims.contains(&MessageState::Pending) { Lookup::Pending } else { Lookup::Unknown };
+        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(lookup))
+    }
+}
+
+#[derive(Clone)]
+struct BlockQuery {
+    height: u64,
+}
+
+impl Query for BlockQuery {
+    type Output = Option<(BlockHeader, Arc<BlockProof>)>;
+    /// The log ends before `height`.
+    type Claim = ();
+
+    async fn ask_replica(
+        &self,
+        group: &Group,
+        replica: ReplicaId,
+    ) -> Result<Answer<Self::Output, ()>, ReplicaFailure> {
+        let (height, proven) = (self.height, group.get_newest_summary());
+        let call = |mut stub: Stub| async move { stub.get_block(proto::BlockRequest { height }).await };
+        let response = match group.call_replica(replica, call).await {
+            Err(failure) if failure.get_code() == ErrorCode::NotFound => {
+                if proven.is_some_and(|summary| (1..=summary.height).contains(&height)) {
+                    let detail = format!("the replica lacks the certified block at height {height}");
+                    return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));
+                }
+                return Ok(Answer::Claimed(()));
+            }
+            result => result?,
+        };
+        let proof = group.verify_encoded_proof(replica, &response.block_proof).await?;
+        let header = borsh::from_slice::<BlockHeader>(&response.header)
+            .ok()
+            .filter(|header| header.height == height && header.compute_digest() == proof.summaries[0].block)
+            .ok_or_else(|| {
+                let detail = format!("block_proof does not prove a header at height {height}");
+                ReplicaFailure::from_invalid_answer(replica, detail)
+            })?;
+        Ok(Answer::Proven(Some((header, proof))))
+    }
+
+    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Verdict<Self::Output>> {
+        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(None))
+    }
 }
 
 impl Client {
-    /// Asks members in random order until `decide` returns a result. After an undecided answer, `f + 1` calls
-    /// run at a time. `decide` also gets whether no further answer will come.
-    async fn query_members<Answer: Send + 'static, Query, Decision>(
-        &self,
-        start_query: impl Fn(Arc<Group>, ReplicaId) -> Query,
-        mut decide: impl FnMut(&mut Vec<Answer>, usize, bool) -> Option<Decision>,
-    ) -> Result<Decision, ClientError>
-    where
-        Query: Future<Output = Result<Answer, Failure>> + Send + 'static,
-    {
-        let one_honest = self.group.get_membership().thresholds.one_honest;
-        let mut unasked = shuffle_members(&self.group);
-        let (mut queries, mut answers, mut failures) = (JoinSet::new(), Vec::new(), Vec::new());
-        loop {
-            let missing_count =
-                if answers.is_empty() { 1 } else { one_honest.saturating_sub(answers.len() + queries.len()) };
-            for replica in std::iter::from_fn(|| unasked.pop()).take(missing_count.max(1)) {
-                queries.spawn(start_query(self.group.clone(), replica));
-            }
-            match tokio::time::timeout(QUERY_HEDGE_DELAY, queries.join_next()).await {
-                Ok(Some(Ok(Ok(answer)))) => answers.push(answer),
-                Ok(Some(Ok(Err(failure)))) => failures.push(failure),
-                Ok(Some(Err(_))) => return Err(ClientError::Closed),
-                Ok(None) => {
-                    return decide(&mut answers, one_honest, true)
-                        .ok_or_else(|| Failure::summarize_failures(&failures));
-                }
-                Err(_) => {}
-            }
-            if let Some(decision) = decide(&mut answers, one_honest, false) {
-                return Ok(decision);
-            }
-        }
-    }
-
     /// Returns up to `limit` verified consecutive messages from `from_index`; 0 selects the replica's default.
-    /// The result is empty only if `f + 1` members have no message at `from_index` yet.
+    /// The result is empty only if a quorum of members has no message at `from_index` yet.
     pub async fn read_messages(&self, from_index: u64, limit: u32) -> Result<Vec<LogMessage>, ClientError> {
-        let start_query = |group: Arc<Group>, replica| async move {
-            let request = proto::ReadRequest { from_index, limit };
-            let page =
-                group.call_replica(replica, |mut stub| async move { stub.read(request).await }).await?;
-            let (mut messages, _) = verify_page(&group, replica, from_index, page).await?;
-            messages.truncate(if limit == 0 { usize::MAX } else { limit as usize });
-            Ok(messages)
-        };
-        self.query_members(start_query, |pages, one_honest, _| {
-            let has_enough_pages = pages.len() >= one_honest;
-            pages.pop_if(|messages| !messages.is_empty() || has_enough_pages)
-        })
-        .await
+        let query = PageQuery(proto::ReadRequest { from_index, limit });
+        run_query(&self.group, query, self.group.config.request_timeout).await
     }
 
-    /// Without `expires_at_ms`, a replica that never saw the message cannot report it as expired.
+    /// Returns the state of a message. Without `expires_at_ms`, a replica that never saw the message cannot report
+    /// it as expired.
     pub async fn lookup_message(
         &self,
         message_id: Digest,
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ClientError> {
-        let start_query = |group: Arc<Group>, replica| async move {
-            let request = proto::LookupRequest { message_id: message_id.0.to_vec().into(), expires_at_ms };
-            let response =
-                group.call_replica(replica, |mut stub| async move { stub.lookup(request).await }).await?;
-            Ok(match response.state() {
-                MessageState::Saved => {
-                    Lookup::Saved(verify_receipt(&group, replica, message_id, &response.receipt).await?)
-                }
-                MessageState::Pending => Lookup::Pending,
-                MessageState::Expired => Lookup::Expired,
-                MessageState::Unknown | MessageState::Unspecified => Lookup::Unknown,
-            })
-        };
-        self.query_members(start_query, |answers, one_honest, is_last| {
-            let expired_count = answers.iter().filter(|&answer| *answer == Lookup::Expired).count();
-            let undecided_count = answers.len() - expired_count;
-            if let Some(saved) = answers.pop_if(|answer| matches!(answer, Lookup::Saved(_))) {
-                Some(saved)
-            } else if expired_count >= one_honest {
-                Some(Lookup::Expired)
-            } else if undecided_count >= one_honest || (is_last && answers.len() >= one_honest) {
-                Some(if answers.contains(&Lookup::Pending) { Lookup::Pending } else { Lookup::Unknown })
-            } else {
-                None
-            }
-        })
-        .await
+        run_query(&self.group, LookupQuery { message_id, expires_at_ms }, self.group.config.request_timeout)
+            .await
     }
 
-    /// Returns the verified header at `height` with its proof, or `None` if `f + 1` members do not have it yet.
+    /// Returns the verified header at `height` with its proof, or `None` if a quorum does not have it yet.
     pub async fn get_block(
         &self,
         height: u64,
     ) -> Result<Option<(BlockHeader, Arc<BlockProof>)>, ClientError> {
-        let start_query = |group: Arc<Group>, replica| async move {
-            let request = proto::BlockRequest { height };
-            let response = match group
-                .call_replica(replica, |mut stub| async move { stub.get_block(request).await })
-                .await
-            {
-                Err(failure) if failure.code == ErrorCode::NotFound => return Ok(None),
-                result => result?,
-            };
-            let proof = group.verify_encoded_proof(replica, &response.block_proof).await?;
-            let header = borsh::from_slice::<BlockHeader>(&response.header)
-                .ok()
-                .filter(|header| {
-                    header.height == height && header.compute_digest() == proof.summaries[0].block
-                })
-                .ok_or_else(|| {
-                    Failure::new(replica, format!("block_proof does not prove a header at height {height}"))
-                })?;
-            Ok(Some((header, proof)))
-        };
-        self.query_members(start_query, |blocks, one_honest, _| {
-            let has_enough_answers = blocks.len() >= one_honest;
-            blocks.pop_if(|block| block.is_some() || has_enough_answers)
-        })
-        .await
-    }
-
-    /// Fetches and verifies the epochs that `f + 1` members know, or as many members as are reachable.
-    pub async fn refresh_epochs(&self) -> Result<EpochChain, ClientError> {
-        let start_query = |group: Arc<Group>, replica| async move { group.fetch_epochs(replica).await };
-        self.query_members(start_query, |answers, one_honest, is_last| {
-            (answers.len() >= if is_last { 1 } else { one_honest }).then(|| self.get_epochs())
-        })
-        .await
+        run_query(&self.group, BlockQuery { height }, self.group.config.request_timeout).await
     }
 }
 
@@ -242,11 +249,14 @@ async fn verify_receipt(
     replica: ReplicaId,
     message_id: Digest,
     encoding: &[u8],
-) -> Result<Receipt, Failure> {
-    let Receipt { mut inclusion, proof, .. } = borsh::from_slice(encoding)
-        .map_err(|error| Failure::new(replica, format!("receipt is malformed: {error}")))?;
+) -> Result<Receipt, ReplicaFailure> {
+    let Receipt { mut inclusion, proof, .. } = borsh::from_slice(encoding).map_err(|error| {
+        ReplicaFailure::from_invalid_answer(replica, format!("receipt is malformed: {error}"))
+    })?;
     let proof = group.verify_proof(replica, Arc::unwrap_or_clone(proof)).await?;
     inclusion.message_id = message_id;
-    inclusion.verify(&proof.summaries[0]).map_err(|error| Failure::new(replica, error))?;
+    inclusion
+        .verify(&proof.summaries[0])
+        .map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))?;
     Ok(Receipt { format_version: stockade_types::FORMAT_VERSION, inclusion, proof })
 }

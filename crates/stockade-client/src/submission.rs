@@ -8,6 +8,7 @@ use stockade_types::{
 
 use crate::{ClientError, ErrorCode};
 
+/// The options of one submission.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SubmitOptions {
     /// The entry replica to try first, unless the client is backing off from it.
@@ -26,8 +27,11 @@ pub(crate) struct ProvenLeaves {
 /// A message whose index the client has verified.
 #[derive(Clone, Debug)]
 pub struct SavedMessage {
+    /// The hash of the group id, nonce, expiry and payload.
     pub message_id: Digest,
+    /// The index in the log, from 0.
     pub index: u64,
+    /// The height of the message's block.
     pub height: u64,
     /// The replica whose receipt arrived first.
     pub replica: ReplicaId,
@@ -47,7 +51,9 @@ impl SavedMessage {
 /// The result of a submission with its history.
 #[derive(Clone, Debug)]
 pub struct SubmitOutcome {
+    /// The submitted message, for a retry.
     pub message: Message,
+    /// The verified index, or the error.
     pub result: Result<SavedMessage, ClientError>,
     /// The replica that got the message first; `None` if it was never sent.
     pub first_entry: Option<ReplicaId>,

@@ -1,35 +1,47 @@
 //! A verified, gap-free stream of the log that fails over between replicas.
 //!
-//! Invariant: messages are returned in index order, each exactly once. A replica can withhold the tail without
-//! sending anything invalid, so it must also keep proving newer block timestamps: once the caller has waited
-//! `MAX_TIME_DEFICIT` longer than block time has advanced, the subscription moves to another replica.
-//! Memory: one page and one HTTP/2 stream window.
+//! Invariant: messages are returned in index order, each exactly once. A replica can withhold or trickle the log
+//! without sending anything invalid, so it is replaced once the caller has waited `STALL_TIMEOUT` without a proof of
+//! a recent block. An idle group makes a block every second. A subscriber that is far behind therefore changes
+//! replicas until it has caught up, and a hostile replica delays a message by at most twice `STALL_TIMEOUT`.
+//! Memory: two pages and one HTTP/2 stream window.
 
-use std::{sync::Arc, time::Duration};
-
-use stockade_types::ReplicaId;
-use tokio::time::Instant;
-
-use crate::{
-    Client, ClientError, LogMessage,
-    error::Failure,
-    group::Group,
-    proto,
-    reads::{shuffle_members, verify_page},
+use std::{
+    sync::Arc,
+    time::{Duration, SystemTime},
 };
 
-/// An idle group makes a block every second.
-const MAX_TIME_DEFICIT: Duration = Duration::from_secs(3);
+use stockade_types::{Membership, ReplicaId};
+use tokio::{sync::mpsc, task::JoinSet, time::Instant};
+
+use crate::{
+    Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
+    epochs::EPOCH_CHECK_LIFETIME,
+    group::Group,
+    proto,
+    query::{find_pruned_error, shuffle_members},
+    reads::verify_page,
+};
+
+/// Also the greatest age of a recent block.
+const STALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// The limit of the timeout on a link that is too slow for a page.
+const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
 /// Pause before the next round after every member has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 
+/// The messages of a verified page, and the block time up to which the reader then has the log.
+type PageResult = Result<(Vec<LogMessage>, u64), ReplicaFailure>;
+
+/// The stream of one replica. A task reads it, so a cancelled call loses nothing.
 struct Source {
     replica: ReplicaId,
-    pages: tonic::Streaming<proto::Page>,
-    time_deficit: Duration,
-    timestamp_ms: u64,
-    /// Kept during verification, so that a cancelled call loses nothing.
-    unverified_page: Option<proto::Page>,
+    pages: mpsc::Receiver<PageResult>,
+    /// Since the last recent block. A slow consumer adds nothing to it.
+    waited: Duration,
+    has_sent_page: bool,
+    /// Dropping it ends the stream.
+    _reader: JoinSet<()>,
 }
 
 /// Adds the time until it is dropped to `total`, so that the waits of cancelled calls count too.
@@ -44,54 +56,94 @@ impl Drop for WaitTimer<'_> {
     }
 }
 
-impl Source {
-    async fn receive_page(&mut self, group: &Group, from_index: u64) -> Result<Vec<LogMessage>, Failure> {
-        let replica = self.replica;
-        if self.unverified_page.is_none() {
-            let report_stall =
-                || Failure::new(replica, format!("block time fell behind by {MAX_TIME_DEFICIT:?}"));
-            let timeout = MAX_TIME_DEFICIT.checked_sub(self.time_deficit).ok_or_else(report_stall)?;
-            let _timer = WaitTimer { started_at: Instant::now(), total: &mut self.time_deficit };
-            let received =
-                tokio::time::timeout(timeout, self.pages.message()).await.map_err(|_| report_stall())?;
-            self.unverified_page = received.map_err(|status| Failure::from_status(replica, &status))?;
-        }
-        let page = self
-            .unverified_page
-            .clone()
-            .ok_or_else(|| Failure::new(replica, "the replica ended the stream"))?;
+async fn read_pages(
+    group: &Group,
+    replica: ReplicaId,
+    mut from_index: u64,
+    sender: &mpsc::Sender<PageResult>,
+) -> Result<(), ReplicaFailure> {
+    let request = proto::ReadRequest { from_index, limit: 0 };
+    let mut pages =
+        group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
+    while let Some(page) =
+        pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
+    {
         let (messages, summary) = verify_page(group, replica, from_index, page).await?;
-        self.unverified_page = None;
-        if let Some(timestamp_ms) = summary.map(|summary| summary.timestamp_ms) {
-            let advance_ms = timestamp_ms.saturating_sub(self.timestamp_ms);
-            self.time_deficit = self.time_deficit.saturating_sub(Duration::from_millis(advance_ms));
-            self.timestamp_ms = self.timestamp_ms.max(timestamp_ms);
-        }
-        Ok(messages)
+        from_index += messages.len() as u64;
+        // The receiver is dropped only together with this task.
+        let _ = sender.send(Ok((messages, summary.map_or(0, |summary| summary.timestamp_ms)))).await;
+    }
+    Ok(())
+}
+
+impl Source {
+    fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64) -> Self {
+        let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
+        reader.spawn(async move {
+            if let Err(failure) = read_pages(&group, replica, from_index, &sender).await {
+                let _ = sender.send(Err(failure)).await;
+            }
+        });
+        Self { replica, pages, waited: Duration::ZERO, has_sent_page: false, _reader: reader }
+    }
+
+    async fn receive_page(&mut self, timeout: Duration) -> PageResult {
+        let replica = self.replica;
+        let report_stall = || {
+            ReplicaFailure::new(replica, FailureKind::Timeout, format!("no recent block within {timeout:?}"))
+        };
+        let remaining = timeout.checked_sub(self.waited).ok_or_else(report_stall)?;
+        let _timer = WaitTimer { started_at: Instant::now(), total: &mut self.waited };
+        let received =
+            tokio::time::timeout(remaining, self.pages.recv()).await.map_err(|_| report_stall())?;
+        let report_end =
+            || ReplicaFailure::new(replica, FailureKind::Connection, "the replica ended the stream");
+        received.ok_or_else(report_end)?.inspect(|_| self.has_sent_page = true)
     }
 }
 
+/// The log from one index on. See [`Client::subscribe`].
 pub struct Subscription {
     group: Arc<Group>,
     next_index: u64,
     source: Option<Source>,
-    /// The members not tried in this round; the next one is last.
+    /// The epoch of this round, in which each member is tried once.
+    membership: Arc<Membership>,
+    /// The next one is last.
     untried: Vec<ReplicaId>,
-    /// Since the last verified page; at most one per member.
-    failures: Vec<Failure>,
+    /// Since the last progress.
+    failures: Failures,
+    /// Runs between two rounds, and returns whether the epoch is confirmed.
+    epoch_check: JoinSet<bool>,
     has_reached_group: bool,
+    /// The block time up to which the subscription has the log.
+    timestamp_ms: u64,
+    /// When the first replica failed since the last progress.
+    failing_since: Option<Instant>,
+    stall_timeout: Duration,
+    /// The replicas in a row that have timed out without a page.
+    silent_count: usize,
+    outage: Option<ClientError>,
 }
 
 impl Client {
-    /// To resume after a restart, store [`Subscription::get_next_index`] and pass it as `from_index`.
+    /// Follows the log. To resume after a restart, store [`Subscription::get_next_index`] and pass it as `from_index`.
     pub fn subscribe(&self, from_index: u64) -> Subscription {
+        let membership = self.group.get_membership();
         Subscription {
             group: self.group.clone(),
             next_index: from_index,
             source: None,
-            untried: shuffle_members(&self.group),
-            failures: Vec::new(),
+            untried: shuffle_members(&membership),
+            membership,
+            failures: Failures::default(),
+            epoch_check: JoinSet::new(),
             has_reached_group: false,
+            timestamp_ms: 0,
+            failing_since: None,
+            stall_timeout: STALL_TIMEOUT,
+            silent_count: 0,
+            outage: None,
         }
     }
 }
@@ -104,68 +156,119 @@ impl Subscription {
         self
     }
 
+    /// Returns the index of the next message that [`Self::receive_messages`] returns.
     pub fn get_next_index(&self) -> u64 {
         self.next_index
+    }
+
+    /// Returns the replicas' failures while none delivers a message or a new block: once all have failed, or
+    /// several over more than 3 s. Poll it between cancelled calls of [`Self::receive_messages`].
+    pub fn get_outage(&self) -> Option<&ClientError> {
+        self.outage.as_ref()
     }
 
     /// Waits for at least one message. It is safe to cancel, and to call again after an error.
     ///
     /// # Errors
-    /// If every member has failed in a row and the group was never reached, or the history is pruned. Once the
-    /// group was reached, the subscription waits through outages.
+    /// If the history is pruned, `f + 1` members refuse the client, or every member has failed and the group was
+    /// never reached. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
-            let result = match &mut self.source {
-                Some(source) => source.receive_page(&self.group, self.next_index).await.inspect(|messages| {
-                    self.next_index += messages.len() as u64;
-                    self.failures.clear();
-                }),
-                None => match self.untried.pop() {
-                    Some(replica) => self.open_source(replica).await.map(|()| Vec::new()),
-                    None => {
-                        self.end_round().await?;
-                        continue;
+            let Some(source) = &mut self.source else {
+                match self.untried.pop() {
+                    Some(replica) => {
+                        self.source = Some(Source::open(self.group.clone(), replica, self.next_index))
                     }
-                },
-            };
-            match result {
-                Ok(messages) if messages.is_empty() => {}
-                Ok(messages) => return Ok(messages),
-                Err(failure) => {
-                    tracing::debug!(%failure, "subscription fails over");
-                    self.source = None;
-                    self.failures.push(failure);
+                    None => self.end_round().await?,
                 }
+                continue;
+            };
+            match source.receive_page(self.stall_timeout).await {
+                Ok((messages, timestamp_ms)) => {
+                    self.record_page(messages.len(), timestamp_ms);
+                    if !messages.is_empty() {
+                        return Ok(messages);
+                    }
+                }
+                Err(failure) => self.record_failure(failure),
             }
         }
+    }
+
+    fn record_page(&mut self, message_count: usize, timestamp_ms: u64) {
+        self.has_reached_group = true;
+        self.silent_count = 0;
+        self.next_index += message_count as u64;
+        if message_count == 0 && timestamp_ms <= self.timestamp_ms {
+            return;
+        }
+        (self.failing_since, self.outage) = (None, None);
+        // An empty block does not show that the next message is still available.
+        self.failures = if message_count == 0 {
+            self.failures.select_refusals(ErrorCode::Pruned)
+        } else {
+            Failures::default()
+        };
+        self.timestamp_ms = self.timestamp_ms.max(timestamp_ms);
+        // Verified blocks correct a local clock that is behind.
+        let local_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+        let now_ms = local_ms.max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
+        if Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT {
+            self.source.iter_mut().for_each(|source| source.waited = Duration::ZERO);
+            self.stall_timeout = STALL_TIMEOUT;
+        }
+    }
+
+    fn record_failure(&mut self, failure: ReplicaFailure) {
+        tracing::debug!(%failure, "subscription fails over");
+        let has_sent_page = self.source.take().is_some_and(|source| source.has_sent_page);
+        self.has_reached_group |= !matches!(
+            failure.kind,
+            FailureKind::Connection | FailureKind::TlsMismatch | FailureKind::Timeout
+        );
+        self.silent_count += usize::from(failure.kind == FailureKind::Timeout && !has_sent_page);
+        if self.silent_count >= self.membership.thresholds.one_honest {
+            // A correct replica has timed out too, so the link may be too slow for a page.
+            self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
+            self.silent_count = 0;
+        }
+        self.failures.record_failure(failure);
+        let failing_since = *self.failing_since.get_or_insert_with(Instant::now);
+        if failing_since.elapsed() >= STALL_TIMEOUT || self.has_every_member_failed() {
+            self.outage = Some(ClientError::Unavailable(self.failures.clone()));
+        }
+    }
+
+    fn has_every_member_failed(&self) -> bool {
+        self.membership.members.iter().all(|member| self.failures.get_failure(member).is_some())
     }
 
     async fn end_round(&mut self) -> Result<(), ClientError> {
-        self.untried = shuffle_members(&self.group);
-        let failures = std::mem::take(&mut self.failures);
-        if failures.len() >= self.untried.len() {
-            let pruned_count =
-                failures.iter().filter(|failure| failure.code == proto::ErrorCode::Pruned).count();
-            if !self.has_reached_group || pruned_count >= self.group.get_membership().thresholds.one_honest {
-                return Err(Failure::summarize_failures(&failures));
+        let mut error = None;
+        if self.has_every_member_failed() {
+            let pruned_error = find_pruned_error(&self.failures, 0, &self.membership.thresholds);
+            if self.has_reached_group && self.epoch_check.is_empty() {
+                let max_age = if pruned_error.is_some() { Duration::ZERO } else { EPOCH_CHECK_LIFETIME };
+                let group = self.group.clone();
+                self.epoch_check.spawn(async move {
+                    tokio::time::sleep(ROUND_DELAY).await;
+                    group.confirm_epoch(max_age).await.is_ok()
+                });
             }
-            tokio::time::sleep(ROUND_DELAY).await;
+            let is_confirmed = matches!(self.epoch_check.join_next().await, Some(Ok(true)));
+            error = match self.failures.to_error(&self.membership) {
+                ClientError::Unavailable(_) if self.has_reached_group => {
+                    pruned_error.filter(|_| is_confirmed)
+                }
+                error => Some(error),
+            };
         }
-        Ok(())
-    }
-
-    async fn open_source(&mut self, replica: ReplicaId) -> Result<(), Failure> {
-        let request = proto::ReadRequest { from_index: self.next_index, limit: 0 };
-        let pages =
-            self.group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
-        self.has_reached_group = true;
-        self.source = Some(Source {
-            replica,
-            pages,
-            time_deficit: Duration::ZERO,
-            timestamp_ms: 0,
-            unverified_page: None,
-        });
-        Ok(())
+        let membership = self.group.get_membership();
+        if membership.epoch.number != self.membership.epoch.number {
+            (error, self.failures) = Default::default();
+        }
+        self.untried = shuffle_members(&membership);
+        self.membership = membership;
+        error.map_or(Ok(()), Err)
     }
 }

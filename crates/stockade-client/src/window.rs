@@ -25,6 +25,11 @@ impl CongestionWindow {
         self.limit.is_some_and(|(size, expiry)| now < expiry && self.outstanding_count as f64 >= size)
     }
 
+    /// Returns whether the replica was busy within [`WINDOW_LIFETIME`].
+    pub fn is_active(&self, now: Instant) -> bool {
+        self.limit.is_some_and(|(_, expiry)| now < expiry)
+    }
+
     pub fn record_attempt(&mut self) {
         self.outstanding_count += 1;
     }

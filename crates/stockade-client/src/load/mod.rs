@@ -3,7 +3,7 @@
 //! Invariant: messages are created at their scheduled times whatever the group does. Latency runs from the
 //! scheduled time to the verified receipt, so it includes retries and the generator's own lateness, and a
 //! message that is never saved counts as infinite.
-//! Memory: the client's `max_pending_bytes` and two histograms per shard.
+//! Memory: the client's `max_pending_bytes` and three histograms per shard.
 
 mod generator;
 mod report;
@@ -30,15 +30,18 @@ use crate::{Client, SubmitOutcome, group::lock};
 /// Payloads are slices of a random buffer, at one of this many offsets. Nonces make every message distinct.
 const PAYLOAD_OFFSET_COUNT: usize = 1 << 16;
 
+/// The result of one scheduled message.
 #[derive(Clone, Debug)]
 pub struct MessageOutcome {
     /// The message's position in the schedule.
     pub sequence: u64,
+    /// Its entry of the schedule.
     pub scheduled: ScheduledMessage,
     /// From the scheduled time to the verified receipt or the final error.
     pub latency: Duration,
     /// From the scheduled time until the generator had created the message.
     pub lateness: Duration,
+    /// The result with its history.
     pub outcome: SubmitOutcome,
 }
 

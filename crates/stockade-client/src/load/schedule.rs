@@ -10,12 +10,14 @@ use rand::{
 };
 use stockade_types::{MemberSet, ReplicaId};
 
+/// One entry of a schedule.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScheduledMessage {
     /// Time since the start of the load.
     pub offset: Duration,
     /// The preferred entry replica; `None` lets the client choose.
     pub entry: Option<ReplicaId>,
+    /// The size of a payload.
     pub payload_bytes: usize,
     /// Further replicas that get the same message at once.
     pub duplicate_count: u8,
@@ -28,6 +30,7 @@ pub struct ConstantLoad {
     pub rate_per_s: f64,
     /// [`Duration::MAX`] runs until the load is stopped.
     pub duration: Duration,
+    /// The size of a payload.
     pub payload_bytes: usize,
     /// The entry replica of rank `k` gets a share proportional to `k` to the power of minus this value, so 0 is
     /// uniform. With `None` the client chooses.
@@ -37,6 +40,7 @@ pub struct ConstantLoad {
 }
 
 impl ConstantLoad {
+    /// Returns the schedule for a group of `members`.
     pub fn into_schedule(
         self,
         members: MemberSet,

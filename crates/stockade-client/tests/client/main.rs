@@ -1,5 +1,7 @@
 //! The client against mock replicas that share one log and can each misbehave.
 
 mod mock;
+mod negative_answers;
+mod overload;
 mod reading;
 mod submitting;

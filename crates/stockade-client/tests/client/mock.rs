@@ -1,4 +1,4 @@
-//! Four gRPC servers over one in-memory log with real certificates.
+//! Four gRPC servers and a spare one, over one in-memory log with real certificates.
 
 use std::{
     collections::BTreeMap,
@@ -21,6 +21,8 @@ use tonic::{
     transport::{Server, server::TcpIncoming},
 };
 
+const SERVER_COUNT: usize = 5;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Behavior {
     Honest,
@@ -39,6 +41,14 @@ pub enum Behavior {
     AlterPayload,
     /// Claims that the log is empty and that every message has expired.
     HideLog,
+    /// Claims that the log is empty and that every message is unknown.
+    Lag,
+    /// Proves the old empty blocks to a subscriber, a little faster than one per second.
+    ReplayEmptyBlocks,
+    /// Opens submission streams and never reads them.
+    IgnoreStream,
+    /// Saves the message and ends the stream without a result.
+    SaveAndDisconnect,
 }
 
 pub struct Block {
@@ -51,8 +61,10 @@ pub struct Log {
     /// Its membership and keys sign new blocks.
     pub signers: TestGroup,
     blocks: Vec<Block>,
-    pub behaviors: [Behavior; 4],
-    pub submission_counts: [usize; 4],
+    pub behaviors: [Behavior; SERVER_COUNT],
+    /// The replicas that show only the first epoch.
+    pub epoch_hiders: Vec<usize>,
+    pub submission_counts: [usize; SERVER_COUNT],
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
 }
@@ -87,6 +99,15 @@ impl Log {
 
     /// Closes the epoch; every member has a new key in the next one.
     pub fn replace_keys(&mut self) {
+        self.start_epoch(ReplicaId::from_index(3));
+    }
+
+    /// Closes the epoch; the spare replica 4 takes the place of replica 3.
+    pub fn replace_last_member(&mut self) {
+        self.start_epoch(ReplicaId::from_index(4));
+    }
+
+    fn start_epoch(&mut self, last_member: ReplicaId) {
         let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
         let keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([index; 32])).collect();
         let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
@@ -95,6 +116,7 @@ impl Log {
             .iter_mut()
             .zip(&keys)
             .for_each(|(member, key)| member.public_key = key.get_public_key());
+        (epoch.members[3].replica, epoch.leader_order[3]) = (last_member, last_member);
         let closing_header = BlockHeader {
             format_version: FORMAT_VERSION,
             group_id: old.group_id,
@@ -181,10 +203,11 @@ impl Log {
         let unread =
             self.blocks.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
         let blocks: Vec<_> = unread.take(2).collect();
-        let Some(last) = blocks.last().filter(|_| behavior != Behavior::HideLog) else {
+        let Some(last) = blocks.last().filter(|_| !matches!(behavior, Behavior::HideLog | Behavior::Lag))
+        else {
             return proto::Page::default();
         };
-        let sections = blocks.iter().map(|block| {
+        let sections = blocks.iter().filter(|block| !block.messages.is_empty()).map(|block| {
             let summary = block.proof.summaries[0];
             let end = summary.message_count - u32::from(behavior == Behavior::OmitLastMessageOfBlock);
             let leaves = start_index.saturating_sub(summary.first_index) as u32..end;
@@ -215,6 +238,15 @@ struct MockReplica {
     log: Arc<Mutex<Log>>,
 }
 
+impl MockReplica {
+    fn check_refusal(&self) -> Result<(), Status> {
+        let Behavior::Refuse(code) = self.log.lock().unwrap().behaviors[self.index] else { return Ok(()) };
+        let mut status = Status::failed_precondition("refused");
+        status.metadata_mut().insert(proto::ERROR_CODE_HEADER, code.get_name().parse().unwrap());
+        Err(status)
+    }
+}
+
 type Reply<T> = Result<Response<T>, Status>;
 
 #[tonic::async_trait]
@@ -228,6 +260,13 @@ impl Stockade for MockReplica {
     ) -> Reply<Self::SubmitStreamStream> {
         let replica = self.clone();
         let log = self.log.clone();
+        if log.lock().unwrap().behaviors[self.index] == Behavior::IgnoreStream {
+            let hold_request = move |results| {
+                let _ = &request;
+                results
+            };
+            return Ok(Response::new(Box::pin(tokio_stream::pending().map(hold_request))));
+        }
         let batches = request.into_inner().then(move |batch| {
             let commit_latency = log.lock().unwrap().commit_latency;
             async move {
@@ -241,30 +280,43 @@ impl Stockade for MockReplica {
                 .submissions
                 .iter()
                 .for_each(|submission| log.answer_submission(replica.index, submission, &mut results));
+            if log.behaviors[replica.index] == Behavior::SaveAndDisconnect {
+                return Err(Status::internal("the connection is lost"));
+            }
             Ok(results)
         }))))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::Page> {
+        self.check_refusal()?;
         Ok(Response::new(self.log.lock().unwrap().read_page(self.index, request.get_ref().from_index)))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
+        self.check_refusal()?;
         let (replica, mut next_index) = (self.clone(), request.get_ref().from_index);
-        let pages = tokio_stream::iter(0..).throttle(Duration::from_millis(10)).map(move |_: u64| {
-            let page = replica.log.lock().unwrap().read_page(replica.index, next_index);
-            next_index += page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
-            Ok(page)
-        });
+        let pages =
+            tokio_stream::iter(0..).throttle(Duration::from_millis(10)).map(move |page_index: usize| {
+                if let log = replica.log.lock().unwrap()
+                    && log.behaviors[replica.index] == Behavior::ReplayEmptyBlocks
+                {
+                    let block_proof = encode(&log.blocks[page_index / 70].proof).into();
+                    return Ok(proto::Page { block_proof, ..Default::default() });
+                }
+                let page = replica.log.lock().unwrap().read_page(replica.index, next_index);
+                next_index += page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
+                Ok(page)
+            });
         Ok(Response::new(Box::pin(pages)))
     }
 
     async fn lookup(&self, request: Request<proto::LookupRequest>) -> Reply<proto::LookupResponse> {
+        self.check_refusal()?;
         let (log, message_id) =
             (self.log.lock().unwrap(), Digest(request.get_ref().message_id[..].try_into().unwrap()));
         let (state, receipt) = match (log.behaviors[self.index], log.find_message(message_id)) {
             (Behavior::HideLog, _) => (MessageState::Expired, Vec::new()),
-            (_, None) => (MessageState::Unknown, Vec::new()),
+            (Behavior::Lag, _) | (_, None) => (MessageState::Unknown, Vec::new()),
             (behavior, Some((block, leaf_index))) => {
                 let leaf_index = leaf_index - u32::from(behavior == Behavior::WrongIndex);
                 let inclusion = Inclusion {
@@ -285,6 +337,9 @@ impl Stockade for MockReplica {
     }
 
     async fn get_epochs(&self, _: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
+        if self.log.lock().unwrap().epoch_hiders.contains(&self.index) {
+            return Ok(Response::new(proto::EpochsResponse::default()));
+        }
         let proofs = self
             .log
             .lock()
@@ -343,7 +398,8 @@ impl MockGroup {
             signers: TestGroup::new(4),
             blocks: Vec::new(),
             behaviors,
-            submission_counts: [0; 4],
+            epoch_hiders: Vec::new(),
+            submission_counts: [0; SERVER_COUNT],
             commit_latency: Duration::ZERO,
         };
         let log = Arc::new(Mutex::new(log));
@@ -355,7 +411,7 @@ impl MockGroup {
             tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
             (ReplicaId::from_index(index), address)
         };
-        Self { api_addresses: (0..4).map(start_replica).collect(), log }
+        Self { api_addresses: (0..SERVER_COUNT).map(start_replica).collect(), log }
     }
 
     pub fn lock_log(&self) -> MutexGuard<'_, Log> {

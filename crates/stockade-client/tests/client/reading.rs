@@ -1,4 +1,6 @@
-use stockade_client::{ClientConfig, ClientError, Lookup};
+use std::time::Duration;
+
+use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
 use stockade_types::{Digest, Message};
 
 use crate::mock::{Behavior, FIRST_REPLICA, MockGroup};
@@ -36,7 +38,7 @@ async fn one_replica_cannot_hide_the_log() {
         assert_eq!(client.lookup_message(Digest::ZERO, None).await, Ok(Lookup::Unknown));
     }
     assert_eq!(client.read_messages(14, 1).await, Ok(Vec::new()));
-    group.lock_log().behaviors = [Behavior::HideLog; 4];
+    group.lock_log().behaviors.fill(Behavior::HideLog);
     assert_eq!(client.lookup_message(Digest::ZERO, None).await, Ok(Lookup::Expired));
 }
 
@@ -74,4 +76,35 @@ async fn subscription_fails_over_without_a_gap_or_a_repeat() {
             expected
         );
     }
+}
+
+#[tokio::test]
+async fn subscription_leaves_a_replica_that_replays_old_empty_blocks() {
+    let group = MockGroup::start(&[Behavior::ReplayEmptyBlocks]);
+    (0..120).for_each(|_| group.lock_log().append_block(0, &[]));
+    group.lock_log().append_block(1, &[]);
+    let client = group.create_client(ClientConfig::default());
+    let mut subscription = client.subscribe(0).with_preferred_replica(FIRST_REPLICA);
+    let result = tokio::time::timeout(Duration::from_secs(30), subscription.receive_messages()).await;
+    assert_eq!(result.expect("one replica withheld a saved message for 30 s").unwrap()[0].index, 0);
+}
+
+#[tokio::test]
+async fn subscription_reports_an_outage_until_a_replica_answers() {
+    let (group, expected) = start_with_history(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    let wait_for_outage = async {
+        while subscription.get_outage().is_none() {
+            assert!(
+                tokio::time::timeout(Duration::from_millis(1), subscription.receive_messages())
+                    .await
+                    .is_err()
+            );
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait_for_outage).await.unwrap();
+    assert!(subscription.get_outage().unwrap().to_string().contains("refused"));
+    group.lock_log().behaviors[2] = Behavior::Honest;
+    assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected[0]);
+    assert_eq!(subscription.get_outage(), None);
 }

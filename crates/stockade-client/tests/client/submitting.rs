@@ -1,14 +1,15 @@
 use std::{sync::mpsc, time::Duration};
 
 use stockade_client::{
-    Client, ClientConfig, ClientError, ErrorCode, SubmitOptions, SubmitOutcome,
+    Client, ClientConfig, ClientError, ErrorCode, FailureKind, SubmitOptions, SubmitOutcome,
     load::{ConstantLoad, ScheduledMessage, start_load},
 };
 use stockade_types::{ReplicaId, testing::TestGroup};
+use tokio::io::AsyncWriteExt;
 
 use crate::mock::{Behavior, FIRST_REPLICA, MockGroup};
 
-async fn submit_to_first_replica(client: &Client) -> SubmitOutcome {
+pub async fn submit_to_first_replica(client: &Client) -> SubmitOutcome {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
     client.submit_with_callback(client.create_message(b"payload").unwrap(), options, |outcome| {
@@ -18,7 +19,7 @@ async fn submit_to_first_replica(client: &Client) -> SubmitOutcome {
 }
 
 /// Checks that the outcome has a valid receipt for the only index that the log gives the message.
-fn assert_saved_once(group: &MockGroup, outcome: &SubmitOutcome) {
+pub fn assert_saved_once(group: &MockGroup, outcome: &SubmitOutcome) {
     let (saved, log) = (outcome.result.as_ref().unwrap(), group.lock_log());
     let copies = (0..).zip(log.list_messages()).filter(|(_, message)| *message == outcome.message);
     assert_eq!(copies.map(|(index, _)| index).collect::<Vec<u64>>(), [saved.index]);
@@ -52,7 +53,7 @@ async fn false_refusal_of_a_saved_message_yields_its_only_receipt() {
 
 #[tokio::test]
 async fn refusal_is_final_after_one_honest_member_confirms_it() {
-    for code in [ErrorCode::Expired, ErrorCode::Busy, ErrorCode::Invalid] {
+    for code in [ErrorCode::Expired, ErrorCode::Invalid] {
         let group = MockGroup::start(&[Behavior::Refuse(code); 4]);
         let outcome = submit_to_first_replica(&group.create_client(ClientConfig::default())).await;
         assert_eq!(outcome.refusals.len(), 2);
@@ -78,7 +79,7 @@ async fn waiting_client_is_saved_once_the_overload_ends() {
         while group.lock_log().submission_counts.iter().sum::<usize>() < 8 {
             tokio::time::sleep(Duration::from_millis(5)).await;
         }
-        group.lock_log().behaviors = [Behavior::Honest; 4];
+        group.lock_log().behaviors.fill(Behavior::Honest);
     };
     assert_saved_once(&group, &tokio::join!(submit_to_first_replica(&client), end_overload).0);
 }
@@ -130,7 +131,10 @@ async fn unreachable_group_fails_with_the_cause() {
         client.read_messages(0, 1).await.unwrap_err(),
         client.subscribe(0).receive_messages().await.unwrap_err(),
     ] {
-        assert!(matches!(&error, ClientError::Unavailable(text) if text.contains("refused")), "{error}");
+        assert!(
+            matches!(&error, ClientError::Unavailable(failures) if failures.to_string().contains("refused")),
+            "{error}"
+        );
     }
 }
 
@@ -156,7 +160,7 @@ async fn load_reports_every_scheduled_message_once() {
     sequences.sort_unstable();
     assert_eq!(sequences, (0..100).collect::<Vec<_>>());
 
-    group.lock_log().behaviors = [Behavior::Refuse(ErrorCode::Busy); 4];
+    group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::Busy));
     let report = start_load(&group.create_client(ClientConfig::default()), create_schedule(), |_| {})
         .wait_until_finished()
         .await;
@@ -174,4 +178,23 @@ async fn dense_schedule_is_completed_by_shards() {
     assert_eq!(run.wait_until_finished().await.saved_count, 200);
     assert_eq!(threads.try_iter().filter(|&thread| thread != std::thread::current().id()).count(), 200);
     assert_eq!((run.take_interval().saved_count, run.take_interval().saved_count), (200, 0));
+}
+
+#[tokio::test]
+async fn plaintext_client_is_told_that_the_replica_expects_tls() {
+    // A TLS server's fatal alert `decode_error`.
+    const ALERT: [u8; 7] = [0x15, 3, 3, 0, 2, 2, 0x32];
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let api_addresses = [(FIRST_REPLICA, listener.local_addr().unwrap().to_string())].into();
+    let client = Client::new(TestGroup::new(4).epochs, ClientConfig { api_addresses, ..Default::default() });
+    let send_alert = async {
+        let (mut socket, _) = listener.accept().await.unwrap();
+        socket.write_all(&ALERT).await.unwrap();
+        socket
+    };
+    let error = tokio::join!(client.read_status(FIRST_REPLICA), send_alert).0.unwrap_err();
+    assert!(
+        matches!(&error, ClientError::Replica(failure) if failure.kind == FailureKind::TlsMismatch),
+        "{error}"
+    );
 }
