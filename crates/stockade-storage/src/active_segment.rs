@@ -5,14 +5,14 @@
 //! Rationale: a sync that allocates blocks must also write metadata. While syncs are small, the file is therefore
 //! zero-filled a short distance ahead. See `journal/storage-sync.md`.
 
-use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
 use stockade_types::SigningState;
 
 use crate::{
     StorageError,
     commit::{self, COMMIT_AREA_BYTES, COMPLETION_MARKER, Commit},
-    disk::{self, Disk, SECTOR_BYTES},
+    disk::{self, AttachedFile, Disk, SECTOR_BYTES},
     record::{self, Location, RECORD_HEADER_BYTES, RecordKind},
 };
 
@@ -27,8 +27,7 @@ const TRAILER_BYTES: usize = 2 * SECTOR_BYTES;
 
 pub struct ActiveSegment {
     disk: Arc<Disk>,
-    path: PathBuf,
-    file: File,
+    output: AttachedFile,
     base: u64,
     capacity_bytes: u64,
     written_length: u64,
@@ -42,16 +41,15 @@ pub struct ActiveSegment {
 }
 
 impl ActiveSegment {
-    /// Durably creates a segment of at least `segment_bytes` that starts with two copies of `manifest` and has
-    /// room for a body of `next_body_bytes`.
+    /// Durably creates a segment that starts with two copies of `manifest` and has room for `record_bytes`, and
+    /// for a body of that size.
     pub fn create(
         disk: Arc<Disk>,
         path: PathBuf,
         base: u64,
         manifest: &[u8],
         signing_state: Option<SigningState>,
-        segment_bytes: u64,
-        next_body_bytes: usize,
+        record_bytes: u64,
     ) -> Result<Self, StorageError> {
         let mut content = vec![0; COMMIT_AREA_BYTES];
         for _ in 0..2 {
@@ -63,9 +61,8 @@ impl ActiveSegment {
         let commit =
             Commit { previous_length: length, synced_length: length, blank_sector_count: 0, signing_state };
         content[..COMMIT_AREA_BYTES].copy_from_slice(&commit::encode_commit_area(&disk, base, &commit)?);
-        let record_bytes = segment_bytes.max((RECORD_HEADER_BYTES + next_body_bytes) as u64);
-        let capacity_bytes = length + record_bytes + TRAILER_BYTES as u64;
-        let file = disk.retry_while_full(|| {
+        let capacity_bytes = length + record_bytes + (RECORD_HEADER_BYTES + TRAILER_BYTES) as u64;
+        let file = disk.retry_while_exhausted(|| {
             disk::create_durably(&path, |file| {
                 file.set_len(capacity_bytes)?;
                 file.write_all_at(&content, 0)
@@ -73,8 +70,7 @@ impl ActiveSegment {
         })?;
         Ok(Self {
             disk,
-            path,
-            file,
+            output: AttachedFile::new(file, path)?,
             base,
             capacity_bytes,
             written_length: length,
@@ -86,8 +82,13 @@ impl ActiveSegment {
         })
     }
 
-    pub fn get_signing_state(&self) -> Option<SigningState> {
-        self.commit.signing_state.clone()
+    /// Returns the space that records of `size_bytes` take at most without an explicit write between them.
+    pub fn add_padding_bytes(size_bytes: usize) -> usize {
+        size_bytes + (size_bytes / WRITE_BUFFER_BYTES + 1) * SECTOR_BYTES
+    }
+
+    pub fn get_signing_state(&self) -> Option<&SigningState> {
+        self.commit.signing_state.as_ref()
     }
 
     pub fn get_written_position(&self) -> u64 {
@@ -111,7 +112,7 @@ impl ActiveSegment {
 
     pub fn write_buffer(&mut self) -> Result<(), StorageError> {
         self.buffer.resize(self.buffer.len().next_multiple_of(SECTOR_BYTES), 0xFF);
-        self.disk.write_file(&self.file, &self.path, &self.buffer, self.written_length)?;
+        self.disk.write_file(&self.output.file, &self.output.path, &self.buffer, self.written_length)?;
         self.blank_sector_count += commit::count_blank_sectors(&self.buffer);
         self.written_length += self.buffer.len() as u64;
         self.buffer.clear();
@@ -132,10 +133,16 @@ impl ActiveSegment {
             signing_state: signing_state.or(self.commit.signing_state.take()),
         };
         let slot = commit::encode_slot(&self.disk, self.base, self.next_sequence, &self.commit, 1)?;
-        self.disk.write_file(&self.file, &self.path, &slot, commit::get_slot_offset(self.next_sequence))?;
+        self.disk.write_file(
+            &self.output.file,
+            &self.output.path,
+            &slot,
+            commit::get_slot_offset(self.next_sequence),
+        )?;
         self.next_sequence += 1;
-        disk::sync_file(&self.file, &self.path)?;
-        self.disk.write_file(&self.file, &self.path, &COMPLETION_MARKER, self.written_length)
+        disk::sync_file(&self.output.file, &self.output.path)?;
+        self.output.check_path()?;
+        self.disk.write_file(&self.output.file, &self.output.path, &COMPLETION_MARKER, self.written_length)
     }
 
     /// Writes zeros beyond the completion marker if few are left. Called between syncs.
@@ -151,6 +158,6 @@ impl ActiveSegment {
         let offset = self.zero_filled_length.max(marker_end.next_multiple_of(disk::PAGE_BYTES as u64));
         let length = self.capacity_bytes.saturating_sub(offset).min(ZEROS.len() as u64);
         self.zero_filled_length = offset + length;
-        self.disk.write_file(&self.file, &self.path, &ZEROS[..length as usize], offset)
+        self.disk.write_file(&self.output.file, &self.output.path, &ZEROS[..length as usize], offset)
     }
 }

@@ -4,7 +4,7 @@
 //! record and its index entry are written. A segment is synced before its successor is created.
 //! Memory: the manifest and one write buffer.
 
-use std::{collections::BTreeSet, fs::File, sync::Arc};
+use std::{collections::BTreeSet, sync::Arc};
 
 use stockade_types::{Batch, Checkpoint, EpochProof, FinalBlock, LogRecord, SigningState, encode};
 
@@ -12,7 +12,8 @@ use crate::{
     StorageError,
     active_segment::ActiveSegment,
     block_store::{BlockStore, Extent, StoredBlock},
-    error::IoContext,
+    earlier_log::EarlierLog,
+    eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
     height_index::HeightEntry,
     manifest::{Manifest, get_batch_key},
     record::{Location, MAX_RECORD_BODY_BYTES, RecordKind},
@@ -29,59 +30,68 @@ struct UnpublishedBlock {
 pub struct Appender {
     blocks: Arc<BlockStore>,
     segment_bytes: u64,
-    active: ActiveSegment,
+    /// Created by the first write, so that a start that fails leaves the log unchanged.
+    active: Option<ActiveSegment>,
+    /// The signing state until `active` exists.
+    recovered_state: Option<SigningState>,
     manifest: Manifest,
     unpublished_blocks: Vec<UnpublishedBlock>,
-}
-
-/// Starts a segment at position `base`, then truncates its predecessor, which must already be synced.
-fn start_segment(
-    blocks: &BlockStore,
-    base: u64,
-    manifest: &Manifest,
-    signing_state: Option<SigningState>,
-    segment_bytes: u64,
-    next_body_bytes: usize,
-) -> Result<ActiveSegment, StorageError> {
-    blocks.heights.sync_entries()?;
-    let segment = Segment { base, previous_height: manifest.stored_height };
-    let (disk, path, manifest) = (blocks.disk.clone(), blocks.segments.get_path(segment), encode(manifest));
-    let active =
-        ActiveSegment::create(disk, path, base, &manifest, signing_state, segment_bytes, next_body_bytes)?;
-    // The truncation also tells recovery that a successor exists.
-    if let Some(&previous) = blocks.segments.list_segments().last() {
-        let path = blocks.segments.get_path(previous);
-        let file = File::options().write(true).open(&path).add_context("open", &path)?;
-        file.set_len(base - previous.base).add_context("truncate", &path)?;
-    }
-    blocks.segments.add_segment(segment);
-    blocks.segments.set_end_position(active.get_written_position());
-    Ok(active)
+    pub earlier_log: EarlierLog,
+    /// No batch is evicted before the log reaches this position.
+    next_eviction_position: u64,
 }
 
 impl Appender {
-    /// Continues the log in a new segment at position `base`.
-    pub fn start(
+    /// Continues the log at its end position. A log without a segment gets its first one.
+    pub fn new(
         blocks: Arc<BlockStore>,
         segment_bytes: u64,
-        base: u64,
         manifest: Manifest,
-        signing_state: Option<SigningState>,
+        recovered_state: Option<SigningState>,
+        earlier_log: EarlierLog,
     ) -> Result<Self, StorageError> {
-        let active = start_segment(&blocks, base, &manifest, signing_state, segment_bytes, 0)?;
-        Ok(Self { blocks, segment_bytes, active, manifest, unpublished_blocks: Vec::new() })
+        let mut appender = Self {
+            blocks,
+            segment_bytes,
+            active: None,
+            recovered_state,
+            manifest,
+            unpublished_blocks: Vec::new(),
+            earlier_log,
+            next_eviction_position: 0,
+        };
+        if appender.blocks.segments.list_segments().is_empty() {
+            appender.switch_segment(0)?;
+        }
+        Ok(appender)
     }
 
     pub fn get_written_position(&self) -> u64 {
-        self.active.get_written_position()
+        (self.active.as_ref())
+            .map_or_else(|| self.blocks.segments.get_end_position(), ActiveSegment::get_written_position)
+    }
+
+    fn get_signing_state(&self) -> Option<&SigningState> {
+        self.active.as_ref().map_or(self.recovered_state.as_ref(), ActiveSegment::get_signing_state)
     }
 
     fn switch_segment(&mut self, next_body_bytes: usize) -> Result<(), StorageError> {
         self.sync_records(None)?;
-        let (base, state) = (self.active.get_written_position(), self.active.get_signing_state());
+        let segment =
+            Segment { base: self.get_written_position(), previous_height: self.manifest.stored_height };
+        let (state, record_bytes) =
+            (self.get_signing_state().cloned(), self.segment_bytes.max(next_body_bytes as u64));
         self.active =
-            start_segment(&self.blocks, base, &self.manifest, state, self.segment_bytes, next_body_bytes)?;
+            Some(self.blocks.start_segment(segment, &encode(&self.manifest), state, record_bytes)?);
         Ok(())
+    }
+
+    /// Returns the active segment, after starting a new one if it has no room for `body_bytes`.
+    fn reserve_room(&mut self, body_bytes: usize) -> Result<&mut ActiveSegment, StorageError> {
+        if !self.active.as_ref().is_some_and(|active| active.has_room(body_bytes)) {
+            self.switch_segment(body_bytes)?;
+        }
+        Ok(self.active.as_mut().expect("switch_segment sets the active segment"))
     }
 
     fn append_body(&mut self, kind: RecordKind, parts: &[&[u8]]) -> Result<Location, StorageError> {
@@ -90,16 +100,16 @@ impl Appender {
             let limit_bytes = MAX_RECORD_BODY_BYTES;
             return Err(StorageError::TooLarge { kind: "log record", size_bytes, limit_bytes });
         }
-        if !self.active.has_room(size_bytes) {
-            self.switch_segment(size_bytes)?;
-        }
-        self.active.append_record(kind, parts)
+        self.reserve_room(size_bytes)?.append_record(kind, parts)
     }
 
     pub fn append_record(&mut self, record: LogRecord) -> Result<(), StorageError> {
         match record {
             LogRecord::Batch(batch) => {
-                if !self.manifest.batches.contains_key(&get_batch_key(&batch.to_tip())) {
+                let stored = self.manifest.batches.get(&get_batch_key(&batch.to_tip()));
+                if stored.is_none_or(|stored| {
+                    stored.position + REWRITE_DISTANCE_BYTES < self.get_written_position()
+                }) {
                     self.append_batch(&batch)?;
                 }
             }
@@ -155,7 +165,9 @@ impl Appender {
         block: Arc<FinalBlock>,
         batches: &[Arc<Batch>],
     ) -> Result<(), StorageError> {
-        if !(self.manifest.first_height..=self.manifest.stored_height).contains(&block.header.height) {
+        if !(self.blocks.get_extent().first_height..=self.manifest.stored_height)
+            .contains(&block.header.height)
+        {
             return Ok(());
         }
         let expected_batches: BTreeSet<_> = block.batches.iter().collect();
@@ -167,14 +179,14 @@ impl Appender {
 
     /// Makes the appended final blocks readable, without a sync.
     pub fn publish_blocks(&mut self) -> Result<(), StorageError> {
-        if self.unpublished_blocks.is_empty() {
+        let Some(active) = self.active.as_mut().filter(|_| !self.unpublished_blocks.is_empty()) else {
             return Ok(());
-        }
-        self.active.write_buffer()?;
-        self.blocks.segments.set_end_position(self.active.get_written_position());
+        };
+        active.write_buffer()?;
+        self.blocks.segments.set_end_position(active.get_written_position());
         for UnpublishedBlock { stored, location, is_repair } in self.unpublished_blocks.drain(..) {
             let (block, height) = (&stored.block, stored.block.header.height);
-            self.blocks.heights.write_entry(height, HeightEntry::new(block, location), |_| true)?;
+            self.blocks.heights.write_entry(height, HeightEntry::new(block, location))?;
             self.blocks.clear_damage(height);
             self.blocks.update_extent(|extent| {
                 if !is_repair {
@@ -195,28 +207,51 @@ impl Appender {
 
     pub fn sync_records(&mut self, signing_state: Option<SigningState>) -> Result<(), StorageError> {
         self.publish_blocks()?;
-        self.active.sync_records(signing_state)?;
-        self.blocks.segments.set_end_position(self.active.get_written_position());
+        if signing_state.is_some() && self.active.is_none() {
+            self.switch_segment(0)?;
+        }
+        let Some(active) = &mut self.active else { return Ok(()) };
+        let get_prepared = |state: Option<&SigningState>| Some(state?.prepared.as_ref()?.block);
+        let previous_prepared = get_prepared(active.get_signing_state());
+        active.sync_records(signing_state)?;
+        let (end_position, state) = (active.get_written_position(), active.get_signing_state());
+        self.blocks.segments.set_end_position(end_position);
+        eviction::evict_proposals(&self.blocks, &mut self.manifest, get_prepared(state));
+        // A `prepared` of release 171778e may need batches that no stored proposal names, so they stay until it changes.
+        if let Some(state) = state.filter(|_| get_prepared(state) != previous_prepared)
+            && end_position >= self.next_eviction_position
+        {
+            self.next_eviction_position = end_position + EVICTION_INTERVAL_BYTES;
+            eviction::evict_batches(&self.blocks, &mut self.manifest, state, end_position);
+        }
         Ok(())
     }
 
     pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
-        self.active.zero_fill_ahead()
+        self.active.as_mut().map_or(Ok(()), ActiveSegment::zero_fill_ahead)
     }
 
     /// See [`crate::Writer::prune_below`].
-    pub fn prune_below(&mut self, height: u64) -> Result<(), StorageError> {
+    pub fn prune_below(&mut self, height: u64, is_space_low: bool) -> Result<(), StorageError> {
         self.sync_records(None)?;
         let final_height = self.blocks.get_extent().final_height;
         let newest_checkpoint =
             self.manifest.checkpoints.iter().rfind(|stored| stored.height <= final_height);
         let first_height =
             height.min(final_height).min(newest_checkpoint.map_or(1, |stored| stored.replay_from_height));
+        self.earlier_log.prune_below(first_height)?;
         let (Ok(first_entry), Some(first_segment)) =
             (self.blocks.read_entry(first_height), self.blocks.segments.find_segment(first_height))
         else {
             return Ok(());
         };
+        // Only a finished segment can be deleted, and the last one might not fill up before space is exhausted.
+        if is_space_low
+            && first_height > first_segment.previous_height + 1
+            && self.blocks.segments.list_segments().last() == Some(&first_segment)
+        {
+            self.switch_segment(0)?;
+        }
         // Retained blocks refer to an earlier segment only for batches that were pending at `first_segment`.
         let Some(earlier_manifest) = self.blocks.segments.read_manifest(first_segment)? else {
             return Ok(());
@@ -241,7 +276,13 @@ impl Appender {
         self.blocks.update_extent(|extent| {
             (extent.first_height, extent.first_index) = (first_height, first_entry.first_index);
         });
-        self.blocks.heights.discard_entries_below(first_height);
+        self.delete_pruned_data(segment_count)
+    }
+
+    /// Frees everything below the first height, including the `segment_count` oldest segments.
+    fn delete_pruned_data(&mut self, segment_count: usize) -> Result<(), StorageError> {
+        self.earlier_log.delete_all_segments()?;
+        self.blocks.heights.discard_entries_below(self.manifest.first_height);
         self.blocks.segments.delete_oldest_segments(segment_count)
     }
 
@@ -301,7 +342,6 @@ impl Appender {
                 stored_height: final_height,
             };
         });
-        self.blocks.heights.discard_entries_below(first_height);
-        self.blocks.segments.delete_oldest_segments(self.blocks.segments.count_segments_below(first_position))
+        self.delete_pruned_data(self.blocks.segments.count_segments_below(first_position))
     }
 }

@@ -14,14 +14,16 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use stockade_types::FinalBlock;
+use stockade_types::{FinalBlock, SigningState};
 
 use crate::{
     ReadError, StorageError,
-    disk::Disk,
+    active_segment::ActiveSegment,
+    disk::{Disk, LOG_DIRECTORY},
+    earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     height_index::{self, HeightEntry, HeightIndex},
     record::{Location, RecordKind},
-    segments::Segments,
+    segments::{Segment, Segments},
 };
 
 const CACHE_BYTES: usize = 2 << 20;
@@ -55,6 +57,12 @@ pub struct Extent {
 }
 
 impl Extent {
+    /// Starts the range at `height`, whose first message has `first_index`, unless it already starts lower.
+    pub fn lower_start(&mut self, height: u64, first_index: u64) {
+        (self.first_height, self.first_index) =
+            (height, first_index).min((self.first_height, self.first_index));
+    }
+
     fn to_pruned_error(self) -> ReadError {
         ReadError::Pruned { first_height: self.first_height, first_index: self.first_index }
     }
@@ -73,6 +81,7 @@ impl Extent {
 pub struct BlockStore {
     pub disk: Arc<Disk>,
     pub segments: Segments,
+    pub earlier_segments: Segments,
     pub heights: HeightIndex,
     extent: Mutex<Extent>,
     extent_changed: Condvar,
@@ -87,7 +96,8 @@ impl BlockStore {
     pub fn open(disk: Disk) -> Result<Self, StorageError> {
         let disk = Arc::new(disk);
         Ok(Self {
-            segments: Segments::open(disk.clone())?,
+            segments: Segments::open(disk.clone(), LOG_DIRECTORY)?,
+            earlier_segments: Segments::open(disk.clone(), EARLIER_LOG_DIRECTORY)?,
             heights: HeightIndex::open(disk.clone())?,
             disk,
             extent: Mutex::default(),
@@ -96,6 +106,28 @@ impl BlockStore {
             cache: Mutex::default(),
             rebuild_times: Mutex::default(),
         })
+    }
+
+    /// Returns the log to which `position` belongs.
+    fn select_segments(&self, position: u64) -> &Segments {
+        if position < FIRST_EARLIER_POSITION { &self.segments } else { &self.earlier_segments }
+    }
+
+    /// Creates `segment` at the end of its log, whose last segment must already be synced.
+    pub fn start_segment(
+        &self,
+        segment: Segment,
+        manifest: &[u8],
+        signing_state: Option<SigningState>,
+        record_bytes: u64,
+    ) -> Result<ActiveSegment, StorageError> {
+        self.heights.sync_entries()?;
+        let segments = self.select_segments(segment.base);
+        let (disk, path) = (self.disk.clone(), segments.get_path(segment));
+        let active = ActiveSegment::create(disk, path, segment.base, manifest, signing_state, record_bytes)?;
+        segments.add_segment(segment)?;
+        segments.set_end_position(active.get_written_position());
+        Ok(active)
     }
 
     pub fn get_extent(&self) -> Extent {
@@ -116,7 +148,9 @@ impl BlockStore {
     pub fn get_used_bytes(&self) -> u64 {
         let Extent { first_height, stored_height, .. } = self.get_extent();
         let entry_count = (stored_height + 1).saturating_sub(first_height);
-        self.segments.get_used_bytes() + entry_count * height_index::ENTRY_BYTES
+        self.segments.get_used_bytes()
+            + self.earlier_segments.get_used_bytes()
+            + entry_count * height_index::ENTRY_BYTES
     }
 
     pub fn get_damaged_heights(&self) -> Vec<u64> {
@@ -159,30 +193,47 @@ impl BlockStore {
     fn rebuild_entries(&self, height: u64) {
         let mut rebuild_times = self.rebuild_times.lock();
         rebuild_times.retain(|_, time| time.elapsed() < REBUILD_INTERVAL);
-        let segment = self.segments.find_segment(height);
+        let earlier_segment = self
+            .earlier_segments
+            .list_segments()
+            .into_iter()
+            .rfind(|segment| segment.previous_height > height);
+        let segment = earlier_segment.or_else(|| self.segments.find_segment(height));
         let Some(segment) = segment.filter(|segment| !rebuild_times.contains_key(&segment.base)) else {
             return;
         };
         rebuild_times.insert(segment.base, Instant::now());
-        let mut write_result = Ok(());
-        let scan_result = self.segments.scan_segment(segment, |location, kind, body| {
-            if kind == RecordKind::Final
-                && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
-            {
-                // A later copy of a block is a repair of the earlier one.
-                let is_older = |stored: HeightEntry| stored.location < location;
-                let entry = HeightEntry::new(&block, location);
-                write_result = self.heights.write_entry(block.header.height, entry, is_older);
-            }
-            if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
-        });
-        if let Err(error) = scan_result.and(write_result) {
+        // A later copy of a block is a repair of the earlier one, and every repair is in the main log.
+        let get_age = |entry: HeightEntry| (entry.location.position < FIRST_EARLIER_POSITION, entry.location);
+        if let Err(error) = self.index_segment(segment, |stored, entry| get_age(stored) < get_age(entry)) {
             tracing::warn!(%error, height, "cannot rebuild the height index");
         }
     }
 
+    /// Writes the index entry of each block in `segment`, unless `should_replace`, given the stored entry and the
+    /// new one, keeps a valid stored entry. Returns the height and the entry of the last block.
+    pub fn index_segment(
+        &self,
+        segment: Segment,
+        should_replace: impl Fn(HeightEntry, HeightEntry) -> bool,
+    ) -> Result<Option<(u64, HeightEntry)>, StorageError> {
+        let mut result = Ok(None);
+        self.select_segments(segment.base).scan_segment(segment, |location, kind, body| {
+            if kind == RecordKind::Final
+                && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
+            {
+                let (height, entry) = (block.header.height, HeightEntry::new(&block, location));
+                let write_result =
+                    self.heights.restore_entry(height, entry, |stored| should_replace(stored, entry));
+                result = write_result.map(|()| Some((height, entry)));
+            }
+            if result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+        })?;
+        result
+    }
+
     fn read_block_at(&self, height: u64, location: Location) -> Result<StoredBlock, ReadError> {
-        let body = self.segments.read_record(location, RecordKind::Final);
+        let body = self.select_segments(location.position).read_record(location, RecordKind::Final);
         body.and_then(|body| borsh::from_slice::<StoredBlock>(&body).ok())
             .filter(|stored| stored.block.header.height == height)
             .ok_or_else(|| self.report_damage(height))
@@ -215,7 +266,7 @@ impl BlockStore {
 
     /// Returns the digest and the encoding of the batch at `location`.
     pub fn read_batch_at(&self, location: Location) -> Option<(Bytes, Bytes)> {
-        let body = self.segments.read_record(location, RecordKind::Batch);
+        let body = self.select_segments(location.position).read_record(location, RecordKind::Batch);
         let mut encoding = body.filter(|body| body.len() >= BATCH_DIGEST_BYTES)?;
         Some((encoding.split_to(BATCH_DIGEST_BYTES), encoding))
     }

@@ -15,7 +15,8 @@ pub struct StorageConfig {
     /// Space that is left for votes and empty blocks when space is reported as low. It applies to the file
     /// system's free space, and to `max_disk_bytes` up to a quarter of that limit. Default: 512 MiB.
     pub reserve_bytes: u64,
-    /// Size of a log segment: the unit of pruning, and the amount that a start scans. Default: 64 MiB.
+    /// Size of a log segment: the unit of pruning, and the amount that a start scans. At most an eighth of
+    /// `max_disk_bytes` is used. Default: 64 MiB.
     pub segment_bytes: u64,
     /// Read rate of the background checksum verification; 0 disables it. Default: 4 MiB/s.
     pub scrub_bytes_per_s: u64,
@@ -33,5 +34,10 @@ impl StorageConfig {
             segment_bytes: 64 << 20,
             scrub_bytes_per_s: 4 << 20,
         }
+    }
+
+    /// Returns the size of new segments, so that a log at `max_disk_bytes` has several that pruning can delete.
+    pub(crate) fn get_segment_bytes(&self) -> u64 {
+        self.segment_bytes.min(self.max_disk_bytes / 8)
     }
 }

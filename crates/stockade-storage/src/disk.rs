@@ -7,13 +7,14 @@ use std::{
     fs::{self, File, TryLockError},
     hash::{BuildHasher, RandomState},
     io,
-    os::unix::fs::FileExt,
+    os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
     time::Duration,
 };
 
 use borsh::BorshDeserialize;
+use rustix::fs::{Advice, AtFlags, CWD, Statx, StatxFlags, fadvise, statx};
 use stockade_types::{Digest, PublicKey, encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -24,7 +25,7 @@ pub const SECTOR_BYTES: usize = 512;
 pub const PAGE_BYTES: usize = 4096;
 pub const LOG_DIRECTORY: &str = "log";
 pub const BALLAST_FILE: &str = "ballast";
-const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAGIC: [u8; 8] = *b"STOCKADE";
 const TEMPORARY_EXTENSION: &str = "tmp";
 
@@ -32,16 +33,45 @@ pub struct Disk {
     pub directory: PathBuf,
     salt: u64,
     /// Set while the writer's thread runs. A start or a stop fails instead, so that neither hangs.
-    pub waits_for_space: AtomicBool,
+    pub waits_for_resources: AtomicBool,
+    /// Set while a write waits for space.
+    pub is_full: AtomicBool,
+}
+
+/// An open file, with the path that must keep naming it.
+pub struct AttachedFile {
+    pub file: File,
+    pub path: PathBuf,
+    inode: (u32, u32, u64),
+}
+
+impl AttachedFile {
+    fn get_inode(status: Statx) -> (u32, u32, u64) {
+        (status.stx_dev_major, status.stx_dev_minor, status.stx_ino)
+    }
+
+    pub fn new(file: File, path: PathBuf) -> Result<Self, StorageError> {
+        let status = statx(&file, c"", AtFlags::EMPTY_PATH, StatxFlags::INO).add_context("inspect", &path)?;
+        Ok(Self { file, path, inode: Self::get_inode(status) })
+    }
+
+    /// Fails if the next start would not find this file at its path.
+    pub fn check_path(&self) -> Result<(), StorageError> {
+        match statx(CWD, &self.path, AtFlags::empty(), StatxFlags::INO) {
+            Ok(status) if Self::get_inode(status) == self.inode => Ok(()),
+            Ok(_) | Err(rustix::io::Errno::NOENT) => Err(StorageError::Detached { path: self.path.clone() }),
+            Err(error) => Err(error).add_context("inspect", &self.path),
+        }
+    }
 }
 
 /// Creates and locks `directory`. The lock lasts until the returned file is closed.
-pub fn lock_directory(directory: &Path) -> Result<File, StorageError> {
+pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
     create_directory(directory)?;
     let path = directory.join("lock");
     let file = open_or_create(&path)?;
     match file.try_lock() {
-        Ok(()) => Ok(file),
+        Ok(()) => AttachedFile::new(file, path),
         Err(TryLockError::WouldBlock) => Err(StorageError::InUse { directory: directory.to_owned() }),
         Err(TryLockError::Error(error)) => Err(error).add_context("lock", &path),
     }
@@ -66,7 +96,12 @@ impl Disk {
         if content != expected_content {
             create_durably(&path, |file| file.write_all_at(&expected_content, 0))?;
         }
-        Ok(Self { directory, salt, waits_for_space: AtomicBool::new(false) })
+        Ok(Self {
+            directory,
+            salt,
+            waits_for_resources: AtomicBool::new(false),
+            is_full: AtomicBool::new(false),
+        })
     }
 
     /// Like [`Self::open`], but a log without an identity is renamed, so that the replica rejoins with an empty one.
@@ -89,23 +124,36 @@ impl Disk {
         }
     }
 
-    /// Repeats an idempotent `operation` while the file system is full, after releasing the ballast.
-    pub fn retry_while_full<T>(
+    /// Repeats an idempotent `operation` while it lacks a file descriptor, or space after the ballast is released.
+    pub fn retry_while_exhausted<T>(
         &self,
         operation: impl Fn() -> Result<T, StorageError>,
     ) -> Result<T, StorageError> {
-        loop {
-            let result = operation();
-            if !result.as_ref().is_err_and(StorageError::is_disk_full) {
-                return result;
-            }
-            if fs::remove_file(self.directory.join(BALLAST_FILE)).is_err() {
-                if !self.waits_for_space.load(Ordering::Relaxed) {
-                    return result;
+        let (mut has_waited, mut was_full) = (false, false);
+        let result = loop {
+            let error = match operation() {
+                Err(error) if error.is_disk_full() || error.is_descriptor_limit() => error,
+                result => break result,
+            };
+            if error.is_disk_full() {
+                if fs::remove_file(self.directory.join(BALLAST_FILE)).is_ok() {
+                    continue;
                 }
-                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+                was_full = true;
+                self.is_full.store(true, Ordering::Relaxed);
             }
+            if !self.waits_for_resources.load(Ordering::Relaxed) {
+                break Err(error);
+            }
+            if !std::mem::replace(&mut has_waited, true) {
+                tracing::warn!(%error, "storage repeats the operation until it succeeds");
+            }
+            std::thread::sleep(RETRY_INTERVAL);
+        };
+        if was_full {
+            self.is_full.store(false, Ordering::Relaxed);
         }
+        result
     }
 
     pub fn write_file(
@@ -115,9 +163,11 @@ impl Disk {
         bytes: &[u8],
         offset: u64,
     ) -> Result<(), StorageError> {
-        #[cfg(test)]
-        crate::tests::run_fault_hook(crate::tests::Operation::Write, path).add_context("write", path)?;
-        self.retry_while_full(|| file.write_all_at(bytes, offset).add_context("write", path))
+        self.retry_while_exhausted(|| {
+            #[cfg(test)]
+            crate::tests::run_fault_hook(crate::tests::Operation::Write, path).add_context("write", path)?;
+            file.write_all_at(bytes, offset).add_context("write", path)
+        })
     }
 
     /// Returns the checksum of `bytes` at `address`, which identifies where they belong.
@@ -165,8 +215,19 @@ fn verify_identity(page: &[u8], config: &StorageConfig) -> Option<Result<u64, St
     })
 }
 
+/// Opens `path` for reading and writing. A new file is accessible only to its owner.
 pub fn open_or_create(path: &Path) -> Result<File, StorageError> {
-    File::options().read(true).write(true).create(true).truncate(false).open(path).add_context("open", path)
+    #[cfg(test)]
+    crate::tests::run_fault_hook(crate::tests::Operation::Open, path).add_context("open", path)?;
+    let mut options = File::options();
+    options
+        .read(true)
+        .write(true)
+        .create(true)
+        .truncate(false)
+        .mode(0o600)
+        .open(path)
+        .add_context("open", path)
 }
 
 pub fn sync_file(file: &File, path: &Path) -> Result<(), StorageError> {
@@ -175,17 +236,32 @@ pub fn sync_file(file: &File, path: &Path) -> Result<(), StorageError> {
     file.sync_data().add_context("sync", path)
 }
 
-fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {
+/// Makes later reads of `file` return only what is on the disk.
+///
+/// A killed process leaves unwritten pages in the page cache, which the sync writes. A failed sync leaves pages that
+/// the kernel regards as written although they are not, which only their eviction reveals.
+pub fn reload_file(file: &File, path: &Path) -> Result<(), StorageError> {
+    sync_file(file, path)?;
+    #[cfg(test)]
+    crate::tests::run_fault_hook(crate::tests::Operation::Evict, path).add_context("evict", path)?;
+    fadvise(file, 0, None, Advice::DontNeed).add_context("evict the cached pages of", path)?;
+    sync_parent_directory(path)
+}
+
+pub fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {
     let absolute_path = std::path::absolute(path).add_context("resolve", path)?;
     let parent = absolute_path.parent().unwrap_or(&absolute_path);
     File::open(parent).and_then(|directory| directory.sync_all()).add_context("sync", parent)
 }
 
-fn create_directory(path: &Path) -> Result<(), StorageError> {
+/// Creates `path`, accessible only to its owner, and its missing ancestors with the default mode.
+pub fn create_directory(path: &Path) -> Result<(), StorageError> {
     if path.is_dir() {
         return Ok(());
     }
-    fs::create_dir_all(path).add_context("create directory", path)?;
+    (path.parent().map_or(Ok(()), fs::create_dir_all))
+        .and_then(|()| fs::DirBuilder::new().recursive(true).mode(0o700).create(path))
+        .add_context("create directory", path)?;
     sync_parent_directory(path)
 }
 
@@ -200,8 +276,8 @@ pub fn create_durably(
     write_content: impl FnOnce(&File) -> io::Result<()>,
 ) -> Result<File, StorageError> {
     let temporary_path = get_temporary_path(path);
-    let file = File::create(&temporary_path).add_context("create", &temporary_path)?;
-    write_content(&file).add_context("write", &temporary_path)?;
+    let file = open_or_create(&temporary_path)?;
+    file.set_len(0).and_then(|()| write_content(&file)).add_context("write", &temporary_path)?;
     sync_file(&file, &temporary_path)?;
     fs::rename(&temporary_path, path).add_context("create", path)?;
     sync_parent_directory(path)?;

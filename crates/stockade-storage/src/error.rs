@@ -5,6 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use rustix::io::Errno;
 use stockade_types::{Digest, PublicKey};
 
 use crate::STORAGE_FORMAT_VERSION;
@@ -26,6 +27,8 @@ pub enum StorageError {
     UnsupportedVersion { directory: PathBuf, version: u16 },
     #[error("{path} is missing or both of its copies are damaged, but the directory has a log")]
     IdentityDamaged { path: PathBuf },
+    #[error("{path} was deleted, moved or replaced while the replica used its data directory")]
+    Detached { path: PathBuf },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]
     HeightGap { height: u64, stored_height: u64 },
     #[error("{kind} of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes")]
@@ -35,8 +38,15 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    /// Returns whether the file system or a disk quota is full.
     pub(crate) fn is_disk_full(&self) -> bool {
-        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::StorageFull)
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Io { source, .. } if matches!(source.kind(), StorageFull | QuotaExceeded))
+    }
+
+    /// Returns whether the process or the system has reached its limit of open files.
+    pub(crate) fn is_descriptor_limit(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if matches!(Errno::from_io_error(source), Some(Errno::MFILE | Errno::NFILE)))
     }
 }
 

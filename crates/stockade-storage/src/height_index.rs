@@ -47,7 +47,9 @@ pub struct HeightIndex {
 impl HeightIndex {
     pub fn open(disk: Arc<Disk>) -> Result<Self, StorageError> {
         let path = disk.directory.join("heights");
-        Ok(Self { file: disk::open_or_create(&path)?, disk, path, write_lock: Mutex::new(()) })
+        let file = disk::open_or_create(&path)?;
+        disk::reload_file(&file, &path)?;
+        Ok(Self { file, disk, path, write_lock: Mutex::new(()) })
     }
 
     pub fn read_entry(&self, height: u64) -> Option<HeightEntry> {
@@ -63,17 +65,27 @@ impl HeightIndex {
         borsh::from_slice(self.disk.verify_unit(height, &unit)?).ok()
     }
 
+    pub fn write_entry(&self, height: u64, entry: HeightEntry) -> Result<(), StorageError> {
+        let _guard = self.write_lock.lock();
+        self.write_unlocked(height, entry)
+    }
+
     /// Writes `entry` unless the stored entry is valid and `should_replace` rejects it.
-    pub fn write_entry(
+    pub fn restore_entry(
         &self,
         height: u64,
         entry: HeightEntry,
         should_replace: impl FnOnce(HeightEntry) -> bool,
     ) -> Result<(), StorageError> {
         let _guard = self.write_lock.lock();
-        if !self.read_unlocked(height).is_none_or(should_replace) {
-            return Ok(());
+        if self.read_unlocked(height).is_none_or(should_replace) {
+            self.write_unlocked(height, entry)
+        } else {
+            Ok(())
         }
+    }
+
+    fn write_unlocked(&self, height: u64, entry: HeightEntry) -> Result<(), StorageError> {
         let mut unit = encode(&(0u64, entry));
         self.disk.seal_unit(height, &mut unit);
         self.disk.write_file(&self.file, &self.path, &unit, height * ENTRY_BYTES)

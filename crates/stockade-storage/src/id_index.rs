@@ -18,7 +18,7 @@ use stockade_types::Digest;
 
 use crate::{
     ReadError, StorageError,
-    block_store::BlockStore,
+    block_store::{BlockStore, Extent},
     disk,
     id_run::{IdEntry, Run, RunBuilder, RunCursor, RunShape},
 };
@@ -175,7 +175,8 @@ impl IdIndex {
     }
 
     pub fn find_message(&self, message_id: Digest) -> IdLookup {
-        let (key, final_height) = (self.compute_key(message_id), self.blocks.get_extent().final_height);
+        let (key, Extent { first_height, final_height, .. }) =
+            (self.compute_key(message_id), self.blocks.get_extent());
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
         let table = self.advance_table(final_height, &|| Instant::now() > deadline);
         let matches = table.buckets[get_bucket_index(key)].iter().filter(|entry| entry.0 == key);
@@ -199,7 +200,8 @@ impl IdIndex {
                 is_complete = false;
             }
         }
-        let first_height = self.blocks.get_extent().first_height;
+        // Blocks that were pruned or prepended during the search were not searched.
+        let first_height = first_height.max(self.blocks.get_extent().first_height);
         let older_heights = first_height..table_heights.start.min(final_height + 1);
         if is_complete && find_uncovered_ranges(&runs, older_heights).is_empty() {
             IdLookup::Absent { first_height, final_height }

@@ -164,7 +164,7 @@ impl RunBuilder {
         let RunShape { heights: Range { start, end }, entry_count } = shape;
         let path = directory.join(format!("{start:020}-{end}-{entry_count}{EXTENSION}"));
         let temporary_path = disk::get_temporary_path(&path);
-        let file = File::create(&temporary_path).add_context("create", &temporary_path)?;
+        let file = disk::open_or_create(&temporary_path)?;
         let output = BufWriter::with_capacity(IO_BUFFER_PAGES * PAGE_BYTES, file);
         Ok(Self { disk: disk.clone(), path, temporary_path, output, shape, page_index: 0, page: vec![0; 16] })
     }

@@ -28,7 +28,9 @@ mod block_store;
 mod commit;
 mod config;
 mod disk;
+mod earlier_log;
 mod error;
+mod eviction;
 mod height_index;
 mod id_index;
 mod id_run;
@@ -43,7 +45,7 @@ mod space;
 mod tests;
 mod writer;
 
-use std::sync::Arc;
+use std::sync::{Arc, atomic::Ordering};
 
 pub use config::StorageConfig;
 pub use error::{ReadError, StorageError};
@@ -55,12 +57,15 @@ use stockade_types::{RecoveredState, SigningState};
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
 use crate::{
-    appender::Appender, block_store::BlockStore, disk::Disk, id_index::IdIndex, manifest::Manifest,
-    space::SpaceMonitor,
+    appender::Appender, block_store::BlockStore, disk::Disk, earlier_log::EarlierLog, id_index::IdIndex,
+    manifest::Manifest, space::SpaceMonitor,
 };
 
 /// Version of the layout of a data directory.
 pub const STORAGE_FORMAT_VERSION: u16 = 1;
+/// File descriptors to reserve for an open directory: the segments of two logs, 48 runs of the id index, and 16 other
+/// files. An operation that gets no descriptor waits for one.
+pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + 48 + 16;
 
 /// Passed to the callback of [`open`], on any thread. The callback must not block.
 #[derive(Debug)]
@@ -71,7 +76,7 @@ pub enum StorageEvent {
     SpaceLow(bool),
     /// Reported on each change. While `true`, the reserve is nearly used and the caller must not append.
     SpaceExhausted(bool),
-    /// A write or a sync failed. Nothing is written or reported as synced afterwards, so the process must stop.
+    /// A write or a sync failed, or the directory was deleted or moved. Nothing is written or reported as synced afterwards, so the process must stop.
     Failed(StorageError),
 }
 
@@ -95,7 +100,7 @@ struct Shared {
 impl Shared {
     fn update_space(&self) {
         let used_bytes = self.blocks.get_used_bytes() + self.ids.get_used_bytes();
-        self.space.update_usage(used_bytes, &self.on_event);
+        self.space.update_usage(used_bytes, self.blocks.disk.is_full.load(Ordering::Relaxed), &self.on_event);
     }
 }
 
@@ -107,7 +112,9 @@ pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
         return Err(StorageError::AlreadyInitialized { directory: config.directory.clone() });
     }
     let signing_state = Some(SigningState::default());
-    Appender::start(blocks, config.segment_bytes, 0, Manifest::default(), signing_state).map(drop)
+    let segment_bytes = config.get_segment_bytes();
+    let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
+    Appender::new(blocks, segment_bytes, Manifest::default(), signing_state, earlier_log).map(drop)
 }
 
 /// Locks and recovers a directory. A missing or empty directory is created, without a signing state.

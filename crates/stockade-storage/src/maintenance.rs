@@ -43,9 +43,14 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    pub fn start(shared: &Arc<Shared>) -> Result<Self, StorageError> {
+    /// `check_directory` runs before each space check.
+    pub fn start(
+        shared: &Arc<Shared>,
+        check_directory: impl Fn() + Send + 'static,
+    ) -> Result<Self, StorageError> {
         let mut maintenance = Self { stop_signal: Arc::default(), threads: Vec::new() };
-        maintenance.spawn_periodic("storage-index", shared, INDEX_INTERVAL, |shared, should_stop| {
+        maintenance.spawn_periodic("storage-index", shared, INDEX_INTERVAL, move |shared, should_stop| {
+            check_directory();
             shared.update_space();
             let deadline = Instant::now() + 4 * INDEX_INTERVAL;
             shared.ids.index_new_blocks(&|| should_stop() || Instant::now() > deadline);

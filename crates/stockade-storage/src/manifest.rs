@@ -2,7 +2,7 @@
 //!
 //! Invariant: each segment starts with the manifest of all earlier segments, and the writer and recovery advance it
 //! with the same methods, so a start scans only the newest segment.
-//! Memory: [`MAX_PENDING_BATCHES`] batch locations, [`MAX_PROPOSALS`], [`MAX_CHECKPOINTS`] and one proof per epoch.
+//! Memory: the locations that [`crate::eviction`] keeps, [`MAX_CHECKPOINTS`] and one proof per epoch.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -14,11 +14,6 @@ use crate::{
     record::{Location, RecordKind},
 };
 
-/// Beyond it, the lane with the most pending batches forgets its oldest half. A block that orders a forgotten
-/// batch is stored as damaged and then repaired.
-const MAX_PENDING_BATCHES: usize = 1 << 18;
-/// Beyond it, the oldest proposal is forgotten.
-const MAX_PROPOSALS: usize = 1 << 14;
 /// Beyond it, every second checkpoint of the older half is forgotten.
 const MAX_CHECKPOINTS: usize = 64;
 
@@ -69,27 +64,10 @@ impl Default for Manifest {
 
 impl Manifest {
     pub fn add_batch(&mut self, key: BatchKey, location: Location) {
-        if self.batches.len() >= MAX_PENDING_BATCHES {
-            self.evict_batches();
-        }
         self.batches.insert(key, location);
     }
 
-    fn evict_batches(&mut self) {
-        let mut entries: Vec<_> =
-            self.batches.iter().map(|(key, location)| (key.0, *location, *key)).collect();
-        entries.sort_unstable();
-        let lanes = entries.chunk_by(|left, right| left.0 == right.0);
-        let largest_lane = lanes.max_by_key(|lane| lane.len()).unwrap_or_default();
-        for (.., key) in &largest_lane[..largest_lane.len() / 2] {
-            self.batches.remove(key);
-        }
-    }
-
     pub fn add_proposal(&mut self, height: u64, location: Location) {
-        if self.proposals.len() >= MAX_PROPOSALS {
-            self.proposals.remove(0);
-        }
         self.proposals.push((height, location));
     }
 

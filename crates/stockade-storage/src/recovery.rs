@@ -15,9 +15,8 @@ use crate::{
     StorageConfig, StorageError,
     appender::Appender,
     block_store::{BlockStore, Extent},
-    commit::{self, COMMIT_AREA_BYTES},
-    disk,
-    error::IoContext,
+    commit::COMMIT_AREA_BYTES,
+    earlier_log::EarlierLog,
     height_index::HeightEntry,
     manifest::Manifest,
     record::RecordKind,
@@ -69,7 +68,10 @@ pub fn recover_log(
     if final_height + 1 < first_height {
         (manifest.first_height, manifest.first_index) = (1, 0);
     }
-    publish_extent(blocks, &manifest, final_height);
+    let Manifest { first_height, first_index, .. } = manifest;
+    blocks.update_extent(|extent| (extent.first_height, extent.first_index) = (first_height, first_index));
+    let earlier_log = EarlierLog::recover(blocks.clone(), config.get_segment_bytes())?;
+    publish_extent(blocks, final_height);
 
     let replay_from_height = checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
     let epoch_proofs = (manifest.epoch_proofs.values().zip(1..))
@@ -83,8 +85,13 @@ pub fn recover_log(
         .filter_map(|body| borsh::from_slice(&body).ok())
         .collect();
     let batches = read_pending_batches(blocks, config, &mut manifest);
-    let appender =
-        Appender::start(blocks.clone(), config.segment_bytes, end_position, manifest, signing_state.clone())?;
+    let appender = Appender::new(
+        blocks.clone(),
+        config.get_segment_bytes(),
+        manifest,
+        signing_state.clone(),
+        earlier_log,
+    )?;
     let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height };
     Ok((RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals }, replay, appender))
 }
@@ -94,11 +101,9 @@ fn recover_synced_state(
     blocks: &BlockStore,
     segment: Segment,
 ) -> Result<(u64, Option<SigningState>), StorageError> {
-    let (file, path) = (blocks.segments.open_segment(segment)?, blocks.segments.get_path(segment));
-    // A killed process may have left its last commit in the page cache only.
-    disk::sync_file(&file, &path)?;
-    let file_length = file.metadata().add_context("inspect", &path)?.len();
-    let Some(commit) = commit::recover_commit(&blocks.disk, &file, segment.base) else {
+    let (path, (file_length, commit)) =
+        (blocks.segments.get_path(segment), blocks.segments.recover_commit(segment)?);
+    let Some(commit) = commit else {
         tracing::error!(path = %path.display(), "both copies of the signing state are damaged");
         return Ok((segment.base + file_length.max(COMMIT_AREA_BYTES as u64), None));
     };
@@ -122,7 +127,7 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
             if let Some(stored) = manifest.apply_record(location, kind, body, u64::MAX) {
                 let entry = HeightEntry::new(&stored.block, location);
                 let is_different = |stored: HeightEntry| stored.location != location;
-                write_result = blocks.heights.write_entry(stored.block.header.height, entry, is_different);
+                write_result = blocks.heights.restore_entry(stored.block.header.height, entry, is_different);
             }
             if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
@@ -196,8 +201,8 @@ fn restore_reverted_records(
     Ok(())
 }
 
-fn publish_extent(blocks: &BlockStore, manifest: &Manifest, final_height: u64) {
-    let Manifest { first_height, first_index, stored_height, .. } = *manifest;
+fn publish_extent(blocks: &BlockStore, final_height: u64) {
+    let Extent { first_height, first_index, stored_height, .. } = blocks.get_extent();
     let message_count = blocks.read_entry(final_height).map_or(first_index, |entry| entry.get_end_index());
     let is_certified = |&height: &u64| {
         blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())

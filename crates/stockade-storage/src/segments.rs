@@ -2,7 +2,7 @@
 //!
 //! Invariant: a segment's name holds its first position, and a segment ends where its successor starts. Bytes
 //! beyond that end, such as a torn tail, are therefore unreachable.
-//! Memory: 16 bytes per segment, and [`MAX_OPEN_FILES`] descriptors.
+//! Memory: 16 bytes per segment, and [`MAX_OPEN_SEGMENTS`] descriptors.
 
 use std::{
     collections::VecDeque,
@@ -18,20 +18,21 @@ use parking_lot::Mutex;
 
 use crate::{
     StorageError,
-    disk::{self, Disk, LOG_DIRECTORY},
+    commit::{self, Commit},
+    disk::{self, Disk},
     error::IoContext,
     manifest::Manifest,
     record::{self, Location, RecordKind},
 };
 
-const MAX_OPEN_FILES: usize = 16;
+pub const MAX_OPEN_SEGMENTS: usize = 16;
 const EXTENSION: &str = ".segment";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment {
     /// Position of the first byte.
     pub base: u64,
-    /// The greatest height in earlier segments.
+    /// The greatest height in the preceding segments. In the earlier log, the lowest height that was stored before.
     pub previous_height: u64,
 }
 
@@ -47,20 +48,22 @@ struct Table {
 
 pub struct Segments {
     disk: Arc<Disk>,
+    directory: PathBuf,
     table: Mutex<Table>,
 }
 
 impl Segments {
-    pub fn open(disk: Arc<Disk>) -> Result<Self, StorageError> {
-        let segments = (disk::list_files(&disk.directory.join(LOG_DIRECTORY))?.iter())
+    pub fn open(disk: Arc<Disk>, directory_name: &str) -> Result<Self, StorageError> {
+        let directory = disk.directory.join(directory_name);
+        let segments = (disk::list_files(&directory)?.iter())
             .filter_map(|name| disk::parse_file_name(name, EXTENSION))
             .map(|[base, previous_height]| Segment { base, previous_height })
             .collect();
-        Ok(Self { disk, table: Mutex::new(Table { segments, ..Table::default() }) })
+        Ok(Self { disk, directory, table: Mutex::new(Table { segments, ..Table::default() }) })
     }
 
     pub fn get_path(&self, Segment { base, previous_height }: Segment) -> PathBuf {
-        self.disk.directory.join(LOG_DIRECTORY).join(format!("{base:020}-{previous_height}{EXTENSION}"))
+        self.directory.join(format!("{base:020}-{previous_height}{EXTENSION}"))
     }
 
     pub fn list_segments(&self) -> Vec<Segment> {
@@ -72,8 +75,30 @@ impl Segments {
         self.table.lock().segments.iter().rfind(|segment| segment.previous_height < height).copied()
     }
 
-    pub fn add_segment(&self, segment: Segment) {
+    /// Adds a durably created segment, and truncates its predecessor, which must already be synced.
+    pub fn add_segment(&self, segment: Segment) -> Result<(), StorageError> {
+        let previous = self.table.lock().segments.last().copied();
+        // The truncation also tells recovery that a successor exists.
+        if let Some(previous) = previous {
+            let path = self.get_path(previous);
+            let open_file = || File::options().write(true).open(&path).add_context("open", &path);
+            let file = self.disk.retry_while_exhausted(open_file)?;
+            file.set_len(segment.base - previous.base).add_context("truncate", &path)?;
+        }
         self.table.lock().segments.push(segment);
+        Ok(())
+    }
+
+    /// Returns the file length of `segment` and the commit that is on the disk, unless both copies are damaged.
+    pub fn recover_commit(&self, segment: Segment) -> Result<(u64, Option<Commit>), StorageError> {
+        let (file, path) = (self.open_segment(segment)?, self.get_path(segment));
+        disk::reload_file(&file, &path)?;
+        let file_length = file.metadata().add_context("inspect", &path)?.len();
+        Ok((file_length, commit::recover_commit(&self.disk, &file, segment.base)))
+    }
+
+    pub fn get_end_position(&self) -> u64 {
+        self.table.lock().end_position
     }
 
     pub fn set_end_position(&self, position: u64) {
@@ -99,17 +124,33 @@ impl Segments {
         paths.try_for_each(|path| fs::remove_file(&path).add_context("delete", &path))
     }
 
+    /// Deletes the last segment durably, so that a crash cannot leave a gap.
+    pub fn delete_newest_segment(&self) -> Result<(), StorageError> {
+        let mut table = self.table.lock();
+        let Some(segment) = table.segments.pop() else { return Ok(()) };
+        table.open_files.clear();
+        table.end_position = segment.base;
+        drop(table);
+        let path = self.get_path(segment);
+        fs::remove_file(&path).add_context("delete", &path)?;
+        self.disk.retry_while_exhausted(|| disk::sync_parent_directory(&path))
+    }
+
     pub fn open_segment(&self, segment: Segment) -> Result<Arc<File>, StorageError> {
         if let Some((_, file)) = self.table.lock().open_files.iter().rfind(|(other, _)| *other == segment) {
             return Ok(file.clone());
         }
         let path = self.get_path(segment);
-        let file = Arc::new(File::open(&path).add_context("open", &path)?);
+        let file =
+            Arc::new(self.disk.retry_while_exhausted(|| File::open(&path).add_context("open", &path))?);
         let mut table = self.table.lock();
-        if table.open_files.len() == MAX_OPEN_FILES {
+        if table.open_files.len() == MAX_OPEN_SEGMENTS {
             table.open_files.pop_front();
         }
-        table.open_files.push_back((segment, file.clone()));
+        // A segment that was deleted meanwhile is not cached, since the earlier log can reuse its name.
+        if table.segments.contains(&segment) {
+            table.open_files.push_back((segment, file.clone()));
+        }
         Ok(file)
     }
 
@@ -119,6 +160,10 @@ impl Segments {
         let next_index = table.segments.partition_point(|segment| segment.base <= position);
         let end_position = table.segments.get(next_index).map_or(table.end_position, |next| next.base);
         Some((table.segments[next_index.checked_sub(1)?], end_position))
+    }
+
+    pub fn contains_position(&self, position: u64) -> bool {
+        self.locate_position(position).is_some_and(|(_, end_position)| position < end_position)
     }
 
     /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.

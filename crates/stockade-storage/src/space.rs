@@ -3,7 +3,8 @@
 //! Invariant: space is reported as low while a reserve remains, and as sufficient only a quarter of the reserve
 //! later, so the signal does not oscillate.
 //! Rationale: another program can fill the file system at once. A ballast file, deleted at that point, lets the
-//! replica start and reply busy instead of failing on every start.
+//! replica start and reply busy instead of failing on every start. A disk quota is invisible in the free space, so
+//! space is also low while the ballast cannot be allocated.
 
 use std::{fs, path::PathBuf};
 
@@ -18,7 +19,7 @@ const MAX_BALLAST_BYTES: u64 = 16 << 20;
 pub struct DiskUsage {
     /// Size of the log and its indexes.
     pub used_bytes: u64,
-    /// Available space of the file system.
+    /// Available space of the file system, or an upper bound on the rest of a disk quota that is nearly used.
     pub free_bytes: u64,
     /// What can still be written before space is low.
     pub headroom_bytes: u64,
@@ -38,7 +39,7 @@ impl SpaceMonitor {
     pub fn new(config: &StorageConfig) -> Self {
         let ballast_path = config.directory.join(disk::BALLAST_FILE);
         let monitor = Self { config: config.clone(), ballast_path, usage: Mutex::default() };
-        monitor.adjust_ballast(monitor.read_free_bytes());
+        monitor.adjust_ballast(monitor.read_free_bytes().unwrap_or(u64::MAX));
         monitor
     }
 
@@ -46,12 +47,12 @@ impl SpaceMonitor {
         *self.usage.lock()
     }
 
-    /// A file system that cannot be queried counts as full.
-    fn read_free_bytes(&self) -> u64 {
-        statvfs(&self.config.directory).map_or(0, |status| status.f_bavail.saturating_mul(status.f_frsize))
+    fn read_free_bytes(&self) -> Option<u64> {
+        statvfs(&self.config.directory).ok().map(|status| status.f_bavail.saturating_mul(status.f_frsize))
     }
 
-    fn adjust_ballast(&self, free_bytes: u64) {
+    /// Returns whether the ballast was due and did not fit.
+    fn adjust_ballast(&self, free_bytes: u64) -> bool {
         let path = &self.ballast_path;
         let ballast_bytes = MAX_BALLAST_BYTES.min(self.config.reserve_bytes / 4);
         let result = match path.exists() {
@@ -63,16 +64,29 @@ impl SpaceMonitor {
             }
             _ => Ok(()),
         };
-        if let Err(error) = result {
-            tracing::warn!(%error, "cannot adjust the ballast file");
+        match result {
+            Err(error) if error.is_disk_full() => {
+                // A failed allocation keeps the blocks that it got.
+                let _ = fs::remove_file(path);
+                return true;
+            }
+            Err(error) => tracing::warn!(%error, "cannot adjust the ballast file"),
+            Ok(()) => {}
         }
+        false
     }
 
-    /// Measures the free space, and calls `on_change` for each signal that changes.
-    pub fn update_usage(&self, used_bytes: u64, on_change: impl Fn(StorageEvent)) {
+    /// Measures the free space, and calls `on_change` for each signal that changes. `is_write_blocked` is whether a
+    /// write waits for space.
+    pub fn update_usage(&self, used_bytes: u64, is_write_blocked: bool, on_change: impl Fn(StorageEvent)) {
         let StorageConfig { max_disk_bytes, reserve_bytes, .. } = self.config;
-        let free_bytes = self.read_free_bytes();
-        self.adjust_ballast(free_bytes);
+        // A directory that cannot be queried is not full; the writer reports it as detached.
+        let Some(mut free_bytes) = self.read_free_bytes() else { return };
+        if is_write_blocked {
+            free_bytes = 0;
+        } else if self.adjust_ballast(free_bytes) {
+            free_bytes = reserve_bytes / 4;
+        }
         let mut usage = self.usage.lock();
         let DiskUsage { is_space_low: was_low, is_space_exhausted: was_exhausted, .. } = *usage;
         let limits = [

@@ -6,7 +6,6 @@
 //! Memory: [`MAX_QUEUED_BYTES`].
 
 use std::{
-    fs::File,
     sync::{Arc, atomic::Ordering},
     thread::JoinHandle,
 };
@@ -18,6 +17,7 @@ use crate::{
     Shared, StorageError, StorageEvent,
     active_segment::WRITE_BUFFER_BYTES,
     appender::Appender,
+    disk::AttachedFile,
     maintenance::{Maintenance, spawn_thread},
 };
 
@@ -34,8 +34,10 @@ enum Command {
     Append(LogRecord),
     Sync { token: u64, signing_state: Option<SigningState> },
     Repair { block: Arc<FinalBlock>, batches: Vec<Arc<Batch>> },
+    Prepend { block: Arc<FinalBlock>, batches: Vec<Arc<Batch>> },
     Prune { height: u64 },
     Install { checkpoint: Arc<Checkpoint>, epoch_proofs: Vec<Arc<EpochProof>>, first_index: u64 },
+    Fail(StorageError),
 }
 
 impl Command {
@@ -53,10 +55,10 @@ impl Command {
                 Self::Append(LogRecord::Checkpoint(checkpoint)) | Self::Install { checkpoint, .. } => {
                     checkpoint.state.len()
                 }
-                Self::Repair { block, batches } => {
+                Self::Repair { block, batches } | Self::Prepend { block, batches } => {
                     estimate_block(block) + batches.iter().map(|batch| batch.encoding.len()).sum::<usize>()
                 }
-                Self::Sync { .. } | Self::Prune { .. } => 0,
+                Self::Sync { .. } | Self::Prune { .. } | Self::Fail(_) => 0,
             }
     }
 }
@@ -79,21 +81,51 @@ struct Queue {
     commands_finished: Condvar,
 }
 
+impl Queue {
+    fn push_command(&self, command: Command) {
+        let size_bytes = command.estimate_bytes();
+        let can_wait = matches!(command, Command::Append(LogRecord::Batch(_) | LogRecord::Proposal(_)));
+        let mut state = self.state.lock();
+        self.commands_finished.wait_while(&mut state, |state| state.queued_bytes > MAX_QUEUED_BYTES);
+        if state.is_closed {
+            return;
+        }
+        state.commands.push(command);
+        state.queued_bytes += size_bytes;
+        if !state.is_due && (!can_wait || state.queued_bytes >= WRITE_BUFFER_BYTES) {
+            state.is_due = true;
+            drop(state);
+            self.commands_due.notify_one();
+        }
+    }
+}
+
 /// Dropping the writer syncs the queued records, stops the threads and unlocks the directory.
 pub struct Writer {
     queue: Arc<Queue>,
     thread: Option<JoinHandle<()>>,
     disk: Arc<crate::disk::Disk>,
     _maintenance: Maintenance,
-    _lock: File,
+    _lock: Arc<AttachedFile>,
 }
 
 impl Writer {
-    pub(crate) fn start(shared: Arc<Shared>, appender: Appender, lock: File) -> Result<Self, StorageError> {
+    pub(crate) fn start(
+        shared: Arc<Shared>,
+        appender: Appender,
+        lock: AttachedFile,
+    ) -> Result<Self, StorageError> {
         let queue = Arc::new(Queue::default());
-        let maintenance = Maintenance::start(&shared)?;
+        let lock = Arc::new(lock);
+        let (checked_lock, failure_queue) = (lock.clone(), queue.clone());
+        // Each sync checks its own segment. This check also stops a replica that is idle, or whose lock is gone.
+        let maintenance = Maintenance::start(&shared, move || {
+            checked_lock
+                .check_path()
+                .unwrap_or_else(|error| failure_queue.push_command(Command::Fail(error)));
+        })?;
         let (thread_queue, disk) = (queue.clone(), shared.blocks.disk.clone());
-        disk.waits_for_space.store(true, Ordering::Relaxed);
+        disk.waits_for_resources.store(true, Ordering::Relaxed);
         let thread = spawn_thread("storage-writer", &shared, move |shared| {
             if let Err(error) = drain_queue(&thread_queue, shared, appender) {
                 *thread_queue.state.lock() = QueueState { is_closed: true, ..QueueState::default() };
@@ -104,32 +136,19 @@ impl Writer {
         Ok(Self { queue, thread: Some(thread), disk, _maintenance: maintenance, _lock: lock })
     }
 
-    fn push_command(&self, command: Command) {
-        let size_bytes = command.estimate_bytes();
-        let can_wait = matches!(command, Command::Append(LogRecord::Batch(_) | LogRecord::Proposal(_)));
-        let mut state = self.queue.state.lock();
-        self.queue.commands_finished.wait_while(&mut state, |state| state.queued_bytes > MAX_QUEUED_BYTES);
-        if state.is_closed {
-            return;
-        }
-        state.commands.push(command);
-        state.queued_bytes += size_bytes;
-        if !state.is_due && (!can_wait || state.queued_bytes >= WRITE_BUFFER_BYTES) {
-            state.is_due = true;
-            drop(state);
-            self.queue.commands_due.notify_one();
-        }
-    }
-
     /// Queues `record`. A final block becomes readable without a sync; see [`crate::Reader::wait_for_height`].
+    ///
+    /// A start returns the chain of the synced `SigningState::prepared` if each of its proposals and batches either
+    /// belongs to the previous `prepared` or to an own lane, or was appended within the last 80 MiB before that sync.
+    /// Appending a recently stored batch again costs no write.
     pub fn append(&self, record: LogRecord) {
-        self.push_command(Command::Append(record));
+        self.queue.push_command(Command::Append(record));
     }
 
     /// Makes all earlier appends and `signing_state` durable, then reports [`StorageEvent::Synced`]. `None` keeps
     /// the stored signing state.
     pub fn sync(&self, token: u64, signing_state: Option<SigningState>) {
-        self.push_command(Command::Sync { token, signing_state });
+        self.queue.push_command(Command::Sync { token, signing_state });
     }
 
     /// Returns the size of the records that are not yet written.
@@ -140,13 +159,19 @@ impl Writer {
     /// Replaces a damaged block with a copy that the caller has verified. `batches` holds all of its batches.
     /// The height then leaves [`crate::Reader::get_damaged_heights`].
     pub fn repair_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
-        self.push_command(Command::Repair { block, batches });
+        self.queue.push_command(Command::Repair { block, batches });
+    }
+
+    /// Stores the verified block directly below the first height, and ignores any other. `batches` is parallel to
+    /// `block.batches`. [`crate::Reader::get_first_height`] decreases once the block is durable.
+    pub fn prepend_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
+        self.queue.push_command(Command::Prepend { block, batches });
     }
 
     /// Deletes the segments that only blocks below `height` need. The newest block, the newest checkpoint's replay
     /// range, unordered batches and the epoch proofs are kept. Nothing changes unless a whole segment is freed.
     pub fn prune_below(&self, height: u64) {
-        self.push_command(Command::Prune { height });
+        self.queue.push_command(Command::Prune { height });
     }
 
     /// Continues the log from a verified snapshot. If `checkpoint.replay_from_height` is beyond the next height,
@@ -158,13 +183,13 @@ impl Writer {
         epoch_proofs: Vec<Arc<EpochProof>>,
         first_index: u64,
     ) {
-        self.push_command(Command::Install { checkpoint, epoch_proofs, first_index });
+        self.queue.push_command(Command::Install { checkpoint, epoch_proofs, first_index });
     }
 }
 
 impl Drop for Writer {
     fn drop(&mut self) {
-        self.disk.waits_for_space.store(false, Ordering::Relaxed);
+        self.disk.waits_for_resources.store(false, Ordering::Relaxed);
         self.queue.state.lock().is_closed = true;
         self.queue.commands_due.notify_one();
         self.thread.take().map(JoinHandle::join);
@@ -191,16 +216,21 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                     appender.zero_fill_ahead()?;
                 }
                 Command::Repair { block, batches } => appender.repair_block(block, &batches)?,
-                Command::Prune { height } => appender.prune_below(height)?,
+                Command::Prepend { block, batches } => appender.earlier_log.prepend_block(block, &batches)?,
+                Command::Prune { height } => {
+                    appender.prune_below(height, shared.space.get_usage().is_space_low)?
+                }
+                Command::Fail(error) => return Err(error),
                 Command::Install { checkpoint, epoch_proofs, first_index } => {
                     appender.install_checkpoint(checkpoint, epoch_proofs, first_index)?;
                 }
             }
         }
+        appender.publish_blocks()?;
+        appender.earlier_log.publish_blocks()?;
         if is_closed {
             return appender.sync_records(None);
         }
-        appender.publish_blocks()?;
         queue.state.lock().queued_bytes -= taken_bytes;
         queue.commands_finished.notify_all();
         if appender.get_written_position() >= space_check_position {

@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Tracks the synced content of a directory, and copies what a power loss would leave to `image_directory`.
-struct PowerLoss {
+pub struct PowerLoss {
     rng: Rng,
     directory: PathBuf,
     image_directory: PathBuf,
@@ -30,6 +30,30 @@ struct PowerLoss {
 }
 
 impl PowerLoss {
+    /// Adds a fault hook that cuts the power at a random operation.
+    pub fn schedule(directory: &Path, image_directory: &Path, rng: &mut Rng) -> Arc<Mutex<Self>> {
+        let read_content = |path: PathBuf| (path.with_extension(""), fs::read(path).unwrap());
+        let power_loss = Arc::new(Mutex::new(Self {
+            rng: rng.fork(),
+            directory: directory.to_owned(),
+            image_directory: image_directory.to_owned(),
+            synced_content: list_paths(directory).into_iter().map(read_content).collect(),
+            remaining_operation_count: rng.usize(1..60),
+        }));
+        let hook_state = power_loss.clone();
+        add_fault_hook(directory, move |operation, path| {
+            // The id index has its own thread, and its files are never relied on to be durable.
+            let is_tracked = !path.parent().unwrap().ends_with("ids")
+                && matches!(operation, Operation::Write | Operation::Sync);
+            if is_tracked { hook_state.lock().handle_operation(operation, path) } else { Ok(()) }
+        });
+        power_loss
+    }
+
+    pub fn has_occurred(&self) -> bool {
+        self.remaining_operation_count == 0
+    }
+
     fn handle_operation(&mut self, operation: Operation, path: &Path) -> io::Result<()> {
         if self.remaining_operation_count == 1 {
             self.write_image();
@@ -134,25 +158,12 @@ fn keeps_synced_records_and_state_across_repeated_power_losses() {
         let mut progress = Progress::default();
         loop {
             let image_directory = create_directory();
-            let read_content = |path: PathBuf| (path.with_extension(""), fs::read(path).unwrap());
-            let power_loss = Arc::new(Mutex::new(PowerLoss {
-                rng: rng.fork(),
-                directory: directory.path().to_owned(),
-                image_directory: image_directory.path().to_owned(),
-                synced_content: list_paths(directory.path()).into_iter().map(read_content).collect(),
-                remaining_operation_count: rng.usize(1..60),
-            }));
-            let hook_state = power_loss.clone();
-            add_fault_hook(directory.path(), move |operation, path| {
-                // The id index has its own thread, and its files are never relied on to be durable.
-                let is_tracked = !path.parent().unwrap().ends_with("ids");
-                if is_tracked { hook_state.lock().handle_operation(operation, path) } else { Ok(()) }
-            });
+            let power_loss = PowerLoss::schedule(directory.path(), image_directory.path(), &mut rng);
             let config = create_config(directory.path(), &history);
             let result = Fixture::open(&config)
                 .and_then(|fixture| run_until_failure(&fixture, &history, &mut rng, &mut progress));
             remove_fault_hooks(directory.path());
-            if power_loss.lock().remaining_operation_count > 0 {
+            if !power_loss.lock().has_occurred() {
                 result.unwrap();
                 let fixture = Fixture::open(&config).unwrap();
                 assert_eq!(fixture.reader.get_final_height(), 50);
@@ -216,9 +227,9 @@ fn rejects_a_commit_that_lacks_any_one_sector_of_a_mostly_zero_payload() {
 }
 
 #[test]
-fn reports_a_failed_sync_or_a_full_disk_once_and_never_syncs_again() {
+fn reports_a_failed_sync_or_write_once_and_never_syncs_again() {
     for (failing_operation, kind) in
-        [(Operation::Sync, io::ErrorKind::Other), (Operation::Write, io::ErrorKind::StorageFull)]
+        [(Operation::Sync, io::ErrorKind::StorageFull), (Operation::Write, io::ErrorKind::Other)]
     {
         let (history, directory) = (History::generate(1, 5), create_directory());
         let config = create_config(directory.path(), &history);

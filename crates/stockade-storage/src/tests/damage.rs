@@ -181,7 +181,7 @@ fn recovers_from_an_earlier_segment_if_both_manifests_are_damaged() {
     let (history, directory) = (History::generate(4, 40), create_directory());
     let config = create_config(directory.path(), &history);
     drop(Fixture::create_filled(&config, &history));
-    drop(Fixture::open(&config).unwrap());
+    Fixture::open(&config).unwrap().sync_state(Some(create_state(2))).unwrap();
     mutate_file(&get_newest_segment(&config), |content| content[COMMIT_AREA_BYTES..].fill(0xAA));
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.get_final_height(), 40);

@@ -66,9 +66,10 @@ pub fn mutate_file(path: &Path, mutate: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, content).unwrap();
 }
 
-/// Flips a bit in the last stored copy of `pattern`.
+/// Flips a bit in the last copy of `pattern` in the segments below `directory`.
 pub fn damage_pattern(directory: &Path, pattern: &[u8]) {
-    let (path, offset) = (list_paths(&directory.join("log")).into_iter().rev())
+    let (path, offset) = (list_paths(directory).into_iter().rev())
+        .filter(|path| path.extension().is_some_and(|extension| extension == "segment"))
         .find_map(|path| {
             let offset =
                 fs::read(&path).unwrap().windows(pattern.len()).rposition(|window| window == pattern);

@@ -2,6 +2,9 @@
 
 mod crash;
 mod damage;
+mod earlier_log;
+mod environment;
+mod eviction;
 mod fixture;
 mod history;
 mod interface;
@@ -17,8 +20,11 @@ use parking_lot::Mutex;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Operation {
+    Open,
     Write,
     Sync,
+    /// Eviction from the page cache.
+    Evict,
 }
 
 type FaultHook = Arc<dyn Fn(Operation, &Path) -> io::Result<()> + Send + Sync>;
@@ -26,7 +32,7 @@ type FaultHook = Arc<dyn Fn(Operation, &Path) -> io::Result<()> + Send + Sync>;
 /// Each hook applies to the files below its directory.
 static FAULT_HOOKS: Mutex<Vec<(PathBuf, FaultHook)>> = Mutex::new(Vec::new());
 
-/// Runs before each write and sync. An error replaces the operation's result.
+/// Runs before each operation. An error replaces the operation's result.
 pub fn run_fault_hook(operation: Operation, path: &Path) -> io::Result<()> {
     let hook = FAULT_HOOKS.lock().iter().rfind(|(directory, _)| path.starts_with(directory)).cloned();
     hook.map_or(Ok(()), |(_, hook)| hook(operation, path))

@@ -122,3 +122,23 @@ fn starts_from_height_zero_if_the_replay_range_of_an_installed_checkpoint_is_inc
     fixture.catch_up(&history);
     fixture.check_all_reads(&history);
 }
+
+#[test]
+fn frees_space_although_segment_bytes_exceeds_the_available_space() {
+    let history = History::generate(1, 300);
+    for (max_disk_bytes, reserve_bytes) in [(1600 << 10, 100 << 10), (u64::MAX, u64::MAX)] {
+        let directory = create_directory();
+        let defaults = create_config(directory.path(), &history);
+        let config = StorageConfig { segment_bytes: 64 << 20, max_disk_bytes, reserve_bytes, ..defaults };
+        let fixture = Fixture::open(&config).unwrap();
+        for record in &history.records {
+            fixture.writer.append(record.clone());
+            if let LogRecord::Final(block) = record
+                && block.header.height % 50 == 0
+            {
+                fixture.writer.prune_below(block.header.height - 20);
+            }
+        }
+        wait_until("the oldest blocks are pruned", || fixture.reader.get_first_height() == 280);
+    }
+}

@@ -1,0 +1,112 @@
+//! Removes abandoned batches and proposals from the manifest. A fork that no block finalizes would otherwise stay
+//! there, and be read at every start, until its lane passes it.
+//!
+//! Invariants: the chain of the synced `SigningState::prepared` and the replica's own lanes are never evicted.
+//! Any other batch stays for `EVICTION_DISTANCE_BYTES - REWRITE_DISTANCE_BYTES` of log after each append of it, which
+//! covers the bodies of a chain that the next signing state names.
+//! Rationale: eviction runs only after a sync, with that sync's state, and never during recovery.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use stockade_types::{Batch, BlockRef, Proposal, SigningState};
+
+use crate::{
+    block_store::BlockStore,
+    manifest::{BatchKey, Manifest, get_batch_key},
+    record::{Location, RecordKind},
+};
+
+/// Tests scale the limits down.
+const UNIT_BYTES: u64 = if cfg!(test) { 16 << 10 } else { 1 << 20 };
+/// Appending a stored batch writes a new copy only if the stored one is further than this from the end of the log.
+pub const REWRITE_DISTANCE_BYTES: u64 = 16 * UNIT_BYTES;
+/// Only a batch that is further than this from the end of the log can be evicted.
+const EVICTION_DISTANCE_BYTES: u64 = 96 * UNIT_BYTES;
+/// Of the evictable batches, the newest are kept up to this size.
+const MAX_EVICTABLE_BYTES: u64 = 16 * UNIT_BYTES;
+/// Minimum growth of the log between two searches for evictable batches.
+pub const EVICTION_INTERVAL_BYTES: u64 = 8 * UNIT_BYTES;
+/// Beyond it, the older half of the proposals is evicted.
+pub const MAX_PROPOSALS: usize = if cfg!(test) { 128 } else { 1 << 14 };
+
+/// Returns the stored proposals of `block` and of its ancestors, newest first, until one is missing.
+fn read_chain(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> Vec<(Location, Proposal)> {
+    let mut proposals = manifest.proposals.clone();
+    proposals.sort_unstable();
+    let (mut chain, mut expected) = (Vec::new(), (block.height, block.digest));
+    for (height, location) in proposals.into_iter().rev() {
+        if height == expected.0
+            && let Some(body) = blocks.segments.read_record(location, RecordKind::Proposal)
+            && let Ok(proposal) = borsh::from_slice::<Proposal>(&body)
+            && proposal.digest == expected.1
+        {
+            expected = (height.saturating_sub(1), proposal.header.parent);
+            chain.push((location, proposal));
+        }
+    }
+    chain
+}
+
+/// Returns the pending batches that the chain of `block` orders, or `None` if part of the chain is unreadable.
+fn list_chain_batches(
+    blocks: &BlockStore,
+    manifest: &Manifest,
+    block: BlockRef,
+) -> Option<BTreeSet<BatchKey>> {
+    let chain = read_chain(blocks, manifest, block);
+    if block.height - chain.len() as u64 > blocks.get_extent().final_height {
+        return None;
+    }
+    let tips = chain.iter().rev().flat_map(|(_, proposal)| &proposal.header.cut);
+    let newest_tips: BTreeMap<_, _> = tips.map(|tip| (tip.lane, get_batch_key(tip))).collect();
+    let mut keys = BTreeSet::new();
+    for mut key in newest_tips.into_values() {
+        while let Some(&location) = manifest.batches.get(&key)
+            && keys.insert(key)
+        {
+            let header = Batch::decode_header(&blocks.read_batch_at(location)?.1).ok()?;
+            key = (header.lane, header.sequence.saturating_sub(1), header.parent);
+        }
+    }
+    Some(keys)
+}
+
+/// Evicts old batches. `end_position` is the end of the log, and `state` is synced.
+pub fn evict_batches(blocks: &BlockStore, manifest: &mut Manifest, state: &SigningState, end_position: u64) {
+    let is_evictable = |((lane, ..), location): &(&BatchKey, &Location)| {
+        location.position + EVICTION_DISTANCE_BYTES < end_position
+            && state.lane_tips.iter().all(|own_tip| own_tip.lane != *lane)
+    };
+    let mut candidates: Vec<_> =
+        manifest.batches.iter().filter(is_evictable).map(|(&key, &location)| (location, key)).collect();
+    if candidates.iter().map(|(location, _)| u64::from(location.length)).sum::<u64>() <= MAX_EVICTABLE_BYTES {
+        return;
+    }
+    let prepared = state.prepared.as_ref();
+    let Some(exempt_keys) =
+        prepared.and_then(|prepared| list_chain_batches(blocks, manifest, prepared.block))
+    else {
+        return;
+    };
+    candidates.retain(|(_, key)| !exempt_keys.contains(key));
+    candidates.sort_unstable();
+    let mut newer_bytes = 0;
+    for (location, key) in candidates.into_iter().rev() {
+        newer_bytes += u64::from(location.length);
+        if newer_bytes > MAX_EVICTABLE_BYTES {
+            manifest.batches.remove(&key);
+        }
+    }
+}
+
+/// Evicts the older half of the proposals if there are more than [`MAX_PROPOSALS`]. `prepared` is synced.
+pub fn evict_proposals(blocks: &BlockStore, manifest: &mut Manifest, prepared: Option<BlockRef>) {
+    if manifest.proposals.len() <= MAX_PROPOSALS {
+        return;
+    }
+    let chain = prepared.map_or(Vec::new(), |block| read_chain(blocks, manifest, block));
+    let exempt_locations: BTreeSet<_> = chain.into_iter().map(|(location, _)| location).collect();
+    let older_range = ..manifest.proposals.len() - MAX_PROPOSALS / 2;
+    let is_evicted = |(_, location): &mut (u64, Location)| !exempt_locations.contains(location);
+    manifest.proposals.extract_if(older_range, is_evicted).for_each(drop);
+}

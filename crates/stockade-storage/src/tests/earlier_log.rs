@@ -1,0 +1,152 @@
+//! Blocks that are stored below a restored snapshot.
+
+use std::{fs, sync::Arc};
+
+use bytes::Bytes;
+use fastrand::Rng;
+use stockade_types::{Checkpoint, LogRecord};
+
+use super::{crash::PowerLoss, fixture::*, history::History, remove_fault_hooks, run_seeds};
+use crate::{ReadError, StorageConfig, StorageError};
+
+const SNAPSHOT_HEIGHT: u64 = 80;
+
+fn restore_snapshot(config: &StorageConfig, history: &History, height: u64) -> Fixture {
+    let fixture = Fixture::open(config).unwrap();
+    let checkpoint = Arc::new(Checkpoint { height, replay_from_height: height + 1, state: Bytes::new() });
+    let first_index = history.get_block(height).block.summary.get_end_index();
+    fixture.writer.install_checkpoint(checkpoint, history.get_epoch_proofs(height), first_index);
+    fixture.sync_state(Some(create_state(2))).unwrap();
+    fixture
+}
+
+/// Prepends the blocks from the first height down to `lowest_height`, and waits until they are readable.
+fn prepend_blocks(fixture: &Fixture, history: &History, lowest_height: u64) -> Result<(), StorageError> {
+    for model in
+        (lowest_height..fixture.reader.get_first_height()).rev().map(|height| history.get_block(height))
+    {
+        fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+    }
+    // The writer publishes after the commands that it took together, so the second sync follows that.
+    fixture.sync_state(None).and_then(|()| fixture.sync_state(None))?;
+    assert_eq!(fixture.reader.get_first_height(), lowest_height);
+    assert_eq!(fixture.reader.get_first_index(), history.get_block(lowest_height).block.summary.first_index);
+    Ok(())
+}
+
+#[test]
+fn serves_prepended_blocks_beside_appends_and_after_restarts() {
+    let (history, directory) = (History::generate(3, 120), create_directory());
+    let config = create_config(directory.path(), &history);
+    let fixture = restore_snapshot(&config, &history, SNAPSHOT_HEIGHT);
+    for model in [SNAPSHOT_HEIGHT - 1, SNAPSHOT_HEIGHT + 1].map(|height| history.get_block(height)) {
+        fixture.writer.prepend_block(model.block.clone(), model.batches.clone());
+    }
+    prepend_blocks(&fixture, &history, 70).unwrap();
+    fixture.check_all_reads(&history);
+    drop(fixture);
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (70, SNAPSHOT_HEIGHT));
+    fixture.check_replay(&history);
+    for (earlier, later) in history.blocks[..69].iter().rev().zip(&history.blocks[SNAPSHOT_HEIGHT as usize..])
+    {
+        later.batches.iter().for_each(|batch| fixture.writer.append(LogRecord::Batch(batch.clone())));
+        fixture.writer.prepend_block(earlier.block.clone(), earlier.batches.clone());
+        fixture.writer.append(LogRecord::Final(later.block.clone()));
+    }
+    prepend_blocks(&fixture, &history, 1).unwrap();
+    fixture.check_all_reads(&history);
+    drop(fixture);
+
+    fs::remove_file(directory.path().join("heights")).unwrap();
+    fs::remove_dir_all(directory.path().join("ids")).unwrap();
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!((fixture.reader.get_first_height(), fixture.reader.get_final_height()), (1, 120));
+    assert_eq!(fixture.recovered.signing_state, Some(create_state(2)));
+    assert!(fixture.recovered.batches.is_empty());
+    fixture.check_replay(&history);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn prunes_prepended_blocks_without_the_main_log() {
+    let (history, directory) = (History::generate(3, 200), create_directory());
+    let config = StorageConfig { segment_bytes: 32 << 10, ..create_config(directory.path(), &history) };
+    let fixture = restore_snapshot(&config, &history, SNAPSHOT_HEIGHT);
+    prepend_blocks(&fixture, &history, 1).unwrap();
+    let count_segments = || list_paths(&directory.path().join("earlier-log")).len();
+    let segment_count = count_segments();
+    fixture.writer.prune_below(60);
+    fixture.sync_state(None).unwrap();
+    let first_height = fixture.reader.get_first_height();
+    assert!(
+        (30..=60).contains(&first_height) && count_segments() < segment_count,
+        "first_height {first_height}"
+    );
+    assert!(matches!(fixture.reader.read_block(first_height - 1), Err(ReadError::Pruned { .. })));
+    fixture.check_all_reads(&history);
+    drop(fixture);
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.reader.get_first_height(), first_height);
+    prepend_blocks(&fixture, &history, 20).unwrap();
+    fixture.check_all_reads(&history);
+    drop(fixture);
+
+    let fixture = restore_snapshot(&config, &history, 100);
+    assert_eq!((fixture.reader.get_first_height(), count_segments()), (101, 0));
+    prepend_blocks(&fixture, &history, 90).unwrap();
+    fixture.catch_up(&history);
+    fixture.writer.prune_below(180);
+    fixture.sync_state(None).unwrap();
+    assert_eq!((fixture.reader.get_first_height(), count_segments()), (180, 0));
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn repairs_a_damaged_prepended_block() {
+    let (history, directory) = (History::generate(3, SNAPSHOT_HEIGHT), create_directory());
+    let config = create_config(directory.path(), &history);
+    prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 60).unwrap();
+    let model = history.blocks[59..].iter().find(|model| !model.batches.is_empty()).unwrap();
+    damage_pattern(&directory.path().join("earlier-log"), &model.batches[0].signature.0);
+    let fixture = Fixture::open(&config).unwrap();
+    assert!(fixture.count_failed_reads(&history) > 0);
+    assert_eq!(fixture.reader.get_damaged_heights(), [model.block.header.height]);
+    fixture.repair_listed_blocks(&history);
+    fixture.check_all_reads(&history);
+    drop(fixture);
+    Fixture::open(&config).unwrap().check_all_reads(&history);
+}
+
+#[test]
+fn keeps_every_readable_prepended_block_across_power_losses() {
+    run_seeds(8, |seed| {
+        let (history, mut rng) = (History::generate(seed, SNAPSHOT_HEIGHT), Rng::with_seed(seed));
+        let mut directory = create_directory();
+        drop(restore_snapshot(&create_config(directory.path(), &history), &history, SNAPSHOT_HEIGHT));
+        let mut readable_height = SNAPSHOT_HEIGHT + 1;
+        while readable_height > 1 {
+            let image_directory = create_directory();
+            let power_loss = PowerLoss::schedule(directory.path(), image_directory.path(), &mut rng);
+            let result = Fixture::open(&create_config(directory.path(), &history)).and_then(|fixture| {
+                assert!(fixture.reader.get_first_height() <= readable_height);
+                readable_height = fixture.reader.get_first_height();
+                fixture.count_failed_reads(&history);
+                assert_eq!(fixture.reader.get_damaged_heights(), [0u64; 0]);
+                while readable_height > 1 {
+                    let lowest_height = readable_height.saturating_sub(rng.u64(1..8)).max(1);
+                    prepend_blocks(&fixture, &history, lowest_height)?;
+                    readable_height = lowest_height;
+                }
+                Ok(())
+            });
+            remove_fault_hooks(directory.path());
+            if power_loss.lock().has_occurred() { directory = image_directory } else { result.unwrap() }
+        }
+        let fixture = Fixture::open(&create_config(directory.path(), &history)).unwrap();
+        assert_eq!(fixture.reader.get_first_height(), 1);
+        fixture.check_all_reads(&history);
+    });
+}
