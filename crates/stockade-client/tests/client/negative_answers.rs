@@ -1,0 +1,127 @@
+//! Answers that have no proof: expired, invalid, unknown, pruned and the end of the log.
+
+use std::time::Duration;
+
+use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
+use stockade_types::Message;
+
+use crate::{
+    mock::{Behavior, MockGroup},
+    submitting::{assert_saved_once, submit_to_first_replica},
+};
+
+const UNAVAILABLE: Behavior = Behavior::Refuse(ErrorCode::Unavailable);
+const PRUNED: Behavior = Behavior::Refuse(ErrorCode::Pruned);
+/// The client asks members in random order.
+const REPETITION_COUNT: usize = 30;
+
+fn start_with_message(behaviors: &[Behavior]) -> (MockGroup, Message) {
+    let group = MockGroup::start(behaviors);
+    group.lock_log().append_block(1, &[]);
+    let message = group.lock_log().list_messages().remove(0);
+    (group, message)
+}
+
+/// Replica 0 and the replaced replica 3 are hostile, and hide the epoch in which only replica 4 serves.
+fn start_with_replaced_member(hostile: Behavior, correct: Behavior) -> (MockGroup, Message) {
+    let (group, message) = start_with_message(&[hostile, correct, correct, hostile]);
+    group.lock_log().replace_last_member();
+    group.lock_log().epoch_hiders = vec![0, 3];
+    (group, message)
+}
+
+#[tokio::test]
+async fn replaced_member_does_not_count_toward_a_refusal() {
+    for code in [ErrorCode::Expired, ErrorCode::Invalid, ErrorCode::TooLarge, ErrorCode::Unavailable] {
+        let (group, _) = start_with_replaced_member(Behavior::Refuse(code), UNAVAILABLE);
+        assert_saved_once(
+            &group,
+            &submit_to_first_replica(&group.create_client(ClientConfig::default())).await,
+        );
+    }
+}
+
+#[tokio::test]
+async fn replaced_member_does_not_count_toward_a_negative_read() {
+    for hostile in [Behavior::HideLog, Behavior::Lag, PRUNED, UNAVAILABLE] {
+        let (group, message) = start_with_replaced_member(hostile, UNAVAILABLE);
+        let create_client = || group.create_client(ClientConfig::default());
+        let lookup = create_client().lookup_message(message.get_id(), None).await;
+        assert!(matches!(lookup, Ok(Lookup::Saved(_))), "{hostile:?}: {lookup:?}");
+        assert_eq!(create_client().read_messages(0, 1).await.unwrap()[0].message, message);
+    }
+    let (group, message) = start_with_replaced_member(PRUNED, PRUNED);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap()[0].message, message);
+}
+
+#[tokio::test]
+async fn hostile_member_and_lagging_member_cannot_hide_a_message() {
+    let (group, message) = start_with_message(&[Behavior::Lag; 2]);
+    for _ in 0..REPETITION_COUNT {
+        let create_client = || group.create_client(ClientConfig::default());
+        assert_eq!(create_client().read_messages(0, 1).await.unwrap()[0].message, message);
+        assert!(matches!(create_client().lookup_message(message.get_id(), None).await, Ok(Lookup::Saved(_))));
+    }
+}
+
+#[tokio::test]
+async fn log_never_ends_below_a_verified_message() {
+    let (group, _) = start_with_message(&[]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(2), ..Default::default() });
+    assert_eq!(client.read_messages(0, 1).await.unwrap().len(), 1);
+    group.lock_log().behaviors.fill(Behavior::Lag);
+    assert!(matches!(client.read_messages(0, 1).await, Err(ClientError::Unavailable(_))));
+}
+
+#[tokio::test]
+async fn one_member_cannot_name_the_cause_of_an_outage() {
+    for code in [ErrorCode::Pruned, ErrorCode::GroupMismatch, ErrorCode::Forbidden] {
+        let group = MockGroup::start(&[Behavior::Refuse(code), UNAVAILABLE, UNAVAILABLE, UNAVAILABLE]);
+        let result = group.create_client(ClientConfig::default()).read_messages(0, 1).await;
+        assert!(matches!(result, Err(ClientError::Unavailable(_))), "{code:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn history_is_pruned_only_if_a_quorum_lacks_it_and_no_member_serves_it() {
+    let (group, message) = start_with_message(&[PRUNED; 3]);
+    let client = group.create_client(ClientConfig::default());
+    assert_eq!(client.read_messages(0, 1).await.unwrap()[0].message, message);
+    assert_eq!(client.subscribe(0).receive_messages().await.unwrap()[0].message, message);
+
+    group.lock_log().behaviors[2..].fill(UNAVAILABLE);
+    assert!(matches!(client.read_messages(0, 1).await, Err(ClientError::Unavailable(_))));
+
+    group.lock_log().behaviors[2] = PRUNED;
+    for error in [
+        client.read_messages(0, 1).await.unwrap_err(),
+        client.lookup_message(message.get_id(), None).await.unwrap_err(),
+        client.subscribe(0).receive_messages().await.unwrap_err(),
+        submit_to_first_replica(&client).await.result.unwrap_err(),
+    ] {
+        assert!(matches!(error, ClientError::Pruned(_)), "{error}");
+    }
+}
+
+#[tokio::test]
+async fn message_whose_receipt_was_lost_is_never_called_invalid_or_busy() {
+    for code in [ErrorCode::Invalid, ErrorCode::Busy] {
+        let refusal = Behavior::Refuse(code);
+        let group = MockGroup::start(&[Behavior::SaveAndDisconnect, refusal, refusal, refusal]);
+        let client = group.create_client(ClientConfig::default());
+        let end_refusals = async {
+            while group.lock_log().submission_counts[1..].iter().sum::<usize>() < 5 {
+                tokio::time::sleep(Duration::from_millis(5)).await;
+            }
+            group.lock_log().behaviors.fill(Behavior::Honest);
+            std::future::pending().await
+        };
+        let outcome = tokio::select! {
+            outcome = submit_to_first_replica(&client) => outcome,
+            outcome = end_refusals => outcome,
+        };
+        assert_saved_once(&group, &outcome);
+    }
+}

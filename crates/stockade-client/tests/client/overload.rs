@@ -1,0 +1,47 @@
+//! Busy replies and replicas that do not read.
+
+use stockade_client::{ClientConfig, ClientError, ErrorCode, SubmitOptions};
+use tokio::task::JoinSet;
+
+use crate::{
+    mock::{Behavior, MockGroup},
+    submitting::{assert_saved_once, submit_to_first_replica},
+};
+
+const BUSY: Behavior = Behavior::Refuse(ErrorCode::Busy);
+
+#[tokio::test]
+async fn message_is_busy_only_if_no_member_has_room() {
+    let group = MockGroup::start(&[BUSY; 3]);
+    let client = group.create_client(ClientConfig::default());
+    for _ in 0..20 {
+        assert_saved_once(&group, &submit_to_first_replica(&client).await);
+    }
+    group.lock_log().behaviors.fill(BUSY);
+    let outcome = submit_to_first_replica(&client).await;
+    assert!(matches!(outcome.result, Err(ClientError::Busy { .. })), "{outcome:?}");
+}
+
+#[tokio::test]
+async fn overloaded_group_gets_each_message_at_most_twice() {
+    let group = MockGroup::start(&[BUSY; 4]);
+    let client = group.create_client(ClientConfig::default());
+    assert!(submit_to_first_replica(&client).await.result.is_err());
+    group.lock_log().submission_counts.fill(0);
+    for _ in 0..100 {
+        assert!(matches!(submit_to_first_replica(&client).await.result, Err(ClientError::Busy { .. })));
+    }
+    assert!(group.lock_log().submission_counts.iter().sum::<usize>() <= 200);
+}
+
+/// The messages exceed the replicas' flow-control windows, but not the bytes that the client may queue.
+#[tokio::test]
+async fn messages_that_no_replica_reads_end_as_busy() {
+    let group = MockGroup::start(&[Behavior::IgnoreStream; 4]);
+    let client = group.create_client(ClientConfig::default());
+    let submit =
+        |_| client.submit_message(client.create_message(&[0; 32 << 10]).unwrap(), SubmitOptions::default());
+    let mut results: JoinSet<_> = (0..220).map(submit).collect();
+    let result = results.join_next().await.unwrap().unwrap();
+    assert!(matches!(result, Err(ClientError::Busy { .. })), "{result:?}");
+}
