@@ -72,6 +72,10 @@ impl Clients {
 
     pub fn disconnect_host(&mut self, host: HostId) {
         self.waiting.retain(|&(waiting_host, _), _| waiting_host != host);
+        self.discard_uncertified_blocks(host);
+    }
+
+    pub fn discard_uncertified_blocks(&mut self, host: HostId) {
         self.uncertified_blocks.remove(&host);
     }
 
@@ -110,9 +114,10 @@ impl Simulation {
         self.config.load.messages_per_s = messages_per_s;
     }
 
-    /// Returns two thirds of the longest lifetime that the group accepts.
+    /// Returns half of the longest lifetime that the group accepts.
     pub(crate) fn get_default_lifetime(&self) -> Duration {
-        Duration::from_millis(self.config.parameters.max_lifetime_ms / 3 * 2)
+        let max_lifetime_ms = self.get_epochs().get_newest().epoch.parameters.max_lifetime_ms;
+        Duration::from_millis(max_lifetime_ms / 2)
     }
 
     pub(crate) fn start_request(&mut self, entry: HostId, message: Message, is_pinned: bool) -> usize {

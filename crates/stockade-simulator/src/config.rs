@@ -20,6 +20,8 @@ pub struct Config {
     pub network: NetworkConfig,
     pub disk: DiskConfig,
     pub load: LoadConfig,
+    /// The same on every host. `None` keeps the complete history and creates no snapshots.
+    pub retention: Option<RetentionConfig>,
     /// A replica runs at most once per `tick`, as under the server's polling loop.
     pub tick: Duration,
     /// Hostile members: each runs a correct replica behind its strategy.
@@ -58,6 +60,7 @@ impl Config {
                 short_lifetime_probability: 0.0,
                 uses_hostile_entries: true,
             },
+            retention: None,
             tick: Duration::from_micros(2500),
             adversaries: BTreeMap::new(),
             wrappers: BTreeMap::new(),
@@ -86,6 +89,15 @@ pub struct DiskConfig {
     pub stall: Duration,
     /// A planted driver bug that tests the checkers: syncs are acknowledged but make nothing durable.
     pub acknowledges_without_sync: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct RetentionConfig {
+    pub snapshot_interval_blocks: u64,
+    /// A block stays readable until block time is this far past its timestamp.
+    pub duration: Duration,
+    /// Size of the service's part of each snapshot.
+    pub service_bytes: usize,
 }
 
 /// An open-loop Poisson load.

@@ -4,15 +4,18 @@
 //! signing state becomes durable only after the records that were appended before it.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ops::Range,
     sync::Arc,
 };
 
 use bytes::Bytes;
 use stockade_types::{
-    Batch, Digest, FinalBlock, HistoryReader, LogRecord, MAX_LANES, RecoveredState, SigningState,
+    Batch, Checkpoint, Digest, EpochProof, FinalBlock, HistoryReader, LogRecord, MAX_LANES, RecoveredState,
+    SigningState,
 };
+
+use crate::snapshots::SnapshotStore;
 
 #[derive(Clone, Debug)]
 struct PendingSync {
@@ -31,7 +34,13 @@ pub struct Disk {
     /// Heights that were reported to the replica as damaged and are not repaired yet. They stay readable.
     pub damaged_heights: BTreeSet<u64>,
     pending_sync: Option<PendingSync>,
-    final_blocks: Vec<Arc<FinalBlock>>,
+    pub(crate) snapshots: SnapshotStore,
+    /// The blocks up to this height are pruned, or replaced by an installed checkpoint.
+    pruned_height: u64,
+    /// The proofs that came with the newest installed checkpoint.
+    installed_epoch_proofs: Vec<Arc<EpochProof>>,
+    /// By height. Pruned blocks stay here, but are not readable.
+    final_blocks: BTreeMap<u64, Arc<FinalBlock>>,
     /// Each batch with the index of its first record. Never iterated.
     batches: HashMap<Digest, (usize, Arc<Batch>)>,
 }
@@ -47,7 +56,12 @@ impl Disk {
     }
 
     pub fn get_height(&self) -> u64 {
-        self.final_blocks.len() as u64
+        self.final_blocks.keys().next_back().map_or(0, |&height| height).max(self.pruned_height)
+    }
+
+    /// Returns the lowest height that is not pruned.
+    pub fn get_first_height(&self) -> u64 {
+        self.pruned_height + 1
     }
 
     pub fn get_batch(&self, digest: Digest) -> Option<&Arc<Batch>> {
@@ -63,10 +77,40 @@ impl Disk {
             LogRecord::Batch(batch) => {
                 self.batches.entry(batch.digest).or_insert((self.records.len(), batch.clone()));
             }
-            LogRecord::Final(block) => self.final_blocks.push(block.clone()),
+            LogRecord::Final(block) => _ = self.final_blocks.insert(block.header.height, block.clone()),
             LogRecord::Proposal(_) | LogRecord::Checkpoint(_) => {}
         }
         self.records.push(record);
+    }
+
+    /// Returns the newest checkpoint at or below the final height.
+    fn find_checkpoint(&self) -> Option<&Arc<Checkpoint>> {
+        self.records.iter().rev().find_map(|record| match record {
+            LogRecord::Checkpoint(checkpoint) if checkpoint.height <= self.get_height() => Some(checkpoint),
+            _ => None,
+        })
+    }
+
+    /// Syncs, and makes the blocks below `height` unreadable, except those that a start replays.
+    pub(crate) fn prune_below(&mut self, height: u64) {
+        let replay_height = self.find_checkpoint().map_or(1, |checkpoint| checkpoint.replay_from_height);
+        let first_height = height.min(self.get_height()).min(replay_height);
+        if first_height > self.get_first_height() {
+            (self.pruned_height, self.synced_record_count) = (first_height - 1, self.records.len());
+        }
+    }
+
+    /// Syncs, and continues the log from a snapshot. Stored blocks that do not reach its replay range are lost.
+    pub(crate) fn install_checkpoint(
+        &mut self,
+        checkpoint: Arc<Checkpoint>,
+        epoch_proofs: Vec<Arc<EpochProof>>,
+    ) {
+        if checkpoint.replay_from_height > self.get_height() + 1 {
+            self.pruned_height = checkpoint.replay_from_height - 1;
+        }
+        self.append_record(LogRecord::Checkpoint(checkpoint));
+        (self.installed_epoch_proofs, self.synced_record_count) = (epoch_proofs, self.records.len());
     }
 
     /// Returns `false` if another sync is outstanding.
@@ -78,7 +122,7 @@ impl Disk {
     /// Makes the outstanding sync durable and returns its token.
     pub(crate) fn complete_sync(&mut self) -> Option<u64> {
         let sync = self.pending_sync.take()?;
-        self.synced_record_count = sync.record_count;
+        self.synced_record_count = self.synced_record_count.max(sync.record_count);
         self.signing_state = sync.signing_state.or(self.signing_state.take());
         Some(sync.token)
     }
@@ -95,18 +139,24 @@ impl Disk {
         if self.pending_sync.as_ref().is_some_and(|sync| sync.record_count <= record_count) && rng.bool() {
             self.complete_sync();
         }
-        let mut survivor = Self { signing_state: self.signing_state.take(), ..Self::default() };
-        self.records.drain(..record_count).for_each(|record| survivor.append_record(record));
-        *self = Self { synced_record_count: record_count, ..survivor };
+        let records = std::mem::take(&mut self.records);
+        (self.final_blocks, self.batches, self.damaged_heights, self.pending_sync) = Default::default();
+        records.into_iter().take(record_count).for_each(|record| self.append_record(record));
+        self.synced_record_count = record_count;
     }
 
     /// Returns the least that storage may hand to a starting replica, and the final blocks to replay.
     pub fn recover_state(&self) -> (RecoveredState, Vec<Arc<FinalBlock>>) {
         let mut final_sequences = [0; MAX_LANES];
-        for tip in self.final_blocks.iter().flat_map(|block| &block.header.cut) {
+        for tip in self.final_blocks.values().flat_map(|block| &block.header.cut) {
             final_sequences[tip.lane.to_index()] = tip.sequence;
         }
-        let mut state = RecoveredState { signing_state: self.signing_state.clone(), ..Default::default() };
+        let mut state = RecoveredState {
+            signing_state: self.signing_state.clone(),
+            checkpoint: self.find_checkpoint().cloned(),
+            epoch_proofs: self.installed_epoch_proofs.clone(),
+            ..Default::default()
+        };
         for record in &self.records {
             match record {
                 LogRecord::Batch(batch) => {
@@ -119,25 +169,32 @@ impl Disk {
                         state.proposals.push(proposal.clone());
                     }
                 }
-                LogRecord::Final(block) => state.epoch_proofs.extend(block.to_epoch_proof().map(Arc::new)),
-                LogRecord::Checkpoint(checkpoint) => state.checkpoint = Some(checkpoint.clone()),
+                LogRecord::Final(block) => {
+                    if block.header.epoch == state.epoch_proofs.len() as u64 {
+                        state.epoch_proofs.extend(block.to_epoch_proof().map(Arc::new));
+                    }
+                }
+                LogRecord::Checkpoint(_) => {}
             }
         }
         let first_height = state.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height);
-        let replay =
-            self.final_blocks.iter().skip(first_height.saturating_sub(1) as usize).cloned().collect();
+        let replay = (first_height.max(1)..).map_while(|height| self.read_final_block(height)).collect();
         (state, replay)
     }
 }
 
 impl HistoryReader for Disk {
     fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
-        self.final_blocks.get(usize::try_from(height.checked_sub(1)?).ok()?).cloned()
+        self.final_blocks.get(&height).filter(|_| height > self.pruned_height).cloned()
     }
 
     fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
         let block = self.read_final_block(height)?;
         let tips = block.batches.get(batch_indexes)?;
         tips.iter().map(|tip| Some(self.get_batch(tip.digest)?.encoding.clone())).collect()
+    }
+
+    fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
+        self.snapshots.read_part(digest, chunk_index)
     }
 }

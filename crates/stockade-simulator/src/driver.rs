@@ -38,6 +38,8 @@ pub(crate) struct Process {
     pub is_paused: bool,
     pub inbox: Vec<Work>,
     pub peers: Vec<Member>,
+    /// The replica allows pruning below this height.
+    pub prunable_height: u64,
     last_wake: Instant,
     next_wake: Option<Instant>,
 }
@@ -50,6 +52,7 @@ pub(crate) struct Counters {
     pub sent_bytes: [u64; CHANNELS.len()],
     pub sync_count: u64,
     pub wake_count: u64,
+    pub restored_snapshot_count: u64,
 }
 
 pub(crate) struct Host {
@@ -60,6 +63,8 @@ pub(crate) struct Host {
     pub epochs: EpochChain,
     /// `false` for adversaries and twins.
     pub is_honest: bool,
+    /// The host can be blamed only for lower incarnations: none if it is honest, and all if it is hostile.
+    pub first_blameless_incarnation: u64,
     /// The host does not restart at a heal.
     pub is_destroyed: bool,
     /// Peers that belong to the other twin.
@@ -133,9 +138,11 @@ impl Simulation {
             is_paused: false,
             inbox: Vec::new(),
             peers: Vec::new(),
+            prunable_height: 0,
             last_wake: time,
             next_wake: None,
         });
+        self.configure_snapshots(host_id);
         self.schedule_wake(host_id, time);
         Ok(())
     }
@@ -199,10 +206,10 @@ impl Simulation {
     fn execute_output(&mut self, host: HostId, output: Output) -> Result<(), Violation> {
         match output {
             Output::Send { peer, channel, frame } => self.send_frame(host, peer, channel, frame)?,
-            Output::Service(_) => {}
+            Output::Service(output) => self.execute_service_output(host, output)?,
             Output::Repair(RepairedBlock { block, batches }) => {
                 let stored = self.hosts[host].disk.read_final_block(block.header.height);
-                let is_equal = stored.is_some_and(|stored| {
+                let is_equal = stored.is_none_or(|stored| {
                     *stored
                         == FinalBlock { certificate: stored.certificate.clone(), ..FinalBlock::clone(&block) }
                         && batches.iter().map(|batch| batch.to_tip()).eq(stored.batches.iter().copied())
@@ -233,7 +240,7 @@ impl Simulation {
                 self.events.schedule_event(self.events.now + latency, event);
             }
             Output::ServeHistory { peer, request_id, request } => {
-                let max_frame_bytes = self.config.parameters.get_max_frame_bytes();
+                let max_frame_bytes = self.get_max_frame_bytes();
                 let frame =
                     build_history_response(&self.hosts[host].disk, request_id, request, max_frame_bytes);
                 self.send_frame(host, peer, Channel::Sync, frame)?;
@@ -274,6 +281,12 @@ impl Simulation {
         Ok(())
     }
 
+    /// Returns the largest frame limit of any epoch, since a transport never lowers its limit.
+    fn get_max_frame_bytes(&self) -> usize {
+        let memberships = (0..).map_while(|epoch| self.get_epochs().get_membership(epoch));
+        memberships.map(|membership| membership.epoch.parameters.get_max_frame_bytes()).max().unwrap_or(0)
+    }
+
     fn send_frame(
         &mut self,
         sender: HostId,
@@ -282,7 +295,7 @@ impl Simulation {
         frame: Bytes,
     ) -> Result<(), Violation> {
         let size_bytes = frame.len();
-        let limit_bytes = get_frame_limit(channel, self.config.parameters.get_max_frame_bytes());
+        let limit_bytes = get_frame_limit(channel, self.get_max_frame_bytes());
         if size_bytes > limit_bytes {
             require!(
                 !self.hosts[sender].is_honest,

@@ -16,6 +16,7 @@ pub(crate) enum Event {
     StreamReady { sender: HostId, receiver: HostId, channel: Channel },
     HandshakeDone { first: HostId, second: HostId },
     LinkTick,
+    Inspection,
     NewMessage,
     OperatorRetry,
     Retry { request_index: usize },

@@ -82,7 +82,7 @@ pub enum Fault {
         host: HostId,
         second_peers: MemberSet,
     },
-    /// The operators of all honest members approve `change`, and retry until it takes effect.
+    /// After earlier changes, the operators of all honest members approve `change` until it takes effect.
     ChangeMembership(MembershipChange),
     /// Ends every partition, pause, crash, degradation, low disk space and clock offset above 2 s.
     Heal,
@@ -151,12 +151,17 @@ impl Simulation {
             Fault::RestoreDisk { host, is_exposed } => {
                 if let Some(backup) = self.hosts[host].backup.clone() {
                     self.replace_disk(host, backup);
-                    self.hosts[host].is_honest &= is_exposed;
+                    if !is_exposed {
+                        let next_epoch = self.get_epochs().get_newest().epoch.number + 1;
+                        let host = &mut self.hosts[host];
+                        host.is_honest = false;
+                        host.first_blameless_incarnation = host.first_blameless_incarnation.max(next_epoch);
+                    }
                 }
             }
             Fault::ReportDamage(host) => {
                 let disk = &mut self.hosts[host].disk;
-                disk.damaged_heights = (1..=disk.get_height()).rev().take(20).collect();
+                disk.damaged_heights = (disk.get_first_height()..=disk.get_height()).rev().take(20).collect();
                 let describe_damage = |&height: &u64| DamagedBlock {
                     height,
                     summary_digest: disk.read_final_block(height + 1).map(|child| child.summary.previous),
@@ -218,8 +223,8 @@ impl Simulation {
 
     fn replace_disk(&mut self, host: HostId, disk: Disk) {
         self.crash_host(host);
-        self.hosts[host].disk = disk;
-        self.checkers.hosts_with_lost_data.insert(host);
+        let lost_disk = std::mem::replace(&mut self.hosts[host].disk, disk);
+        self.checkers.lost_disks.entry(host).or_default().push(lost_disk);
     }
 
     fn set_paused(&mut self, host: HostId, is_paused: bool) {

@@ -20,6 +20,7 @@ mod operator;
 mod recovery;
 mod scenario;
 mod simulation;
+mod snapshots;
 mod sweep;
 
 pub use checkers::{Invariant, Violation};

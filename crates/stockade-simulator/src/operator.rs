@@ -1,12 +1,15 @@
-//! Operators who approve a membership change and submit their approvals until it takes effect.
+//! Operators who carry out membership changes, one at a time, and submit their approvals until each takes effect.
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use stockade_types::{Change, ChangeProposal, Digest, MIN_MEMBERS, Record, ReplicaId, SecretKey, encode};
-
+use stockade_accountability::apply_changes;
 use stockade_replica::RecordRejection;
+use stockade_types::{Change, ChangeProposal, Digest, Parameters, Record, ReplicaId, SecretKey, encode};
 
-use crate::{HostId, Simulation, Violation, event::Event};
+use crate::{Fault, HostId, Simulation, Violation, event::Event};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -17,10 +20,53 @@ pub enum MembershipChange {
     Remove(Vec<ReplicaId>),
     /// Starts a new host with a new key on an initialized disk. The old host keeps running.
     Replace(ReplicaId),
+    /// Once the change has taken effect, destroys the old host and starts one with a new key on an initialized disk.
+    Rekey(ReplicaId),
+    /// The member keeps its host, and rejoins by itself.
+    Reinstate(ReplicaId),
+    SetParameters(Parameters),
+}
+
+#[derive(Default)]
+pub(crate) struct Operators {
+    /// The first entry is in progress if there is a `proposal`.
+    changes: VecDeque<MembershipChange>,
+    proposal: Option<ChangeProposal>,
+    /// The key that the change in progress introduces, if it does.
+    new_key: Option<SecretKey>,
+    is_retry_scheduled: bool,
+    /// The hosts that a reinstatement has made rejoin.
+    pub rejoining_hosts: BTreeSet<HostId>,
 }
 
 impl Simulation {
     pub(crate) fn change_membership(&mut self, change: MembershipChange) -> Result<(), Violation> {
+        self.operators.changes.push_back(change);
+        self.drive_changes()
+    }
+
+    /// Handles [`Event::OperatorRetry`].
+    pub(crate) fn retry_changes(&mut self) -> Result<(), Violation> {
+        self.operators.is_retry_scheduled = false;
+        self.drive_changes()
+    }
+
+    fn drive_changes(&mut self) -> Result<(), Violation> {
+        if self.operators.proposal.is_some() && self.get_pending_proposal().is_none() {
+            self.finish_change()?;
+        }
+        let Some(change) = self.operators.changes.front().cloned() else { return Ok(()) };
+        if self.operators.proposal.is_none() {
+            self.start_change(change)?;
+        }
+        if !std::mem::replace(&mut self.operators.is_retry_scheduled, true) {
+            self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::OperatorRetry);
+        }
+        self.submit_approvals();
+        Ok(())
+    }
+
+    fn start_change(&mut self, change: MembershipChange) -> Result<(), Violation> {
         let key = SecretKey::from_seed(Digest::of_value("stockade/simulated-key", &self.hosts.len()).0);
         let public_key = key.get_public_key();
         let [peer_address, api_address] =
@@ -34,36 +80,68 @@ impl Simulation {
                 self.add_host(replica, key)?;
                 vec![Change::Replace { replica, public_key, peer_address, api_address }]
             }
+            MembershipChange::Rekey(replica) => {
+                self.operators.new_key = Some(key);
+                vec![Change::Rekey { replica, public_key }]
+            }
             MembershipChange::Remove(replicas) => {
-                replicas
-                    .iter()
-                    .for_each(|&replica| _ = self.checkers.accountability.retired_members.insert(replica));
+                let retired_members = &mut self.checkers.accountability.retired_members;
+                *retired_members = *retired_members | replicas.iter().copied().collect();
                 replicas.into_iter().map(|replica| Change::Remove { replica }).collect()
             }
+            MembershipChange::Reinstate(replica) => {
+                let hosts = (0..self.hosts.len()).filter(|&host| self.hosts[host].replica == replica);
+                self.operators.rejoining_hosts.extend(hosts);
+                vec![Change::Reinstate { replica }]
+            }
+            MembershipChange::SetParameters(parameters) => vec![Change::SetParameters { parameters }],
         };
-        self.pending_proposal = Some(ChangeProposal {
+        self.operators.proposal = Some(ChangeProposal {
             base_epoch: self.get_epochs().get_newest().epoch.number,
             proposer: self.hosts[self.get_honest_members()[0]].replica,
             created_at_ms: self.get_unix_ms(),
             changes,
         });
-        self.submit_approvals();
         Ok(())
     }
 
-    pub(crate) fn submit_approvals(&mut self) {
+    fn finish_change(&mut self) -> Result<(), Violation> {
+        self.operators.proposal = None;
+        let (change, new_key) = (self.operators.changes.pop_front(), self.operators.new_key.take());
+        match (change, new_key) {
+            (Some(MembershipChange::Rekey(replica)), Some(key)) => {
+                for host in 0..self.hosts.len() {
+                    if self.hosts[host].replica == replica && self.hosts[host].is_honest {
+                        self.apply_fault(Fault::Destroy(host))?;
+                    }
+                }
+                self.add_host(replica, key)?;
+            }
+            // A member that was removed has no link to learn the new epoch from, so it gets a new group file.
+            (Some(MembershipChange::Reinstate(replica)), _) => {
+                for host in 0..self.hosts.len() {
+                    if self.hosts[host].replica == replica && self.hosts[host].is_running() {
+                        self.hosts[host].epochs = self.get_epochs().clone();
+                        self.apply_fault(Fault::Crash(host))?;
+                        self.apply_fault(Fault::Restart(host))?;
+                    }
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    fn submit_approvals(&mut self) {
         let Some(mut proposal) = self.get_pending_proposal().cloned() else { return };
         // Only the proposer's own approval opens a proposal, so another operator takes over if its host is lost.
-        let hosts = self
-            .get_honest_members()
-            .into_iter()
-            .filter(|host| !self.checkers.hosts_with_lost_data.contains(host));
+        let hosts =
+            self.get_honest_members().into_iter().filter(|host| !self.checkers.lost_disks.contains_key(host));
         let operators: Vec<_> = hosts.map(|host| self.hosts[host].replica).collect();
         if !operators.contains(&proposal.proposer) {
             proposal.proposer = operators[0];
-            self.pending_proposal = Some(proposal.clone());
+            self.operators.proposal = Some(proposal.clone());
         }
-        self.events.schedule_event(self.events.now + RETRY_INTERVAL, Event::OperatorRetry);
         let group_id = self.get_epochs().get_group_id();
         for host in self.get_honest_members() {
             if self.hosts[host].is_running() {
@@ -82,21 +160,21 @@ impl Simulation {
         self.get_protocol_mut(host).submit_record(now, encode(record).into())
     }
 
-    /// Returns the operators' proposal until the newest epoch reflects it.
+    /// Returns the oldest change that the operators have not finished.
+    pub(crate) fn get_pending_change(&self) -> Option<&MembershipChange> {
+        self.operators.changes.front()
+    }
+
+    /// Returns the operators' proposal until it has taken effect, or an automatic removal has made it invalid.
     pub fn get_pending_proposal(&self) -> Option<&ChangeProposal> {
-        let epoch = &self.get_epochs().get_newest().epoch;
-        self.pending_proposal.as_ref().filter(|proposal| {
-            proposal.changes.iter().any(|change| match change {
-                Change::Add { replica, .. } => epoch.get_member(*replica).is_none(),
-                Change::Replace { replica, public_key, .. } => {
-                    epoch.get_member(*replica).is_some_and(|member| member.public_key != *public_key)
-                }
-                // An automatic removal can make the group too small for another.
-                Change::Remove { replica } => {
-                    epoch.get_member(*replica).is_some() && epoch.members.len() > MIN_MEMBERS
-                }
-                _ => false,
-            })
-        })
+        let (epochs, proposal) = (self.get_epochs(), self.operators.proposal.as_ref()?);
+        let is_reinstated = |change: &Change| {
+            let Change::Reinstate { replica } = *change else { return false };
+            let memberships = (proposal.base_epoch + 1..).map_while(|epoch| epochs.get_membership(epoch));
+            let mut members = memberships.filter_map(|membership| membership.epoch.get_member(replica));
+            members.any(|member| member.incarnation > proposal.base_epoch && member.rejoin_nonce.is_none())
+        };
+        let is_applicable = apply_changes(epochs, epochs.get_newest(), &proposal.changes).is_ok();
+        (is_applicable && !proposal.changes.iter().any(is_reinstated)).then_some(proposal)
     }
 }

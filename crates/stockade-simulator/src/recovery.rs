@@ -1,4 +1,5 @@
-//! The liveness check: within 30 s of a heal, every honest member votes, serves clients and has caught up.
+//! The liveness check: within 30 s of a heal, every honest member votes, serves clients and has caught up. Within
+//! another 30 s it saves consecutive messages at the latency of the network, and holds every retained block.
 //!
 //! The exception is a member that lost its disk after the group has used its burst of automatic epoch changes. Its
 //! rejoin waits for the rate limit, possibly behind the request of its previous disk.
@@ -8,12 +9,15 @@ use std::time::Duration;
 use stockade_replica::Role;
 use stockade_types::Instant;
 
-use crate::{Fault, HostId, Invariant, Simulation, Violation};
+use crate::{Config, Fault, HostId, Invariant, Simulation, Violation};
 
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(30);
 const EPOCH_BURST: u64 = 2;
 /// Two intervals of the rate limit on automatic epoch changes.
 const REJOIN_ALLOWANCE: Duration = Duration::from_secs(60);
+/// The steady state is this many consecutive rounds in which every honest member saves a message in time.
+const STEADY_ROUND_COUNT: usize = 5;
+const LEADER_ALLOWANCE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What has not recovered yet, and the only host that it depends on, if any.
@@ -39,12 +43,48 @@ impl Simulation {
         if self.get_honest_members().into_iter().any(|host| self.has_rejoin_allowance(host)) {
             self.wait_for_recovery(healed_at, RECOVERY_TIMEOUT + REJOIN_ALLOWANCE, |_, _| true)?;
         }
+        self.wait_for_steady_state()?;
         Ok(recovery_time)
+    }
+
+    /// Returns twice the latency of four one-way delays, each with a sync, a tick and a block interval, plus the
+    /// delay that a hostile leader can add without being replaced.
+    fn get_steady_latency_limit(&self) -> Duration {
+        let Config { network, disk, tick, .. } = &self.config;
+        let interval_ms = self.get_epochs().get_newest().epoch.parameters.block_interval_ms;
+        let hop = *network.round_trip.end() / 2 + network.jitter + *disk.sync_latency.end() + *tick;
+        2 * (4 * hop + Duration::from_millis(interval_ms)) + LEADER_ALLOWANCE
+    }
+
+    fn wait_for_steady_state(&mut self) -> Result<(), Violation> {
+        let (deadline, limit) = (self.events.now + RECOVERY_TIMEOUT, self.get_steady_latency_limit());
+        let mut steady_count = 0;
+        while steady_count < STEADY_ROUND_COUNT {
+            let round_deadline = self.events.now + limit;
+            let mut probes = Vec::new();
+            for host in self.get_honest_members() {
+                let probe = self.create_message(1, self.get_default_lifetime());
+                probes.push((host, self.submit_message(host, probe)));
+            }
+            while !probes.is_empty() && self.events.now < round_deadline {
+                self.run_for(POLL_INTERVAL.min(round_deadline - self.events.now))?;
+                probes.retain(|&(_, request_index)| self.get_completion(request_index).is_none());
+            }
+            steady_count = if probes.is_empty() { steady_count + 1 } else { 0 };
+            if let Some((host, _)) = probes.first().filter(|_| self.events.now >= deadline) {
+                let message = format!(
+                    "{RECOVERY_TIMEOUT:?} after the recovery, a message to host {host} takes over {limit:?}"
+                );
+                return Err(self.add_context(Violation::new(Invariant::Liveness, message)));
+            }
+        }
+        Ok(())
     }
 
     fn has_rejoin_allowance(&self, host: HostId) -> bool {
         self.get_epochs().get_newest().epoch.number >= EPOCH_BURST
-            && self.checkers.hosts_with_lost_data.contains(&host)
+            && (self.checkers.lost_disks.contains_key(&host)
+                || self.operators.rejoining_hosts.contains(&host))
     }
 
     fn list_open_requests(&self, healed_at: Instant) -> Vec<Obstacle> {
@@ -59,7 +99,7 @@ impl Simulation {
                 request.is_pinned.then_some(entry),
             )
         });
-        let proposal = self.get_pending_proposal().map(|proposal| (format!("{proposal:?} is pending"), None));
+        let proposal = self.get_pending_change().map(|change| (format!("{change:?} is pending"), None));
         requests.chain(proposal).collect()
     }
 

@@ -6,11 +6,11 @@
 use std::{fmt, time::Duration};
 
 use fastrand::Rng;
-use stockade_types::{ReplicaId, Thresholds};
+use stockade_types::{Parameters, ReplicaId, Thresholds};
 
 use crate::{
-    Config, Fault, FrameKind, HostId, MembershipChange, Simulation, Violation, adversaries::STRATEGIES,
-    fault::BENIGN_CLOCK_OFFSET_MS,
+    Config, Fault, FrameKind, HostId, MembershipChange, RetentionConfig, Simulation, Violation,
+    adversaries::STRATEGIES, fault::BENIGN_CLOCK_OFFSET_MS,
 };
 
 pub struct Scenario {
@@ -31,6 +31,7 @@ pub struct Outcome {
     pub receipt_count: u64,
     pub max_view: u64,
     pub epoch: u64,
+    pub restored_snapshot_count: u64,
 }
 
 fn choose_value<T: Copy>(rng: &mut Rng, values: &[T]) -> T {
@@ -46,11 +47,24 @@ fn draw_fault_duration(rng: &mut Rng) -> Duration {
     Duration::from_millis((10.0 * 1000f64.powf(rng.f64())) as u64)
 }
 
+/// Returns the parameters of a new group, mostly with a longer block interval, which makes a seed cheaper.
+fn generate_parameters(rng: &mut Rng) -> Parameters {
+    let defaults = Parameters::for_new_group();
+    Parameters {
+        block_interval_ms: choose_value(rng, &[25, defaults.block_interval_ms, 100, 100, 200, 200, 200, 200]),
+        lane_window_bytes: choose_value(
+            rng,
+            &[512 << 10, 2 << 20, defaults.lane_window_bytes, defaults.lane_window_bytes],
+        ),
+        max_lifetime_ms: choose_value(rng, &[120_000, defaults.max_lifetime_ms]),
+        ..defaults
+    }
+}
+
 fn generate_config(seed: u64, rng: &mut Rng) -> Config {
     let member_count = choose_value(rng, &[4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 8]);
     let mut config = Config::new(if rng.u8(..100) == 0 { rng.usize(9..=15) } else { member_count }, seed);
-    config.parameters.block_interval_ms = choose_value(rng, &[25, 50, 100, 100, 200, 200, 200, 200]);
-    config.parameters.max_lifetime_ms = choose_value(rng, &[120_000, 180_000]);
+    config.parameters = generate_parameters(rng);
     let max_round_trip = choose_millis(rng, &[1, 20, 100, 100, 300]);
     config.network.round_trip = max_round_trip / choose_value(rng, &[1, 2, 10])..=max_round_trip;
     config.network.jitter = choose_millis(rng, &[0, 1, 5, 30]);
@@ -77,8 +91,11 @@ impl Scenario {
         let heal_time = choose_millis(rng, &[4000, 8000, 8000, 12_000, 12_000, 20_000, 40_000]);
         let mut scenario = Self { config, faulty_members: Vec::new(), faults: Vec::new(), heal_time };
         scenario.add_faulty_members(rng);
-        if rng.u8(..4) == 0 {
-            scenario.add_membership_change(rng);
+        if rng.u8(..6) == 0 {
+            scenario.add_retention(rng);
+        }
+        if rng.u8(..3) == 0 {
+            scenario.add_membership_changes(rng);
         }
         if rng.bool() {
             scenario.add_clock_offsets(rng);
@@ -114,6 +131,7 @@ impl Scenario {
             receipt_count: simulation.get_completion_count() as u64,
             max_view: blocks.iter().map(|block| block.header.view).max().unwrap_or(0),
             epoch: simulation.get_epochs().get_newest().epoch.number,
+            restored_snapshot_count: simulation.get_restored_snapshot_count(),
         })
     }
 
@@ -182,19 +200,52 @@ impl Scenario {
         }
     }
 
-    fn add_membership_change(&mut self, rng: &mut Rng) {
+    /// Adds up to three operator changes, of which at most one changes the number of members.
+    fn add_membership_changes(&mut self, rng: &mut Rng) {
         let member_count = self.config.member_count;
-        let replica = ReplicaId::from_index(rng.usize(..member_count));
-        let is_faulty = self.faulty_members.iter().any(|&(host, _)| host == replica.to_index());
-        let is_removable = member_count > 4
-            && (is_faulty
-                || Thresholds::from_member_count(member_count - 1).max_faulty >= self.faulty_members.len());
-        let change = match rng.u8(..3) {
-            0 if is_removable => MembershipChange::Remove(vec![replica]),
-            1 => MembershipChange::Replace(replica),
-            _ => MembershipChange::Add(ReplicaId::from_index(member_count)),
-        };
-        self.faults.push((self.draw_time(rng), Fault::ChangeMembership(change)));
+        for change_index in 0..choose_value(rng, &[1, 1, 2, 3]) {
+            // The minimum of two draws favors the first members, which are often the faulty ones.
+            let replica = ReplicaId::from_index(rng.usize(..member_count).min(rng.usize(..member_count)));
+            let is_faulty = self.faulty_members.iter().any(|&(host, _)| host == replica.to_index());
+            let is_removable = member_count > 4
+                && (is_faulty
+                    || Thresholds::from_member_count(member_count - 1).max_faulty
+                        >= self.faulty_members.len());
+            // The member does not vote between the change and its rejoin, which the others must order without it.
+            let can_rejoin = is_faulty
+                || self.faulty_members.len() < Thresholds::from_member_count(member_count).max_faulty;
+            let change = match rng.u8(..7) {
+                0 | 1 if change_index == 0 && is_removable => MembershipChange::Remove(vec![replica]),
+                0 | 1 if change_index == 0 => MembershipChange::Add(ReplicaId::from_index(member_count)),
+                2 => MembershipChange::Replace(replica),
+                3 => MembershipChange::Rekey(replica),
+                4 if can_rejoin => MembershipChange::Reinstate(replica),
+                _ => MembershipChange::SetParameters(generate_parameters(rng)),
+            };
+            self.faults.push((self.draw_time(rng), Fault::ChangeMembership(change)));
+        }
+    }
+
+    /// Enables snapshots, and makes the run long enough for pruning. Blocks with live messages are never pruned.
+    fn add_retention(&mut self, rng: &mut Rng) {
+        self.config.parameters.max_lifetime_ms = 10_000;
+        self.config.retention = Some(RetentionConfig {
+            snapshot_interval_blocks: choose_value(rng, &[8, 16, 32]),
+            duration: choose_millis(rng, &[1000, 10_000, 20_000]),
+            service_bytes: choose_value(rng, &[0, 0, 0, 600_000]),
+        });
+        let warmup = Duration::from_secs(15);
+        self.faults.iter_mut().for_each(|(time, _)| *time += warmup);
+        self.heal_time += warmup;
+        if rng.bool() {
+            let host = rng.usize(..self.config.member_count);
+            self.add_interval(
+                Duration::from_secs(1),
+                self.heal_time,
+                Fault::Crash(host),
+                Fault::Restart(host),
+            );
+        }
     }
 
     /// Lowers the capacity, and submits more than a lane's window at once.
@@ -314,13 +365,14 @@ impl Scenario {
 
 impl fmt::Display for Scenario {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Config { seed, member_count, parameters, network, disk, load, tick, .. } = &self.config;
+        let Config { seed, member_count, parameters, network, disk, load, retention, tick, .. } =
+            &self.config;
         writeln!(
             formatter,
             "seed {seed}: {member_count} members, faulty {:?}, tick {tick:?}",
             self.faulty_members
         )?;
-        writeln!(formatter, "{parameters:?}\n{network:?}\n{disk:?}\n{load:?}")?;
+        writeln!(formatter, "{parameters:?}\n{network:?}\n{disk:?}\n{load:?}\n{retention:?}")?;
         self.faults
             .iter()
             .try_for_each(|(time, fault)| writeln!(formatter, "{:7.3}s {fault:?}", time.as_secs_f64()))?;

@@ -11,21 +11,21 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{Input, Protocol, ReplicaStatus};
-use stockade_types::{
-    ChangeProposal, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId, SecretKey, testing::TestGroup,
-};
+use stockade_types::{EpochChain, FinalBlock, Instant, MemberSet, ReplicaId, SecretKey, testing::TestGroup};
 
 use crate::{
     Config, Disk, Envelope, Fault, HostId, Invariant, Violation,
-    checkers::Checkers,
+    checkers::{Checkers, check_convictions},
     clients::Clients,
     driver::{Counters, Host, START_UNIX_MS},
     event::{Event, EventQueue},
     network::Network,
+    operator::Operators,
 };
 
 /// Interval at which [`Simulation::run_until`] evaluates its condition.
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
+const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
 
 type FrameFilter = Box<dyn FnMut(&Envelope) -> bool>;
 
@@ -38,7 +38,7 @@ pub struct Simulation {
     pub(crate) clients: Clients,
     pub(crate) checkers: Checkers,
     pub(crate) frame_filter: Option<FrameFilter>,
-    pub(crate) pending_proposal: Option<ChangeProposal>,
+    pub(crate) operators: Operators,
     pub(crate) throttled: MemberSet,
     pub(crate) trace_hasher: DefaultHasher,
 }
@@ -55,7 +55,7 @@ impl Simulation {
             clients: Clients::new(rng.fork()),
             checkers: Checkers::new(group.epochs),
             frame_filter: None,
-            pending_proposal: None,
+            operators: Operators::default(),
             throttled: MemberSet::EMPTY,
             trace_hasher: DefaultHasher::new(),
             rng,
@@ -63,9 +63,12 @@ impl Simulation {
         };
         for index in (0..config.member_count).chain(config.twins.iter().copied()) {
             let host = simulation.add_host(ReplicaId::from_index(index), group.keys[index].clone())?;
-            simulation.hosts[host].is_honest = !config.adversaries.contains_key(&index)
-                && !config.wrappers.contains_key(&index)
-                && !config.twins.contains(&index);
+            if config.adversaries.contains_key(&index)
+                || config.wrappers.contains_key(&index)
+                || config.twins.contains(&index)
+            {
+                simulation.mark_hostile(host);
+            }
         }
         for &host in &config.twins {
             let second_peers = (0..config.member_count).filter(|_| simulation.rng.bool());
@@ -73,6 +76,7 @@ impl Simulation {
             simulation.apply_fault(Fault::SplitTwins { host, second_peers })?;
         }
         simulation.events.schedule_event(Instant(1), Event::LinkTick);
+        simulation.events.schedule_event(Instant(1), Event::Inspection);
         simulation.events.schedule_event(Instant(1), Event::NewMessage);
         Ok(simulation)
     }
@@ -86,6 +90,7 @@ impl Simulation {
             key,
             epochs: self.get_epochs().clone(),
             is_honest: true,
+            first_blameless_incarnation: 0,
             is_destroyed: false,
             excluded_peers: MemberSet::EMPTY,
             clock_offset_ms: 0,
@@ -137,10 +142,25 @@ impl Simulation {
             }
             Event::HandshakeDone { first, second } => self.complete_handshake(first, second),
             Event::LinkTick => self.handle_link_tick(),
+            Event::Inspection => self.inspect_hosts()?,
             Event::NewMessage => self.generate_message(),
-            Event::OperatorRetry => self.submit_approvals(),
+            Event::OperatorRetry => self.retry_changes()?,
             Event::Retry { request_index } => self.retry_request(request_index),
             Event::Fault(fault) => self.apply_fault(*fault)?,
+        }
+        Ok(())
+    }
+
+    /// Prunes each running host, and checks the state that no output shows.
+    fn inspect_hosts(&mut self) -> Result<(), Violation> {
+        self.events.schedule_event(self.events.now + INSPECTION_INTERVAL, Event::Inspection);
+        for host in 0..self.hosts.len() {
+            if self.hosts[host].is_running() {
+                self.prune_history(host);
+                if let Some(status) = self.get_status(host).filter(|_| self.hosts[host].is_honest) {
+                    check_convictions(&self.hosts, host, self.get_epochs(), &status)?;
+                }
+            }
         }
         Ok(())
     }
@@ -162,6 +182,11 @@ impl Simulation {
     /// Makes `receiver` read `frame` on its link to `sender` at once. `sender` no longer counts as honest.
     pub fn inject_frame(&mut self, sender: HostId, receiver: HostId, frame: Bytes) {
         self.mark_hostile(sender);
+        self.misattribute_frame(sender, receiver, frame);
+    }
+
+    /// Like [`Self::inject_frame`], but `sender` still counts as honest: a planted driver bug that tests the checkers.
+    pub fn misattribute_frame(&mut self, sender: HostId, receiver: HostId, frame: Bytes) {
         if self.network.paths[receiver][sender].link.is_some() {
             self.push_input(receiver, Input::Frame { peer: self.hosts[sender].replica, frame });
         }
@@ -170,6 +195,7 @@ impl Simulation {
     /// Exempts `host` from the checkers, because the script uses its key.
     pub fn mark_hostile(&mut self, host: HostId) {
         self.hosts[host].is_honest = false;
+        self.hosts[host].first_blameless_incarnation = u64::MAX;
     }
 
     pub fn get_elapsed(&self) -> Duration {

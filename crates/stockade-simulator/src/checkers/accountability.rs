@@ -1,12 +1,13 @@
-//! No honest replica blames, throttles, disconnects or removes an honest one.
+//! No honest replica blames, convicts, throttles, disconnects or removes an honest one.
 //!
+//! Honesty belongs to a key and an incarnation, not to an id, so the successor of a hostile member is protected.
 //! Statistical complaints and demotions are allowed: a slow or partitioned honest member earns them.
 
 use std::collections::BTreeMap;
 
-use stockade_replica::Output;
+use stockade_replica::{Output, ReplicaStatus};
 use stockade_types::{
-    BatchKind, Class, EpochChain, LogRecord, MemberSet, Membership, PublicKey, Record, ReplicaId,
+    BatchKind, Class, EpochChain, LogRecord, Member, MemberSet, Membership, PublicKey, Record, ReplicaId,
 };
 
 use super::require;
@@ -20,13 +21,46 @@ pub(crate) struct AccountabilityChecker {
     host_epochs: BTreeMap<HostId, u64>,
 }
 
-/// Returns whether every host that has ever used the id `replica` is honest.
-fn is_honest(hosts: &[Host], replica: ReplicaId) -> bool {
-    hosts.iter().filter(|host| host.replica == replica).all(|host| host.is_honest)
+/// Returns whether every host with the key of `member` is honest in that incarnation.
+fn is_blameless(hosts: &[Host], member: &Member) -> bool {
+    let mut key_holders = hosts.iter().filter(|host| host.public_key == member.public_key);
+    key_holders.all(|host| member.incarnation >= host.first_blameless_incarnation)
+}
+
+/// Returns whether `replica` is a blameless member of `epoch`.
+fn is_blameless_in(hosts: &[Host], epochs: &EpochChain, epoch: u64, replica: ReplicaId) -> bool {
+    let member = epochs.get_membership(epoch).and_then(|membership| membership.epoch.get_member(replica));
+    member.is_some_and(|member| is_blameless(hosts, member))
+}
+
+/// Returns whether `host` links to a blameless member under the id `replica`.
+fn is_blameless_peer(hosts: &[Host], host: HostId, replica: ReplicaId) -> bool {
+    let mut peers = hosts[host].process.iter().flat_map(|process| &process.peers);
+    peers.any(|member| member.replica == replica && is_blameless(hosts, member))
 }
 
 fn get_public_key(membership: &Membership, replica: ReplicaId) -> Option<PublicKey> {
     membership.epoch.get_member(replica).map(|member| member.public_key)
+}
+
+/// Checks the verdicts that `host` has reached by itself or from its log, whether or not it has published them.
+pub(crate) fn check_convictions(
+    hosts: &[Host],
+    host: HostId,
+    epochs: &EpochChain,
+    status: &ReplicaStatus,
+) -> Result<(), Violation> {
+    let process = hosts[host].process.as_ref();
+    let disconnected =
+        process.map_or(MemberSet::EMPTY, |process| process.protocol.get_governance().get_disconnected());
+    // A host that is behind links to the keys of the newest epoch that it knows, and may blame either key.
+    let convicted = status.peers.iter().filter(|peer| peer.has_violated_protocol).map(|peer| peer.replica);
+    let convicted = convicted.filter(|&replica| is_blameless_peer(hosts, host, replica));
+    let victim = convicted
+        .chain(disconnected.iter())
+        .find(|&replica| is_blameless_in(hosts, epochs, status.epoch, replica));
+    require!(victim.is_none(), Accountability, "host {host} has convicted honest {victim:?}");
+    Ok(())
 }
 
 impl AccountabilityChecker {
@@ -41,7 +75,7 @@ impl AccountabilityChecker {
         match output {
             Output::Throttle { peer } => {
                 require!(
-                    !is_honest(hosts, *peer),
+                    !is_blameless_peer(hosts, host, *peer),
                     Accountability,
                     "host {host} throttled honest replica {peer}"
                 );
@@ -51,16 +85,17 @@ impl AccountabilityChecker {
             {
                 let record = Record::decode(&batch.get_body());
                 let accused = match &record {
-                    Ok(Record::Proof(proof)) => Some(proof.get_culprit()),
+                    Ok(Record::Proof(proof)) => Some((proof.get_epoch(), proof.get_culprit())),
                     Ok(Record::Complaint(complaint)) => Some(complaint.statement)
                         .filter(|statement| {
-                            statement.class == Class::Blamable && is_honest(hosts, statement.accuser)
+                            statement.class == Class::Blamable
+                                && is_blameless_in(hosts, epochs, statement.epoch, statement.accuser)
                         })
-                        .map(|statement| statement.accused),
+                        .map(|statement| (statement.epoch, statement.accused)),
                     _ => None,
                 };
                 require!(
-                    !accused.is_some_and(|accused| is_honest(hosts, accused)),
+                    !accused.is_some_and(|(epoch, accused)| is_blameless_in(hosts, epochs, epoch, accused)),
                     Accountability,
                     "host {host} published {record:?} about an honest replica"
                 );
@@ -70,7 +105,9 @@ impl AccountabilityChecker {
                     && let Some(closed) = epochs.get_membership(block.header.epoch)
                 {
                     let removed = closed.members - next_epoch.get_member_set() - self.retired_members;
-                    let victim = removed.iter().find(|&member| is_honest(hosts, member));
+                    let victim = removed
+                        .iter()
+                        .find(|&member| is_blameless_in(hosts, epochs, block.header.epoch, member));
                     require!(
                         victim.is_none(),
                         Accountability,
@@ -90,7 +127,7 @@ impl AccountabilityChecker {
                 };
                 let victim = hosts.iter().find(|other| {
                     other.replica != replica
-                        && is_honest(hosts, other.replica)
+                        && other.is_honest
                         && is_member(other)
                         && !peers.iter().any(|peer| peer.replica == other.replica)
                 });

@@ -3,7 +3,7 @@
 //! Together with agreement and the liveness check, this shows that an acknowledged message keeps its index and
 //! reaches every honest member.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_types::{BlockProof, DeliveredBlock, FinalBlock, Inclusion};
 
@@ -32,13 +32,14 @@ pub(crate) fn check_final_append(host: HostId, disk: &Disk, block: &FinalBlock) 
 /// Checks a block at the moment when the first honest host appends it.
 pub(crate) fn check_replication(
     hosts: &[Host],
-    hosts_with_lost_data: &BTreeSet<HostId>,
+    lost_disks: &BTreeMap<HostId, Vec<Disk>>,
     block: &FinalBlock,
 ) -> Result<(), Violation> {
     for tip in &block.batches {
-        // A host that lost its disk is within the fault budget, and may have held the batch when it voted.
+        // A host that lost its disk is within the fault budget, and counts if that disk held the batch.
         let holders = hosts.iter().enumerate().filter(|(index, host)| {
-            host.is_honest && (host.disk.is_batch_synced(tip.digest) || hosts_with_lost_data.contains(index))
+            let mut disks = lost_disks.get(index).into_iter().flatten().chain([&host.disk]);
+            host.is_honest && disks.any(|disk| disk.is_batch_synced(tip.digest))
         });
         let copy_count = holders.count();
         require!(

@@ -6,27 +6,28 @@ mod delivery;
 mod durability;
 mod signing;
 
-use std::{collections::BTreeSet, fmt};
+use std::{collections::BTreeMap, fmt};
 
+pub(crate) use accountability::check_convictions;
 pub(crate) use durability::check_receipts;
 use stockade_replica::Output;
-use stockade_types::{EpochChain, Instant, LogRecord};
+use stockade_types::{Digest, EpochChain, Instant, LogRecord};
 
-use crate::{HostId, driver::Host};
+use crate::{Disk, HostId, driver::Host};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Invariant {
     /// Honest replicas deliver one certified chain of blocks.
     Agreement,
-    /// Receipts verify, and the data of a final block is synced on two honest disks.
+    /// Receipts verify, the data of a final block is synced on honest disks, and a ready replica has it.
     Durability,
     /// Each valid, ordered message has exactly one index, and indexes are dense.
     ExactlyOnce,
     /// Each signature is covered by synced state before it is sent, and no honest key equivocates.
     Signing,
-    /// No honest replica blames, throttles, disconnects or removes an honest one.
+    /// No honest replica blames, convicts, throttles, disconnects or removes an honest one.
     Accountability,
-    /// The group recovers within 30 s of a heal.
+    /// The group recovers within 30 s of a heal, and then saves messages without delay.
     Liveness,
     /// A seed determines its execution.
     Determinism,
@@ -70,8 +71,10 @@ pub(crate) struct Checkers {
     pub delivery: delivery::DeliveryChecker,
     pub accountability: accountability::AccountabilityChecker,
     signing: signing::SigningChecker,
-    /// Hosts whose disk was erased or restored.
-    pub hosts_with_lost_data: BTreeSet<HostId>,
+    /// The manifest digest of each height's snapshot.
+    pub snapshot_digests: BTreeMap<u64, Digest>,
+    /// The disks that were erased or replaced by a backup, as they were at that moment.
+    pub lost_disks: BTreeMap<HostId, Vec<Disk>>,
 }
 
 impl Checkers {
@@ -81,7 +84,8 @@ impl Checkers {
             delivery: Default::default(),
             accountability: Default::default(),
             signing: Default::default(),
-            hosts_with_lost_data: BTreeSet::new(),
+            snapshot_digests: BTreeMap::new(),
+            lost_disks: BTreeMap::new(),
         }
     }
 
@@ -99,7 +103,7 @@ impl Checkers {
                 if self.history.record_block(host, time, block)? {
                     let membership = self.history.get_membership(block)?;
                     self.delivery.record_block(membership, disk, block)?;
-                    durability::check_replication(hosts, &self.hosts_with_lost_data, block)?;
+                    durability::check_replication(hosts, &self.lost_disks, block)?;
                 }
             }
             Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,

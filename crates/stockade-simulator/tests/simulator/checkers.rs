@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use stockade_simulator::{Config, Fault, Invariant, Scenario, Simulation, check_seed, sweep_seeds};
+use stockade_simulator::{
+    Config, Fault, Invariant, MembershipChange, Scenario, Simulation, check_seed, sweep_seeds,
+};
 
 use stockade_types::MemberSet;
 
@@ -57,6 +59,40 @@ fn detects_a_final_batch_with_one_honest_copy() -> TestResult {
     simulation.apply_fault(Fault::Destroy(3))?;
     (0..2).for_each(|host| simulation.mark_hostile(host));
     assert_eq!(save_message(&mut simulation, 2).unwrap_err().invariant, Invariant::Durability);
+    Ok(())
+}
+
+#[test]
+fn counts_no_copy_on_a_disk_that_was_lost_before_the_batch_existed() -> TestResult {
+    let mut simulation = start_group(create_idle_config(7))?;
+    for host in [5, 6] {
+        simulation.apply_fault(Fault::EraseDisk(host))?;
+    }
+    (0..4).for_each(|host| simulation.mark_hostile(host));
+    assert_eq!(save_message(&mut simulation, 4).unwrap_err().invariant, Invariant::Durability);
+    Ok(())
+}
+
+#[test]
+fn protects_the_successor_of_a_hostile_member() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    simulation.mark_hostile(3);
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Replace(to_replica(3))))?;
+    simulation.verify_recovery()?;
+    // A driver bug: a malformed frame is attributed to the successor, which sent none.
+    simulation.misattribute_frame(4, 0, vec![0xff; 8].into());
+    assert_eq!(simulation.run_for(Duration::from_secs(1)).unwrap_err().invariant, Invariant::Accountability);
+    Ok(())
+}
+
+#[test]
+fn detects_a_group_that_recovers_but_stays_slow() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    for (first, second) in [(0, 3), (1, 3), (2, 3)] {
+        simulation.set_round_trip(first, second, Duration::from_millis(900));
+    }
+    let violation = simulation.verify_recovery().unwrap_err();
+    assert!(violation.message.contains("a message to host 3 takes over"), "{violation}");
     Ok(())
 }
 

@@ -24,5 +24,6 @@ mod power_loss;
 mod relays;
 mod repairs;
 mod resource_use;
+mod retention;
 mod script;
 mod view_change;
