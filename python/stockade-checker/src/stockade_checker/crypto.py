@@ -99,6 +99,12 @@ def multiply_point(scalar: int, point: Point) -> Point:
     return result
 
 
+def is_valid_public_key(encoding: bytes) -> bool:
+    """Return whether the key is a curve point of large order. Anybody can sign for a point of small order."""
+    point = decode_point(encoding)
+    return point is not None and multiply_point(8, point)[0] != 0
+
+
 def satisfies_cofactored_equation(public_key: bytes, signed_bytes: bytes, signature: bytes) -> bool:
     base, key, commitment = map(decode_point, (BASE_POINT_ENCODING, public_key, signature[:32]))
     scalar = int.from_bytes(signature[32:], "little")

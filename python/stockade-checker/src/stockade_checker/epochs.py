@@ -10,7 +10,7 @@ import tomllib
 from collections import defaultdict
 from itertools import pairwise
 
-from .crypto import VerificationError, build_signed_bytes, decode_point, is_valid_signature
+from .crypto import VerificationError, build_signed_bytes, is_valid_public_key, is_valid_signature
 from .formats import (
     PARAMETERS,
     BlockProof,
@@ -36,8 +36,8 @@ def validate_epoch(epoch: Epoch) -> None:
     leaders = set(epoch.leader_order)
     if len(replicas) < 4 or replicas != sorted(set(replicas)) or replicas[-1] >= 128:
         raise VerificationError(f"epoch {epoch.number}: members {replicas} are not four or more ascending ids")
-    if len(keys) != len(replicas) or any(decode_point(key) is None for key in keys):
-        raise VerificationError(f"epoch {epoch.number}: public keys are not distinct curve points")
+    if len(keys) != len(replicas) or not all(map(is_valid_public_key, keys)):
+        raise VerificationError(f"epoch {epoch.number}: public keys are not distinct curve points of large order")
     if not (compute_max_faulty(len(replicas)) < len(leaders) == len(epoch.leader_order) and leaders <= set(replicas)):
         raise VerificationError(f"epoch {epoch.number}: leader_order {epoch.leader_order} is invalid")
     for name, (minimum, maximum, _) in PARAMETERS.items():
