@@ -53,7 +53,17 @@ impl DurationHistogram {
 
     /// Returns 0 for an empty histogram, and infinity if the quantile falls among the infinite values.
     pub fn get_quantile_ms(&self, quantile: f64) -> f64 {
-        let mut remaining_count = (quantile * self.get_count() as f64).ceil() as u64;
+        self.get_value_ms((quantile * self.get_count() as f64).ceil() as u64)
+    }
+
+    /// Like [`Self::get_quantile_ms`], over the events that completed.
+    pub fn get_finite_quantile_ms(&self, quantile: f64) -> f64 {
+        self.get_value_ms((quantile * self.get_finite_count() as f64).ceil() as u64)
+    }
+
+    /// `rank` counts from 1.
+    fn get_value_ms(&self, rank: u64) -> f64 {
+        let mut remaining_count = rank;
         if remaining_count == 0 {
             return 0.0;
         }

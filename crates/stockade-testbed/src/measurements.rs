@@ -9,7 +9,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{adversary::plan::AdversaryResult, histogram::DurationHistogram};
 
-pub const MEASUREMENTS_FORMAT_VERSION: u16 = 2;
+pub const MEASUREMENTS_FORMAT_VERSION: u16 = 3;
 /// Resolution of [`ReceiptTimes`].
 const SLOT_MS: u64 = 10;
 
@@ -80,6 +80,8 @@ pub struct MachineMeasurements {
     pub steal_percent: f64,
     /// Time in which the cores were not idle, for any process or the kernel.
     pub cpu_busy_percent: f64,
+    /// Per time bin: the sum of `cpu_busy_percent` over its seconds.
+    pub busy_percent_sums: Vec<u32>,
     /// Time from when each message was scheduled until the generator submitted it.
     pub generator_lag: DurationHistogram,
     pub emulator: Option<EmulatorMeasurements>,
@@ -106,12 +108,24 @@ pub struct GroupMeasurements {
     pub faults: BTreeMap<usize, ExecutedFault>,
     /// The harshest state that an honest replica ever reported for each member.
     pub states: BTreeMap<ReplicaId, MemberState>,
+    /// The second in which each member was first reported as not active.
+    pub sanction_seconds: BTreeMap<ReplicaId, u64>,
+    /// The first report of each view during the load, in ascending order of (epoch, view).
+    pub leaders: Vec<ObservedLeader>,
     /// Each (epoch, view) that an honest replica reported. View changes skip numbers.
     pub views: BTreeSet<(u64, u64)>,
     pub adversaries: Vec<AdversaryResult>,
     /// Violations that the host could establish by itself.
     pub violations: Vec<(Promise, String)>,
     pub invalid_causes: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObservedLeader {
+    pub epoch: u64,
+    pub view: u64,
+    pub second: u64,
+    pub leader: ReplicaId,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -127,6 +141,8 @@ pub struct LoadMeasurements {
 pub struct LoadBin {
     /// Of the messages that were scheduled in the bin.
     pub latency: DurationHistogram,
+    /// Time until the outcome, of those messages that ended as busy.
+    pub busy_latency: DurationHistogram,
     /// Busy replies to those messages.
     pub busy_count: u64,
     /// Those messages that ended with neither a receipt nor an explicit refusal.
@@ -137,7 +153,7 @@ pub struct LoadBin {
     pub saved_count: u64,
 }
 
-/// A bit set of the time slots in which some receipt was verified.
+/// A bit set of the time slots in which a receipt showed that the group made progress.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ReceiptTimes(#[serde(with = "hex")] Vec<u8>);
 
@@ -179,6 +195,7 @@ pub struct ExecutedFault {
 impl LoadBin {
     pub fn add_bin(&mut self, other: &Self) {
         self.latency.add_histogram(&other.latency);
+        self.busy_latency.add_histogram(&other.busy_latency);
         self.busy_count += other.busy_count;
         self.unanswered_count += other.unanswered_count;
         self.redirected_count += other.redirected_count;
@@ -241,6 +258,21 @@ impl GroupMeasurements {
         *harshest_state = state.max(*harshest_state);
     }
 
+    pub fn record_sanction_second(&mut self, replica: ReplicaId, second: u64) {
+        let first_second = self.sanction_seconds.entry(replica).or_insert(second);
+        *first_second = second.min(*first_second);
+    }
+
+    pub fn record_leader(&mut self, observed: ObservedLeader) {
+        match self
+            .leaders
+            .binary_search_by_key(&(observed.epoch, observed.view), |known| (known.epoch, known.view))
+        {
+            Ok(index) => self.leaders[index] = observed.min(self.leaders[index]),
+            Err(index) => self.leaders.insert(index, observed),
+        }
+    }
+
     /// Adds another host's part of the same group.
     pub fn add_host(&mut self, other: Self) {
         (self.member_count, self.hostile) = (other.member_count, other.hostile);
@@ -253,6 +285,11 @@ impl GroupMeasurements {
             fault.replicas.extend(other_fault.replicas);
         }
         other.states.into_iter().for_each(|(replica, state)| self.record_state(replica, state));
+        other
+            .sanction_seconds
+            .into_iter()
+            .for_each(|(replica, second)| self.record_sanction_second(replica, second));
+        other.leaders.into_iter().for_each(|observed| self.record_leader(observed));
         self.views.extend(other.views);
         self.adversaries.extend(other.adversaries);
         self.violations.extend(other.violations);

@@ -1,5 +1,6 @@
 """Promises 2, 3 and 5. Latencies are overwritten with constants, so no test depends on the machine's speed."""
 
+import json
 import shutil
 
 import pytest
@@ -8,7 +9,7 @@ import pytest
 def write_latencies(records, get_latency_s):
     lines = records.read_lines("messages.jsonl")
     for line in lines:
-        line["completed_s"] = line["scheduled_s"] + get_latency_s(line)
+        line.update(completed_s=line["scheduled_s"] + get_latency_s(line), failover_delay_s=0)
     records.write_lines("messages.jsonl", lines)
 
 
@@ -36,6 +37,29 @@ def test_accepts_attack_within_ratio(timed_records, run_checker):
 def test_rejects_attack_beyond_ratio(timed_records, assert_violation):
     add_attack_run(timed_records, lambda line: 121, hostile=[3])
     assert_violation(timed_records, "performance", "p99 ratio 1.210 exceeds 1.2")
+
+
+def test_compares_each_entry_replica_with_itself(timed_records, assert_violation):
+    write_latencies(timed_records, lambda line: 50 if line["entry"] == 1 else 100)
+    add_attack_run(timed_records, lambda line: 100, hostile=[3])
+    assert_violation(timed_records, "performance", "entry replica 1 p99 ratio 2.000")
+
+
+def test_adds_failover_delay_to_latency(timed_records, assert_violation):
+    add_attack_run(timed_records, lambda line: 100, hostile=[3])
+    lines = [line | {"failover_delay_s": 30} for line in timed_records.read_lines("messages.jsonl")]
+    timed_records.write_lines("messages.jsonl", lines)
+    assert_violation(timed_records, "performance", "p99 ratio 1.300")
+
+
+def test_report_omits_entry_replicas_that_are_hostile_in_other_runs(timed_records, run_checker):
+    timed_records.update_json("run.json", scenario_hostile=[3])
+    count = sum(line["entry"] != 3 for line in timed_records.read_lines("messages.jsonl"))
+    window = {"name": "all", "start_s": 0, "end_s": 12, "message_count": count, "unsaved_count": 0, "p99_ms": 100_000}
+    report = {"runs": {"baseline": {"invalid_causes": [], "groups": [{"group": 0, "windows": [window]}]}}}
+    report_path = timed_records.directory / "report.json"
+    report_path.write_text(json.dumps(report))
+    assert run_checker(timed_records, "--report", report_path)["report"]["status"] == "held"
 
 
 def test_counts_unsaved_messages_as_infinite(timed_records, assert_violation):
@@ -79,6 +103,13 @@ def refuse_last_message(records, outcome, reply_codes, is_logged=False):
 def test_accepts_busy_reply(timed_records, run_checker):
     refuse_last_message(timed_records, "busy", ["busy"])
     assert run_checker(timed_records)["overload"]["status"] == "held"
+
+
+@pytest.mark.parametrize("outcome", ["busy", "saved"])
+def test_rejects_late_outcome_in_overload(timed_records, assert_violation, outcome):
+    refuse_last_message(timed_records, "busy", ["busy"])
+    timed_records.update_json("run.json", overloads=[{"start_s": 0, "end_s": 12}])
+    assert_violation(timed_records, "overload", f"p99 until {outcome} is 100000 ms")
 
 
 @pytest.mark.parametrize("outcome", ["outcome_unknown", "busy"])

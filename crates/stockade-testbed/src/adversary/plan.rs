@@ -4,7 +4,7 @@
 //! file that an honest replica would get. The adversary behaves correctly outside its strategies' intervals. On
 //! SIGTERM it writes an [`AdversaryResult`] as JSON and exits.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use stockade_types::ReplicaId;
@@ -43,22 +43,25 @@ pub struct PlannedStrategy {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct AdversaryResult {
-    /// The indexes in [`AdversaryPlan::strategies`] of the strategies that this member carried out.
-    pub executed_strategies: BTreeSet<usize>,
+    /// By index in [`AdversaryPlan::strategies`]. A strategy was carried out if the members' shares sum to 1 or more.
+    pub execution_shares: BTreeMap<usize, f64>,
     /// What the member achieved, such as `adverts_per_s` or `stalled_fetch_count`. The report sums each counter.
     pub counters: BTreeMap<String, f64>,
 }
 
-/// Returns the index in `hostile.strategies` of each strategy that no member carried out. Any makes a run invalid.
+/// Returns the index in `hostile.strategies` of each strategy that was not carried out. Any makes a run invalid.
 pub fn find_missing_strategies<'a>(
     scenario: &Scenario,
     results: impl IntoIterator<Item = &'a AdversaryResult>,
 ) -> Vec<usize> {
-    let executed: BTreeSet<_> = results.into_iter().flat_map(|result| &result.executed_strategies).collect();
+    let mut shares = BTreeMap::<usize, f64>::new();
+    for (&index, share) in results.into_iter().flat_map(|result| &result.execution_shares) {
+        *shares.entry(index).or_default() += share;
+    }
     let planned = scenario.get_strategies().iter().enumerate().filter(|(_, strategy)| !strategy.is_silent());
     planned
         .zip(0..)
-        .filter(|(_, plan_index)| !executed.contains(plan_index))
+        .filter(|(_, plan_index)| shares.get(plan_index).is_none_or(|&share| share < 1.0))
         .map(|((index, _), _)| index)
         .collect()
 }

@@ -247,9 +247,7 @@ impl Drop for Adversary {
         ];
         for (index, entry) in self.strategies.iter().enumerate() {
             let achievement = entry.strategy.get_achievement();
-            if achievement.has_taken_place {
-                result.executed_strategies.insert(index);
-            }
+            *result.execution_shares.entry(index).or_default() += achievement.execution_share;
             let prefix = format!("{index}.{}", entry.plan.name);
             counters.extend(
                 achievement.counters.iter().map(|(name, value)| (format!("{prefix}.{name}"), *value)),

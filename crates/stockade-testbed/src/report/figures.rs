@@ -49,6 +49,10 @@ pub struct Figures {
     pub p50_ms: f64,
     pub p99_ms: f64,
     pub max_ms: f64,
+    /// Of the saved messages only.
+    pub saved_p99_ms: f64,
+    /// Time until the outcome, of the messages that ended as busy.
+    pub busy_p99_ms: f64,
     pub message_count: u64,
     pub unsaved_count: u64,
     /// Messages that got neither a receipt nor an explicit refusal.
@@ -108,6 +112,8 @@ impl Figures {
             p50_ms: latency.get_quantile_ms(0.5),
             p99_ms: latency.get_quantile_ms(0.99),
             max_ms: latency.get_quantile_ms(1.0),
+            saved_p99_ms: latency.get_finite_quantile_ms(0.99),
+            busy_p99_ms: load.busy_latency.get_quantile_ms(0.99),
             message_count: latency.get_count(),
             unsaved_count: latency.get_count() - latency.get_finite_count(),
             unanswered_count: load.unanswered_count,

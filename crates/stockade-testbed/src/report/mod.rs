@@ -6,10 +6,12 @@ mod comparison;
 mod figures;
 mod html;
 mod promises;
+mod sanctions;
 #[cfg(test)]
 mod tests;
 mod text;
 mod validity;
+mod windows;
 
 use std::collections::BTreeMap;
 
@@ -17,16 +19,19 @@ use anyhow::ensure;
 use serde::Serialize;
 use stockade_types::ReplicaId;
 
-pub use comparison::get_stable_intervals;
-use comparison::{Comparison, Disturbance};
+use comparison::{Comparison, RunSet};
+pub use comparison::{MIN_ENTRY_MESSAGES, compute_p99_ratio};
 use figures::{Figures, GroupRun};
 pub use html::render_html;
 pub use text::render_text;
 use validity::MachineReport;
+use windows::Disturbance;
+pub use windows::{ComparedWindow, list_compared_windows};
 
 use crate::{
     measurements::{
-        GroupMeasurements, HostMeasurements, MEASUREMENTS_FORMAT_VERSION, MemberState, Promise, RunKind,
+        GroupMeasurements, HostMeasurements, MEASUREMENTS_FORMAT_VERSION, MemberState, ObservedLeader,
+        Promise, RunKind,
     },
     scenario::{Interval, Scenario},
 };
@@ -60,6 +65,8 @@ pub struct RunReport {
     pub worst_p99_ratio: Option<f64>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub worst_throughput_ratio: Option<f64>,
+    /// Of all groups together; empty if there is only one.
+    pub comparisons: Vec<Comparison>,
     /// Indexes into `groups`, ranked by p99.
     pub median_group: usize,
     pub worst_group: usize,
@@ -80,6 +87,9 @@ pub struct IntervalReport {
     pub interval: Interval,
     #[serde(flatten)]
     pub figures: Figures,
+    /// The mean over the hosts. Only the windows of a whole run have it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cpu_busy_percent: Option<f64>,
 }
 
 #[derive(Debug, Serialize)]
@@ -100,6 +110,8 @@ pub struct GroupReport {
     pub peak_log_bytes: u64,
     /// Views are sampled once a second, so shorter ones may be missing.
     pub view_change_count: u64,
+    /// The first report of each view during the load.
+    pub leaders: Vec<ObservedLeader>,
     pub newest_epoch: u64,
     pub audited_replica_count: usize,
     pub windows: Vec<IntervalReport>,
@@ -120,8 +132,8 @@ struct MergedRun {
 }
 
 impl MergedRun {
-    fn get_group(&self, scenario: &Scenario, group: usize) -> GroupRun<'_> {
-        GroupRun::new(scenario, &self.bin_edges_s, &self.groups[group])
+    fn list_groups(&self, scenario: &Scenario) -> Vec<GroupRun<'_>> {
+        self.groups.iter().map(|group| GroupRun::new(scenario, &self.bin_edges_s, group)).collect()
     }
 }
 
@@ -172,15 +184,21 @@ impl Report {
             violations: Vec::new(),
             scenario: scenario.clone(),
         };
+        let group_runs: BTreeMap<_, _> =
+            merged_runs.iter().map(|(&kind, run)| (kind, run.list_groups(scenario))).collect();
         for (&kind, run) in &merged_runs {
-            let baseline = merged_runs.get(&RunKind::Baseline).filter(|_| kind != RunKind::Baseline);
-            let group_runs: Vec<_> =
-                (0..scenario.groups).map(|group| run.get_group(scenario, group)).collect();
+            let get_groups = |kind| group_runs.get(&kind).map(Vec::as_slice);
+            let run_set = RunSet {
+                kind,
+                runs: &group_runs[&kind],
+                baseline: get_groups(RunKind::Baseline).filter(|_| kind != RunKind::Baseline),
+                control: get_groups(RunKind::Control).filter(|_| kind == RunKind::Attack),
+            };
             let mut groups = Vec::new();
-            for (group, group_run) in group_runs.iter().enumerate() {
-                let baseline = baseline.map(|baseline| baseline.get_group(scenario, group));
-                let group_report = create_group_report(scenario, kind, group, group_run, baseline.as_ref());
-                let violations = promises::find_violations(scenario, kind, group_run, &group_report);
+            for group in 0..scenario.groups {
+                let group_report = create_group_report(scenario, group, run_set.select_group(group));
+                let violations =
+                    promises::find_violations(scenario, run_set.select_group(group), &group_report);
                 let violations = violations.into_iter().map(|(promise, message)| Violation {
                     promise,
                     run: kind,
@@ -190,7 +208,7 @@ impl Report {
                 report.violations.extend(violations);
                 groups.push(group_report);
             }
-            report.runs.insert(kind, create_run_report(scenario, kind, run, &group_runs, groups));
+            report.runs.insert(kind, create_run_report(scenario, run, run_set, groups));
         }
         Ok(report)
     }
@@ -210,24 +228,21 @@ fn create_window_reports(scenario: &Scenario, group_runs: &[GroupRun<'_>]) -> Ve
             name,
             interval,
             figures: Figures::of_honest_entries(group_runs, &[interval]),
+            cpu_busy_percent: None,
         })
         .collect()
 }
 
-fn create_group_report(
-    scenario: &Scenario,
-    kind: RunKind,
-    group: usize,
-    run: &GroupRun<'_>,
-    baseline: Option<&GroupRun<'_>>,
-) -> GroupReport {
+fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -> GroupReport {
+    let run = &run_set.runs[0];
     let (measurements, measured) = (run.measurements, scenario.get_measured_interval());
     let replicas = || measurements.iter_measured_replicas().map(|(_, replica)| replica);
     let mut adversary_counters = BTreeMap::new();
     for (name, value) in measurements.adversaries.iter().flat_map(|result| &result.counters) {
         *adversary_counters.entry(name.clone()).or_default() += value;
     }
-    let (comparisons, disturbances) = comparison::compare_run(scenario, kind, run, baseline);
+    let (recoveries, disturbances) = run_set.compare_recoveries(scenario);
+    let comparisons = [run_set.compare_windows(scenario), recoveries].concat();
     GroupReport {
         group,
         member_count: scenario.get_member_count(group),
@@ -236,6 +251,7 @@ fn create_group_report(
         peak_disk_bytes: replicas().map(|replica| replica.disk_bytes).max().unwrap_or(0),
         peak_log_bytes: replicas().map(|replica| replica.log_bytes).max().unwrap_or(0),
         view_change_count: measurements.views.iter().filter(|&&(_, view)| view > 0).count() as u64,
+        leaders: measurements.leaders.clone(),
         newest_epoch: measurements.views.last().map_or(0, |&(epoch, _)| epoch),
         audited_replica_count: replicas().filter(|replica| !replica.history_digests.is_empty()).count(),
         windows: create_window_reports(scenario, std::slice::from_ref(run)),
@@ -248,11 +264,19 @@ fn create_group_report(
 
 fn create_run_report(
     scenario: &Scenario,
-    kind: RunKind,
     run: &MergedRun,
-    group_runs: &[GroupRun<'_>],
+    run_set: RunSet<'_>,
     groups: Vec<GroupReport>,
 ) -> RunReport {
+    let RunSet { kind, runs: group_runs, .. } = run_set;
+    let mut windows = create_window_reports(scenario, group_runs);
+    for window in &mut windows {
+        let bins = group_runs[0].select_bins(&[window.interval]);
+        let sums = (run.hosts.iter())
+            .flat_map(|host| bins.iter().filter_map(|&(index, _)| host.machine.busy_percent_sums.get(index)));
+        let host_seconds = run.hosts.len() as f64 * window.interval.get_length_s() as f64;
+        window.cpu_busy_percent = Some(sums.map(|&sum| f64::from(sum)).sum::<f64>() / host_seconds);
+    }
     let measured = [scenario.get_measured_interval()];
     let mut ranking: Vec<_> = (0..groups.len()).collect();
     ranking.sort_by(|&first, &second| groups[first].figures.p99_ms.total_cmp(&groups[second].figures.p99_ms));
@@ -267,6 +291,7 @@ fn create_run_report(
             name: String::new(),
             interval,
             figures: Figures::of_all_entries(group_runs, &[interval]),
+            cpu_busy_percent: None,
         }
     });
     RunReport {
@@ -279,7 +304,8 @@ fn create_run_report(
         median_group: ranking[ranking.len() / 2],
         worst_group: ranking[ranking.len() - 1],
         machine,
-        windows: create_window_reports(scenario, group_runs),
+        windows,
+        comparisons: if groups.len() > 1 { run_set.compare_windows(scenario) } else { Vec::new() },
         entry_replicas: (entries.into_iter())
             .map(|&replica| EntryReport {
                 replica,

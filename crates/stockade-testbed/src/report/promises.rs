@@ -2,7 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use super::{GroupReport, figures::GroupRun, get_stable_intervals};
+use super::{
+    GroupReport,
+    comparison::{CONTROL_ALLOWANCE, Comparison, RunSet},
+    figures::GroupRun,
+    sanctions::{check_leaders, check_sanctions},
+    windows::{get_stable_intervals, get_undisturbed_interval},
+};
 use crate::{
     measurements::{GroupMeasurements, MemberState, Promise, RunKind},
     scenario::{Interval, Scenario},
@@ -10,17 +16,19 @@ use crate::{
 
 pub(super) fn find_violations(
     scenario: &Scenario,
-    kind: RunKind,
-    run: &GroupRun<'_>,
+    run_set: RunSet<'_>,
     report: &GroupReport,
 ) -> Vec<(Promise, String)> {
+    let (kind, run) = (run_set.kind, &run_set.runs[0]);
     let findings = [
         (Promise::Durability, check_histories(run.measurements)),
         (Promise::Performance, check_ratios(scenario, kind, report)),
         (Promise::Resources, check_resources(scenario, run)),
         (Promise::Accountability, check_sanctions(scenario, kind, run.measurements)),
         (Promise::Overload, check_replies(scenario, run)),
-        (Promise::Expectation, check_expectations(scenario, kind, run, report)),
+        (Promise::Overload, check_overload_latency(scenario, run)),
+        (Promise::Expectation, check_leaders(scenario, kind, run.measurements)),
+        (Promise::Expectation, check_expectations(scenario, run_set, report)),
     ];
     let findings = findings
         .into_iter()
@@ -55,18 +63,24 @@ fn check_ratios(scenario: &Scenario, kind: RunKind, report: &GroupReport) -> Vec
     let expect = &scenario.expect;
     let is_asserted = expect.check_performance && kind != RunKind::Control;
     let failures =
-        report.comparisons.iter().filter(|comparison| is_asserted && !comparison.is_within_limits(expect));
+        report.comparisons.iter().filter(|comparison| is_asserted && !comparison.is_within_limits(scenario));
     failures
         .map(|comparison| {
+            let control = comparison.control_p99_ms.zip(comparison.control_ratio).map(|(p99_ms, ratio)| {
+                let allowance = format!(", which also misses, and the attack is within {CONTROL_ALLOWANCE} times that");
+                let allowance = if comparison.is_within_control_allowance() { &allowance } else { "" };
+                format!("; the control has {p99_ms:.0} ms (ratio {ratio:.2}){allowance}")
+            });
             format!(
-                "{}: p99 is {:.0} ms against {:.0} ms (ratio {:.2}, limit {}); the throughput ratio is {:.3} (limit {})",
+                "{}: p99 is {:.0} ms against {:.0} ms (ratio {:.2}, limit {}); the throughput ratio is {:.3} (limit {}){}",
                 comparison.name,
                 comparison.p99_ms,
                 comparison.reference_p99_ms,
                 comparison.p99_ratio,
-                expect.max_p99_ratio,
+                comparison.max_p99_ratio.unwrap_or(expect.max_p99_ratio),
                 comparison.throughput_ratio,
-                expect.min_throughput_ratio
+                expect.min_throughput_ratio,
+                control.unwrap_or_default()
             )
         })
         .collect()
@@ -108,19 +122,6 @@ fn check_resources(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
     worst.into_iter().map(describe).collect()
 }
 
-/// A member that a fault slowed may be demoted, since demotion is based on timing and expires.
-fn check_sanctions(scenario: &Scenario, kind: RunKind, group: &GroupMeasurements) -> Vec<String> {
-    let may_demote = scenario.expect.allow_honest_demotion || !scenario.faults.is_empty();
-    let removed_by_operators = group.get_removed_by_operators();
-    (group.states.iter())
-        .filter(|&(id, _)| {
-            (kind == RunKind::Baseline || !group.hostile.contains(id)) && !removed_by_operators.contains(id)
-        })
-        .filter(|&(_, &state)| state > if may_demote { MemberState::Demoted } else { MemberState::Active })
-        .map(|(id, state)| format!("honest replica {id} was {state}"))
-        .collect()
-}
-
 /// Outside faults, a message gets a receipt or an explicit refusal, also during an overload.
 fn check_replies(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
     let mut without_overloads = scenario.clone();
@@ -132,27 +133,56 @@ fn check_replies(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
     is_violated.then(|| format!("{count} messages got neither a receipt nor a refusal")).into_iter().collect()
 }
 
-fn check_expectations(
-    scenario: &Scenario,
-    kind: RunKind,
-    run: &GroupRun<'_>,
-    report: &GroupReport,
-) -> Vec<String> {
+fn check_overload_latency(scenario: &Scenario, run: &GroupRun<'_>) -> Vec<String> {
+    let (expect, mut messages) = (&scenario.expect, Vec::new());
+    for phase in scenario.load.phases.iter().filter(|phase| phase.overload && expect.check_performance) {
+        let figures = run.get_honest_figures(&[Interval::from_disturbance(phase.start_s, phase.end_s)]);
+        for (name, value, limit) in [
+            ("max_busy_p99_ms", figures.busy_p99_ms, expect.max_busy_p99_ms),
+            ("max_overload_p99_ms", figures.saved_p99_ms, expect.max_overload_p99_ms),
+        ] {
+            if value > limit {
+                messages.push(format!(
+                    "overload at {} s: {value:.0} exceeds expect.{name} {limit}",
+                    phase.start_s
+                ));
+            }
+        }
+    }
+    messages
+}
+
+fn check_expectations(scenario: &Scenario, run_set: RunSet<'_>, report: &GroupReport) -> Vec<String> {
+    let (kind, run) = (run_set.kind, &run_set.runs[0]);
     let (expect, group, mut messages) = (&scenario.expect, run.measurements, Vec::new());
     let stable =
         run.get_honest_figures(&get_stable_intervals(scenario, group, scenario.get_measured_interval()));
     if expect.check_performance && kind != RunKind::Control {
-        let is_baseline = kind == RunKind::Baseline;
-        let cpu_ratio =
-            report.comparisons.iter().filter(|_| !is_baseline).map(|comparison| comparison.cpu_ratio).next();
+        let all_honest = match (kind, run_set.baseline) {
+            (RunKind::Baseline, _) => Some(stable.clone()),
+            (_, None) => Some(run.get_honest_figures(&[get_undisturbed_interval(scenario, group, true)])),
+            (_, Some(_)) => None,
+        };
+        let (p99_ms, cpu_cores) =
+            all_honest.map_or((0.0, 0.0), |figures| (figures.p99_ms, figures.cpu_cores_per_replica));
+        let find_worst = |get_ratio: fn(&Comparison) -> Option<f64>| {
+            let comparisons = report.comparisons.iter().filter(|comparison| comparison.has_attack_limits);
+            comparisons.filter_map(get_ratio).fold(0.0, f64::max)
+        };
         for (name, value, limit) in [
-            ("max_p99_ms", stable.p99_ms, expect.max_p99_ms.filter(|_| is_baseline)),
+            ("max_p99_ms", p99_ms, expect.max_p99_ms),
+            ("max_cpu_cores_per_replica", cpu_cores, expect.max_cpu_cores_per_replica),
             (
-                "max_cpu_cores_per_replica",
-                stable.cpu_cores_per_replica,
-                expect.max_cpu_cores_per_replica.filter(|_| is_baseline),
+                "max_cpu_ratio",
+                find_worst(|worst| worst.entry.is_none().then_some(worst.cpu_ratio)),
+                Some(expect.max_cpu_ratio),
             ),
-            ("max_cpu_ratio", cpu_ratio.unwrap_or(0.0), Some(expect.max_cpu_ratio)),
+            (
+                "max_sent_bytes_ratio",
+                find_worst(|worst| worst.entry.is_none().then_some(worst.sent_bytes_ratio)),
+                expect.max_sent_bytes_ratio,
+            ),
+            ("max_control_ratio", find_worst(|worst| worst.control_ratio), expect.max_control_ratio),
             (
                 "max_receipt_gap_ms",
                 report.longest_receipt_gap_ms as f64,

@@ -1,6 +1,6 @@
 //! The report as tables, which the text and HTML outputs share, and the text output.
 
-use super::{Figures, GroupReport, Report, RunReport};
+use super::{Figures, GroupReport, Report, RunReport, comparison::Comparison};
 
 /// Longer lists are cut in the tables; the JSON report has all of them.
 const MAX_LIST_ROWS: usize = 40;
@@ -45,6 +45,48 @@ fn select_groups(report: &Report) -> Vec<(String, &GroupReport)> {
     groups
 }
 
+fn format_number(value: Option<f64>) -> String {
+    value.map_or("-".into(), |value| format!("{value:.2}"))
+}
+
+/// Returns each window's p99 and ratios: of all groups together, the median group, the worst group and the worst
+/// entry replica. The groups are ranked anew for each figure.
+fn summarize_groups(run: &RunReport) -> Vec<Vec<String>> {
+    let create_row =
+        |window: &str, figure: &str, total: Option<f64>, mut values: Vec<f64>, worst_entry: Option<f64>| {
+            values.sort_by(f64::total_cmp);
+            let numbers = [total, values.get(values.len() / 2).copied(), values.last().copied(), worst_entry];
+            [window.to_owned(), figure.to_owned()].into_iter().chain(numbers.map(format_number)).collect()
+        };
+    let mut rows = Vec::new();
+    for (index, window) in run.windows.iter().enumerate() {
+        let values = run.groups.iter().map(|group| group.windows[index].figures.p99_ms).collect();
+        rows.push(create_row(&window.name, "p99 ms", Some(window.figures.p99_ms), values, None));
+    }
+    type GetRatio = fn(&Comparison) -> Option<f64>;
+    let ratios: [(&str, GetRatio); 2] = [
+        ("p99 ratio", |comparison| Some(comparison.p99_ratio)),
+        ("of control", |comparison| comparison.control_ratio),
+    ];
+    for total in &run.comparisons {
+        let iter_comparisons = || run.groups.iter().flat_map(|group| &group.comparisons);
+        let entry_prefix = format!("{}, entry replica", total.name);
+        for (figure, get_ratio) in ratios.into_iter().filter(|(_, get_ratio)| get_ratio(total).is_some()) {
+            let values =
+                iter_comparisons().filter(|group| group.name == total.name).filter_map(get_ratio).collect();
+            let entries = iter_comparisons().filter(|entry| entry.name.starts_with(&entry_prefix));
+            rows.push(create_row(
+                &total.name,
+                figure,
+                get_ratio(total),
+                values,
+                entries.filter_map(get_ratio).reduce(f64::max),
+            ));
+        }
+    }
+    rows
+}
+
 pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     let create_table = |title, text_headers: &[&'static str], number_headers: &[&'static str]| Table {
         title,
@@ -53,8 +95,13 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         rows: Vec::new(),
     };
     let mut figures = create_table("Figures", &["run", "window"], &FIGURE_HEADERS);
-    let mut ratios =
-        create_table("Ratios", &["run", "comparison"], &["p99 ms", "reference", "p99", "throughput", "CPU"]);
+    let mut ratios = create_table(
+        "Ratios",
+        &["run", "comparison"],
+        &["p99 ms", "reference", "p99", "of control", "throughput", "CPU", "bytes"],
+    );
+    let mut groups =
+        create_table("Groups", &["run", "window", "figure"], &["all", "median", "worst", "worst entry"]);
     let mut faults = create_table(
         "Faults",
         &["run", "fault", "replicas"],
@@ -65,6 +112,11 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         figures.rows.push(format_figures(vec![kind.to_string(), "all".into()], &run.figures));
         for window in run.windows.iter().filter(|_| !report.scenario.windows.is_empty()) {
             figures.rows.push(format_figures(vec![kind.to_string(), window.name.clone()], &window.figures));
+        }
+        if run.groups.len() > 1 {
+            groups
+                .rows
+                .extend(summarize_groups(run).into_iter().map(|row| [vec![kind.to_string()], row].concat()));
         }
         let machine = &run.machine;
         let mut detail = format!(
@@ -83,6 +135,15 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
             );
         }
         details.rows.push(vec![kind.to_string(), detail]);
+        if run.windows.len() > 1 {
+            let shares = run
+                .windows
+                .iter()
+                .filter_map(|window| Some(format!("{} {:.0}%", window.name, window.cpu_busy_percent?)));
+            details
+                .rows
+                .push(vec![kind.to_string(), format!("CPU busy: {}", shares.collect::<Vec<_>>().join(", "))]);
+        }
     }
     for (label, group) in select_groups(report) {
         if report.scenario.groups > 1 {
@@ -95,8 +156,10 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
                 format!("{:.1}", comparison.p99_ms),
                 format!("{:.1}", comparison.reference_p99_ms),
                 format!("{:.2}", comparison.p99_ratio),
+                format_number(comparison.control_ratio),
                 format!("{:.3}", comparison.throughput_ratio),
                 format!("{:.2}", comparison.cpu_ratio),
+                format!("{:.2}", comparison.sent_bytes_ratio),
             ]
         }));
         faults.rows.extend(group.disturbances.iter().map(|disturbance| {
@@ -129,11 +192,17 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         let sanctions: Vec<_> = group.sanctions.iter().map(|(id, state)| format!("{id} {state}")).collect();
         let counters: Vec<_> =
             group.adversary_counters.iter().map(|(name, value)| format!("{name} {value:.0}")).collect();
-        let lines =
-            [summary, sanctions.join(", "), counters.join(", ")].into_iter().filter(|line| !line.is_empty());
+        let mut leaders = group.leaders.clone();
+        leaders.dedup_by_key(|observed| observed.leader);
+        let leaders: Vec<_> = (leaders.iter().take(MAX_LIST_ROWS))
+            .map(|observed| format!("leader {} from {} s", observed.leader, observed.second))
+            .collect();
+        let lines = [summary, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
+            .into_iter()
+            .filter(|line| !line.is_empty());
         details.rows.extend(lines.map(|line| vec![label.clone(), line]));
     }
-    [figures, ratios, faults, details].into_iter().filter(|table| !table.rows.is_empty()).collect()
+    [figures, groups, ratios, faults, details].into_iter().filter(|table| !table.rows.is_empty()).collect()
 }
 
 /// Returns one line per violation and per cause of an invalid run, or one line that says there is none.

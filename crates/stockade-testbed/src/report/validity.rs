@@ -74,6 +74,8 @@ pub(super) fn find_invalid_causes(
     groups: &[GroupMeasurements],
 ) -> Vec<String> {
     let (limits, emulator, mut causes) = (&scenario.validity, machine.emulator.as_ref(), Vec::new());
+    // The load of an inventory's hosts is part of what the run measures.
+    let is_local = machine.host_count == 1;
     for (name, value, limit) in [
         ("generator_lag_p99_ms", Some(machine.generator_lag_p99_ms), limits.max_generator_lag_p99_ms),
         (
@@ -86,8 +88,12 @@ pub(super) fn find_invalid_causes(
             emulator.map(|emulator| emulator.kernel_drop_percent),
             limits.max_emulator_drop_percent,
         ),
-        ("cpu_pressure_percent", machine.cpu_pressure_percent, limits.max_cpu_pressure_percent),
-        ("steal_percent", Some(machine.steal_percent), limits.max_steal_percent),
+        (
+            "cpu_pressure_percent",
+            machine.cpu_pressure_percent.filter(|_| is_local),
+            limits.max_cpu_pressure_percent,
+        ),
+        ("steal_percent", is_local.then_some(machine.steal_percent), limits.max_steal_percent),
     ] {
         if let Some(value) = value.filter(|&value| scenario.expect.check_performance && value > limit) {
             causes.push(format!("{name} {value:.2} exceeds validity.max_{name} {limit}"));
@@ -104,7 +110,7 @@ pub(super) fn find_invalid_causes(
                 |strategy| {
                     let name = &scenario.get_strategies()[strategy].name;
                     format!(
-                        "group {index}: no hostile member carried out hostile.strategies.{strategy} ({name})"
+                        "group {index}: the hostile members did not carry out hostile.strategies.{strategy} ({name})"
                     )
                 },
             ));

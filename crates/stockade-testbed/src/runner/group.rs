@@ -152,7 +152,10 @@ impl Group {
         let group = Self {
             client: Client::new(group_file.epochs, ClientConfig::default()),
             leader: Mutex::new(((0, 0), layout.leader_order[0])),
-            load: Mutex::new(LoadRecorder::new(run.bin_edges_s.clone())),
+            load: Mutex::new(LoadRecorder::new(
+                run.bin_edges_s.clone(),
+                run.network.is_some().then(|| scenario.network.clone()),
+            )),
             measurements: Mutex::new(measurements),
             samples: Mutex::default(),
             membership_lock: tokio::sync::Mutex::default(),

@@ -20,9 +20,7 @@ pub(super) fn needs_adversary(run: &Run) -> bool {
 }
 
 fn is_always_silent(run: &Run) -> bool {
-    let is_permanent =
-        |strategy: &Strategy| strategy.is_silent() && strategy.start_s == 0.0 && strategy.end_s.is_none();
-    run.kind == RunKind::Control || run.scenario.get_strategies().iter().any(is_permanent)
+    run.scenario.get_silent_ranges_s(run.kind).contains(&(0.0..f64::INFINITY))
 }
 
 fn iter_hostile_replicas(group: &Group) -> impl Iterator<Item = &ReplicaProcess> {
@@ -87,21 +85,13 @@ pub(super) fn start_hostile_members(group: &Group, start_unix_ms: Option<u64>) -
     Ok(())
 }
 
-/// Pauses the hostile members during each timed `silent` strategy.
+/// Pauses the hostile members during each timed `silent` strategy, and in the control run during every strategy.
 pub(super) async fn apply_silence(group: &Group, timeline: Timeline) -> anyhow::Result<()> {
     let scenario = &group.run.scenario;
-    let intervals: Vec<_> = (scenario.get_strategies().iter().filter(|strategy| strategy.is_silent()))
-        .map(|strategy| strategy.start_s..strategy.end_s.unwrap_or(UNLIMITED_END_S))
-        .collect();
-    let mut edges_s: Vec<_> = intervals.iter().flat_map(|interval| [interval.start, interval.end]).collect();
-    edges_s.sort_by(f64::total_cmp);
-    for edge_s in edges_s.into_iter().filter(|&edge_s| edge_s <= scenario.duration_s) {
+    let edges = (scenario.get_silent_ranges_s(group.run.kind).into_iter())
+        .flat_map(|range_s| [(range_s.start, Signal::SIGSTOP), (range_s.end, Signal::SIGCONT)]);
+    for (edge_s, signal) in edges.filter(|&(edge_s, _)| edge_s <= scenario.duration_s) {
         timeline.sleep_until(edge_s).await;
-        let signal = if intervals.iter().any(|interval| interval.contains(&edge_s)) {
-            Signal::SIGSTOP
-        } else {
-            Signal::SIGCONT
-        };
         iter_hostile_replicas(group).try_for_each(|replica| replica.send_signal(signal))?;
     }
     Ok(())

@@ -1,7 +1,7 @@
 //! Offers the scenario's load for this host's entry replicas, and records each outcome.
 //!
 //! Invariant: a message is attributed to the entry replica that the schedule chose, also if the client turned to
-//! another, so failing over does not hide a slow replica's cost.
+//! another, and its latency then includes the round trip to that replica.
 //! Memory: 32 bytes per index up to the greatest one that has a receipt.
 
 use std::{collections::VecDeque, fs::File, sync::Arc, time::Duration};
@@ -19,8 +19,16 @@ use stockade_client::{
 };
 use stockade_types::{Digest, ReplicaId};
 
-use super::{Timeline, group::Group, lock, records::MessageWriter, resume};
+use super::{
+    Timeline,
+    accounting::{ProgressFilter, compute_failover_delay_s},
+    group::Group,
+    lock,
+    records::MessageWriter,
+    resume,
+};
 use crate::{
+    emulator::Network,
     histogram::DurationHistogram,
     measurements::{LoadBin, LoadMeasurements, find_bin},
     scenario::Scenario,
@@ -34,6 +42,9 @@ const PRELOAD_WINDOW_MESSAGES: usize = 512;
 #[derive(Default)]
 pub(super) struct LoadRecorder {
     bin_edges_s: Vec<u64>,
+    /// `None` where the clients use the real network.
+    emulated_network: Option<Network>,
+    progress_filter: ProgressFilter,
     pub measurements: LoadMeasurements,
     pub generator_lag: DurationHistogram,
     /// The message id of each index that has a receipt, and [`Digest::ZERO`] for the others.
@@ -51,8 +62,8 @@ pub(super) struct LoadRecorder {
 }
 
 impl LoadRecorder {
-    pub fn new(bin_edges_s: Vec<u64>) -> Self {
-        Self { bin_edges_s, ..Self::default() }
+    pub fn new(bin_edges_s: Vec<u64>, emulated_network: Option<Network>) -> Self {
+        Self { bin_edges_s, emulated_network, ..Self::default() }
     }
 
     /// `index` comes from a verified receipt, so it is bounded by the length of the log.
@@ -81,20 +92,38 @@ impl LoadRecorder {
             .get_mut(index)
     }
 
+    fn get_failover_delay_s(&self, entry: ReplicaId, message: &MessageOutcome) -> f64 {
+        let (Some(network), outcome) = (&self.emulated_network, &message.outcome) else { return 0.0 };
+        let duplicate_count = u32::from(message.scheduled.duplicate_count);
+        match &outcome.result {
+            // A scheduled duplicate models a client that is close to both replicas.
+            Ok(_) if duplicate_count > 0 && outcome.attempt_count <= 1 + duplicate_count => 0.0,
+            Ok(saved) => compute_failover_delay_s(network, entry, [saved.replica]),
+            Err(_) => {
+                compute_failover_delay_s(network, entry, outcome.refusals.iter().map(|refusal| refusal.0))
+            }
+        }
+    }
+
     fn record_outcome(&mut self, scheduled_s: f64, message: &MessageOutcome) {
         let (outcome, entry) =
             (&message.outcome, message.scheduled.entry.expect("the schedule names each entry"));
         let completed_s = scheduled_s + message.latency.as_secs_f64();
+        let failover_delay_s = self.get_failover_delay_s(entry, message);
+        let latency_us = message.latency.as_micros() as u64 + (failover_delay_s * 1e6) as u64;
         let count_outcome = |bin: &mut LoadBin| {
             bin.busy_count +=
                 outcome.refusals.iter().filter(|(_, code)| *code == ErrorCode::Busy).count() as u64;
             bin.redirected_count +=
                 u64::from(outcome.result.as_ref().is_ok_and(|saved| saved.replica != entry));
             match &outcome.result {
-                Ok(_) => bin.latency.record_us(message.latency.as_micros() as u64),
+                Ok(_) => bin.latency.record_us(latency_us),
                 Err(error) => {
                     bin.latency.record_infinite();
-                    bin.unanswered_count += u64::from(!matches!(error, ClientError::Busy { .. }));
+                    match error {
+                        ClientError::Busy { .. } => bin.busy_latency.record_us(latency_us),
+                        _ => bin.unanswered_count += 1,
+                    }
                 }
             }
         };
@@ -104,7 +133,9 @@ impl LoadRecorder {
         match &outcome.result {
             Ok(saved) => {
                 self.record_receipt(saved.index, saved.message_id);
-                self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
+                if self.progress_filter.accept_receipt(saved.height, scheduled_s, completed_s) {
+                    self.measurements.receipt_times.record_receipt((completed_s * 1000.0) as u64);
+                }
                 self.get_bin(entry, completed_s).into_iter().for_each(|bin| bin.saved_count += 1);
             }
             Err(ClientError::Expired { message_id, .. }) => self.expired_ids.push(*message_id),
@@ -113,7 +144,7 @@ impl LoadRecorder {
         if let Some(Err(error)) = self
             .message_writer
             .as_mut()
-            .map(|writer| writer.write_message(entry, scheduled_s, completed_s, outcome))
+            .map(|writer| writer.write_message(entry, scheduled_s, completed_s, failover_delay_s, outcome))
         {
             self.write_error.get_or_insert(error);
         }

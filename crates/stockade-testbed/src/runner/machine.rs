@@ -6,6 +6,7 @@ use procfs::{CpuPressure, Current, CurrentSI, KernelStats};
 
 use crate::measurements::MachineMeasurements;
 
+#[derive(Clone, Copy)]
 pub(super) struct MachineCounters {
     read_at: Instant,
     /// `None` if the kernel does not report pressure.

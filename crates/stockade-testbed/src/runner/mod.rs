@@ -3,6 +3,7 @@
 //!
 //! Invariant: however a run ends, its processes end with it. Its data is deleted unless the runner itself is killed.
 
+mod accounting;
 mod audit;
 mod disk;
 mod faults;

@@ -6,10 +6,16 @@ use std::sync::Arc;
 use stockade_types::ReplicaId;
 use tokio::task::JoinSet;
 
-use super::{Run, Timeline, group::Group, lock, machine::MachineCounters, resume};
+use super::{
+    Run, Timeline,
+    group::{Group, Status},
+    lock,
+    machine::MachineCounters,
+    resume,
+};
 use crate::{
     emulator::EmulatorSecond,
-    measurements::{LoadBin, MachineMeasurements, Promise, ResourceBin, find_bin},
+    measurements::{LoadBin, MachineMeasurements, ObservedLeader, Promise, ResourceBin, find_bin},
     scenario::Interval,
 };
 
@@ -24,6 +30,8 @@ pub(super) struct Monitor {
     machine: MachineMeasurements,
     /// Read at the start of the measured interval.
     first_counters: Option<MachineCounters>,
+    /// Read a second ago.
+    previous_counters: Option<MachineCounters>,
     status_requests: JoinSet<()>,
 }
 
@@ -35,6 +43,7 @@ impl Monitor {
             timeline,
             machine: MachineMeasurements::default(),
             first_counters: None,
+            previous_counters: None,
             status_requests: JoinSet::new(),
         }
     }
@@ -59,6 +68,14 @@ impl Monitor {
         let measured = self.run.scenario.get_measured_interval();
         if (measured.start_s..=measured.end_s).contains(&time_s) {
             let counters = MachineCounters::read_current()?;
+            if let Some(previous) = self.previous_counters.replace(counters)
+                && let Some(index) = find_bin(&self.run.bin_edges_s, time_s.saturating_sub(1))
+            {
+                let mut last_second = MachineMeasurements::default();
+                counters.record_change(&previous, &mut last_second);
+                self.machine.busy_percent_sums.resize(self.run.bin_edges_s.len() - 1, 0);
+                self.machine.busy_percent_sums[index] += last_second.cpu_busy_percent.round() as u32;
+            }
             match &self.first_counters {
                 Some(first) => counters.record_change(first, &mut self.machine),
                 None => self.first_counters = Some(counters),
@@ -110,7 +127,18 @@ impl Monitor {
             if replica.is_active() {
                 let group = group.clone();
                 self.status_requests.spawn(async move {
-                    let sanctioned = group.fetch_status(id).await.ok().map(|status| status.members);
+                    let sanctioned = group.fetch_status(id).await.ok().map(
+                        |Status { epoch, view, leader, members, .. }| {
+                            let mut measurements = lock(&group.measurements);
+                            members.iter().for_each(|member| {
+                                measurements.record_sanction_second(member.replica, second)
+                            });
+                            if (second as f64) < group.run.scenario.duration_s {
+                                measurements.record_leader(ObservedLeader { epoch, view, second, leader });
+                            }
+                            members
+                        },
+                    );
                     lock(&group.samples).entry((second, id)).or_default().sanctioned = sanctioned;
                 });
             }

@@ -19,7 +19,7 @@ use stockade_types::{BlockProof, Digest, ReplicaId, encode};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::{Timeline, audit::list_audited_replicas, group::Group, lock};
-use crate::{measurements::MemberState, report::get_stable_intervals};
+use crate::{measurements::MemberState, report::list_compared_windows};
 
 const BUFFER_BYTES: usize = 256 << 10;
 
@@ -72,6 +72,7 @@ impl MessageWriter {
         entry: ReplicaId,
         scheduled_s: f64,
         completed_s: f64,
+        failover_delay_s: f64,
         outcome: &SubmitOutcome,
     ) -> io::Result<()> {
         let refusals = outcome.refusals.iter().map(|&(replica, code)| {
@@ -102,6 +103,7 @@ impl MessageWriter {
             "entry": entry,
             "scheduled_s": scheduled_s,
             "completed_s": completed_s,
+            "failover_delay_s": failover_delay_s,
             "outcome": code,
             "replies": replies.map(|(replica, code)| json!({"replica": replica, "code": code})).collect::<Vec<_>>(),
             "receipt": receipt,
@@ -180,11 +182,8 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
 
     let audited: Vec<_> = list_audited_replicas(group).iter().map(|replica| replica.id).collect();
     let (scenario, measurements) = (&group.run.scenario, lock(&group.measurements));
-    let named_intervals =
-        scenario.windows.iter().map(|window| (window.name.as_str(), scenario.get_window_interval(window)));
-    let windows = [("stable", scenario.get_measured_interval())].into_iter().chain(named_intervals).flat_map(|(name, interval)| {
-        let parts = get_stable_intervals(scenario, &measurements, interval).into_iter();
-        parts.map(move |part| json!({"name": format!("{name} from {} s", part.start_s), "start_s": part.start_s, "end_s": part.end_s}))
+    let windows = list_compared_windows(scenario, group.run.kind, &measurements).into_iter().filter(|window| !window.is_control).map(|window| {
+        json!({"name": window.name, "start_s": window.interval.start_s, "end_s": window.interval.end_s})
     });
     let expect = &scenario.expect;
     let description = json!({
@@ -195,13 +194,17 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
         "start_unix_ms": timeline.start_unix_ms,
         "duration_s": scenario.duration_s,
         "hostile": group.hostile.iter().collect::<Vec<_>>(),
+        "scenario_hostile": measurements.hostile,
         "audited": audited,
         "removed_by_operators": measurements.get_removed_by_operators(),
         "faults": measurements.faults.values().collect::<Vec<_>>(),
         "windows": windows.collect::<Vec<_>>(),
+        "overloads": scenario.load.phases.iter().filter(|phase| phase.overload).collect::<Vec<_>>(),
         "limits": {
             "max_p99_ratio": expect.max_p99_ratio,
             "min_throughput_ratio": expect.min_throughput_ratio,
+            "max_busy_p99_ms": expect.max_busy_p99_ms,
+            "max_overload_p99_ms": expect.max_overload_p99_ms,
             "max_rss_bytes": expect.max_rss_bytes,
             "max_peer_bytes_per_s": measurements.iter_measured_replicas().map(|(_, replica)| replica.peer_bytes_per_s_limit).max(),
             "check_performance": expect.check_performance,

@@ -11,6 +11,14 @@ pub struct Expectations {
     pub max_p99_ratio: f64,
     pub min_throughput_ratio: f64,
     pub max_cpu_ratio: f64,
+    /// Limit on the attack's p99 divided by the control's, for the group and each honest entry replica.
+    pub max_control_ratio: Option<f64>,
+    /// Limit on the bytes that an honest replica sends, divided by those of the reference.
+    pub max_sent_bytes_ratio: Option<f64>,
+    /// Limit on the p99 of the time until a message ends as busy, in each overload phase.
+    pub max_busy_p99_ms: f64,
+    /// Limit on the p99 of the messages that are saved in each overload phase.
+    pub max_overload_p99_ms: f64,
     /// Time after a fault ends from which the ratios apply again.
     pub recovery_s: f64,
     pub max_rss_bytes: u64,
@@ -21,7 +29,7 @@ pub struct Expectations {
     /// Standard output and error of one replica.
     pub max_log_bytes_per_s: u64,
     pub max_disk_bytes: Option<u64>,
-    /// Of the baseline run, outside faults, like `max_cpu_cores_per_replica`.
+    /// Of the all-honest reference, outside faults, like `max_cpu_cores_per_replica`.
     pub max_p99_ms: Option<f64>,
     pub min_saved_per_s: Option<f64>,
     pub max_cpu_cores_per_replica: Option<f64>,
@@ -30,7 +38,7 @@ pub struct Expectations {
     pub busy_replies: Option<bool>,
     /// A state that every hostile member must have reached in the attack run; a harsher one also counts.
     pub hostile_state: Option<crate::measurements::MemberState>,
-    /// Demotion of an honest member is a violation unless this is set or the scenario has faults.
+    /// Demotion of an honest member is a violation unless this is set or a fault affected that member.
     pub allow_honest_demotion: bool,
 }
 
@@ -41,6 +49,10 @@ impl Default for Expectations {
             max_p99_ratio: 1.2,
             min_throughput_ratio: 0.95,
             max_cpu_ratio: 2.0,
+            max_control_ratio: None,
+            max_sent_bytes_ratio: None,
+            max_busy_p99_ms: 1000.0,
+            max_overload_p99_ms: 2000.0,
             recovery_s: 30.0,
             max_rss_bytes: 256 << 20,
             max_rss_growth_ratio: None,

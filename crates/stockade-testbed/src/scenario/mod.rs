@@ -152,6 +152,11 @@ pub struct Window {
     pub start_s: f64,
     /// Defaults to the end of the load.
     pub end_s: Option<f64>,
+    /// Replaces `expect.max_p99_ratio` in this window, and lifts the limits on CPU, bytes and the control.
+    pub max_p99_ratio: Option<f64>,
+    /// Makes this window the control of the run's other windows. Its own ratios are not asserted.
+    #[serde(default)]
+    pub is_control: bool,
 }
 
 pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) -> anyhow::Result<()> {
@@ -268,6 +273,8 @@ impl Scenario {
             let Interval { start_s, end_s } = self.get_window_interval(window);
             ensure!(start_s < end_s, "windows.{index} ({}) is shorter than a second", window.name);
         }
+        let control_count = self.windows.iter().filter(|window| window.is_control).count();
+        ensure!(control_count <= 1, "{control_count} windows have is_control; expected at most 1");
         ensure!(self.hostile.is_none() || !self.get_strategies().is_empty(), "hostile.strategies is empty");
         for (index, strategy) in self.get_strategies().iter().enumerate() {
             self.check_times(&format!("hostile.strategies.{index}"), strategy.start_s, strategy.end_s)?;

@@ -1,10 +1,11 @@
 //! The scenario's times, in whole seconds since the load started, and the bins in which measurements are kept.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use serde::{Deserialize, Serialize};
 
 use super::{FaultKind, Scenario, Window};
+use crate::measurements::RunKind;
 
 /// Includes `start_s` and excludes `end_s`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,6 +61,37 @@ impl Scenario {
         Interval { start_s: window.start_s.round() as u64, end_s: end_s.round() as u64 }
     }
 
+    /// Returns the time from the second before the first strategy to the end of the last one.
+    pub fn get_attack_interval(&self) -> Option<Interval> {
+        let (strategies, measured) = (self.get_strategies(), self.get_measured_interval());
+        let start_s = strategies.iter().map(|strategy| strategy.start_s).reduce(f64::min)?;
+        let end_s =
+            strategies.iter().map(|strategy| strategy.end_s.unwrap_or(self.duration_s)).reduce(f64::max)?;
+        let Interval { start_s, end_s } = Interval::from_disturbance(start_s, end_s);
+        Some(Interval { start_s: start_s.max(measured.start_s), end_s: end_s.min(measured.end_s) })
+    }
+
+    /// Returns the disjoint times, in ascending order, during which the hostile members of a run of `kind` send
+    /// nothing. The end is infinite if they never resume.
+    pub fn get_silent_ranges_s(&self, kind: RunKind) -> Vec<Range<f64>> {
+        let strategies = self.get_strategies().iter().filter(|strategy| match kind {
+            RunKind::Baseline => false,
+            RunKind::Attack => strategy.is_silent(),
+            RunKind::Control => true,
+        });
+        let mut ranges_s: Vec<_> =
+            strategies.map(|strategy| strategy.start_s..strategy.end_s.unwrap_or(f64::INFINITY)).collect();
+        ranges_s.sort_by(|first, second| first.start.total_cmp(&second.start));
+        ranges_s.dedup_by(|next, previous| {
+            let is_overlapping = next.start <= previous.end;
+            if is_overlapping {
+                previous.end = previous.end.max(next.end);
+            }
+            is_overlapping
+        });
+        ranges_s
+    }
+
     /// Returns the ascending bin edges from 0 to the duration: `uniform_bin_count` equal bins at most, divided
     /// further at every time at which a comparison starts or ends.
     pub fn get_bin_edges_s(&self, uniform_bin_count: u64) -> Vec<u64> {
@@ -67,12 +99,8 @@ impl Scenario {
         let mut edges_s: BTreeSet<_> =
             (0..measured.end_s).step_by(measured.end_s.div_ceil(uniform_bin_count) as usize).collect();
         let windows = self.windows.iter().map(|window| self.get_window_interval(window));
-        edges_s.extend(windows.chain([measured]).flat_map(|interval| [interval.start_s, interval.end_s]));
-        edges_s.extend(
-            self.get_strategies()
-                .iter()
-                .map(|strategy| Interval::from_disturbance(strategy.start_s, 0.0).start_s),
-        );
+        let intervals = windows.chain([measured]).chain(self.get_attack_interval());
+        edges_s.extend(intervals.flat_map(|interval| [interval.start_s, interval.end_s]));
         let overloads =
             self.load.phases.iter().filter(|phase| phase.overload).map(|phase| (phase.start_s, phase.end_s));
         for (start_s, end_s) in

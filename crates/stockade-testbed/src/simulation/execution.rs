@@ -11,17 +11,16 @@ use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MemberSet, ReplicaId};
 
 use crate::{
     adversary::{Adversary, SharedResult, plan::find_missing_strategies},
-    measurements::{MemberState, RunKind},
+    measurements::{ExecutedFault, GroupMeasurements, MemberState, RunKind},
+    report::{ComparedWindow, MIN_ENTRY_MESSAGES, compute_p99_ratio, list_compared_windows},
     runner::{compute_zipf_shares, create_plan, create_schedule},
-    scenario::{Disk, FaultKind, GroupLayout, Interval, Scenario},
+    scenario::{Disk, FaultKind, GroupLayout, Scenario},
 };
 
 /// Simulated time for the links to come up before the load starts.
 const STARTUP: Duration = Duration::from_secs(4);
 /// A message without a receipt this long after the load has ended counts as unsaved.
 const DRAIN: Duration = Duration::from_secs(3);
-/// An entry replica with fewer messages has no meaningful p99.
-const MIN_ENTRY_MESSAGES: usize = 100;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Second {
@@ -31,12 +30,15 @@ pub struct Second {
     pub view: u64,
 }
 
-/// Latencies cover the messages for honest entry replicas, outside faults and their recovery times.
+/// Latencies cover the messages for honest entry replicas, from the attack's onset, outside faults and their
+/// recovery times.
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Outcome {
     pub p50_ms: f64,
     pub p99_ms: f64,
-    pub worst_entry_p99_ms: f64,
+    /// By window, for all honest entry replicas together (`None`) and for each that has enough messages.
+    #[serde(skip)]
+    pub window_p99s_ms: BTreeMap<(String, Option<ReplicaId>), f64>,
     pub saved_share: f64,
     /// The median and the maximum of the messages above 32 KiB, which the other figures leave out.
     pub large_message_ms: Option<[f64; 2]>,
@@ -52,9 +54,41 @@ pub struct Outcome {
     pub seconds: Vec<Second>,
 }
 
+impl Outcome {
+    /// Returns the worst p99 ratio in any window: of the group, and of an entry replica against itself.
+    pub fn compute_p99_ratios(&self, reference: &Self) -> (f64, f64) {
+        let find_worst = |is_entry: bool| {
+            let p99s_ms = self.window_p99s_ms.iter().filter(|((_, entry), _)| entry.is_some() == is_entry);
+            p99s_ms
+                .filter_map(|(key, &p99_ms)| {
+                    Some(compute_p99_ratio(p99_ms, *reference.window_p99s_ms.get(key)?))
+                })
+                .fold(0.0, f64::max)
+        };
+        (find_worst(false), find_worst(true))
+    }
+}
+
 struct Group<'a> {
     scenario: &'a Scenario,
     layout: GroupLayout,
+    /// Those of the attack, in every run.
+    windows: Vec<ComparedWindow>,
+}
+
+fn contains_time(window: &ComparedWindow, time_s: f64) -> bool {
+    (window.interval.start_s..window.interval.end_s).contains(&(time_s as u64))
+}
+
+fn list_windows(scenario: &Scenario) -> Vec<ComparedWindow> {
+    let faults = scenario.faults.iter().map(|fault| ExecutedFault {
+        kind: String::new(),
+        start_s: fault.start_s,
+        end_s: Some(fault.get_end_s()),
+        replicas: Default::default(),
+    });
+    let planned = GroupMeasurements { faults: faults.enumerate().collect(), ..Default::default() };
+    list_compared_windows(scenario, RunKind::Attack, &planned)
 }
 
 fn get_quantile(samples: &mut [f64], quantile: f64) -> f64 {
@@ -117,13 +151,14 @@ impl Group<'_> {
             let hosts = self.get_hosts(members).into_iter();
             faults.extend(hosts.filter_map(|host| Some((time_s?, create_fault(host)))));
         };
-        let before_start_s = -STARTUP.as_secs_f64();
-        add_faults((kind == RunKind::Control).then_some(before_start_s), self.layout.hostile, Fault::Destroy);
-        let strategies = self.scenario.get_strategies().iter();
-        for strategy in strategies.filter(|strategy| strategy.is_silent() && kind == RunKind::Attack) {
-            let start_s = if strategy.start_s == 0.0 { before_start_s } else { strategy.start_s };
+        for range_s in self.scenario.get_silent_ranges_s(kind) {
+            let start_s = if range_s.start == 0.0 { -STARTUP.as_secs_f64() } else { range_s.start };
             add_faults(Some(start_s), self.layout.hostile, Fault::Pause);
-            add_faults(strategy.end_s, self.layout.hostile, Fault::Resume);
+            add_faults(
+                Some(range_s.end).filter(|end_s| end_s.is_finite()),
+                self.layout.hostile,
+                Fault::Resume,
+            );
         }
         let mut partitions = Vec::new();
         for fault in &self.scenario.faults {
@@ -157,13 +192,7 @@ impl Group<'_> {
     }
 
     fn is_measured(&self, time_s: f64) -> bool {
-        let (scenario, second) =
-            (self.scenario, Interval { start_s: time_s as u64, end_s: time_s as u64 + 1 });
-        let mut disturbances = (scenario.faults.iter().filter(|fault| !fault.tolerated)).map(|fault| {
-            Interval::from_disturbance(fault.start_s, fault.get_end_s() + scenario.expect.recovery_s)
-        });
-        scenario.get_measured_interval().contains(second)
-            && !disturbances.any(|interval| interval.contains(second))
+        self.windows.iter().any(|window| contains_time(window, time_s))
     }
 
     fn start_simulation(&self, kind: RunKind, result: &SharedResult) -> anyhow::Result<Simulation> {
@@ -236,30 +265,36 @@ impl Group<'_> {
     }
 
     fn summarize_latencies(&self, samples: Vec<(f64, ReplicaId, f64)>, outcome: &mut Outcome) {
-        let (mut by_entry, mut by_second) =
+        let (mut by_window, mut by_second) =
             (BTreeMap::<_, Vec<_>>::new(), vec![Vec::new(); outcome.seconds.len()]);
+        let mut all_ms = Vec::new();
         for (time_s, entry, latency_ms) in samples {
             by_second[time_s as usize].push(latency_ms);
-            if self.is_measured(time_s) {
-                by_entry.entry(entry).or_default().push(latency_ms);
+            all_ms.extend(self.is_measured(time_s).then_some(latency_ms));
+            for window in self.windows.iter().filter(|window| contains_time(window, time_s)) {
+                for entry in [None, Some(entry)] {
+                    by_window.entry((&window.name, entry)).or_default().push(latency_ms);
+                }
             }
         }
         for (second, latencies_ms) in outcome.seconds.iter_mut().zip(&mut by_second) {
             second.p50_ms = get_quantile(latencies_ms, 0.5);
             second.p99_ms = get_quantile(latencies_ms, 0.99);
         }
-        let mut all_ms: Vec<f64> = by_entry.values().flatten().copied().collect();
         (outcome.p50_ms, outcome.p99_ms) = (get_quantile(&mut all_ms, 0.5), get_quantile(&mut all_ms, 0.99));
         outcome.saved_share =
             all_ms.partition_point(|latency_ms| latency_ms.is_finite()) as f64 / all_ms.len() as f64;
-        let entries = by_entry.values_mut().filter(|latencies_ms| latencies_ms.len() >= MIN_ENTRY_MESSAGES);
-        outcome.worst_entry_p99_ms =
-            entries.map(|latencies_ms| get_quantile(latencies_ms, 0.99)).fold(outcome.p99_ms, f64::max);
+        for ((name, entry), mut latencies_ms) in by_window {
+            if entry.is_none() || latencies_ms.len() as u64 >= MIN_ENTRY_MESSAGES {
+                outcome.window_p99s_ms.insert((name.clone(), entry), get_quantile(&mut latencies_ms, 0.99));
+            }
+        }
     }
 }
 
 pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
-    let group = Group { scenario, layout: GroupLayout::new(scenario, 0, None)? };
+    let group =
+        Group { scenario, layout: GroupLayout::new(scenario, 0, None)?, windows: list_windows(scenario) };
     let (result, mut outcome) = (SharedResult::default(), Outcome::default());
     let mut simulation = group.start_simulation(kind, &result)?;
     let sent_bytes = Rc::new(RefCell::new(vec![0; group.layout.members.len()]));

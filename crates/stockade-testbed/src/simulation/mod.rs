@@ -47,6 +47,8 @@ struct Row {
     name: String,
     p99_ratio: f64,
     worst_entry_p99_ratio: f64,
+    /// The worst of the group and of each entry replica.
+    control_ratio: Option<f64>,
     throughput_ratio: f64,
     is_within_limits: bool,
     #[serde(flatten)]
@@ -54,12 +56,20 @@ struct Row {
 }
 
 impl Row {
-    fn new(name: String, scenario: &Scenario, kind: RunKind, outcome: Outcome, baseline: &Outcome) -> Self {
-        let (p99_ratio, worst_entry_p99_ratio, throughput_ratio) = (
-            outcome.p99_ms / baseline.p99_ms,
-            outcome.worst_entry_p99_ms / baseline.worst_entry_p99_ms,
-            outcome.saved_share / baseline.saved_share,
-        );
+    fn new(
+        name: String,
+        scenario: &Scenario,
+        kind: RunKind,
+        outcome: Outcome,
+        baseline: &Outcome,
+        control: Option<&Outcome>,
+    ) -> Self {
+        let (p99_ratio, worst_entry_p99_ratio) = outcome.compute_p99_ratios(baseline);
+        let throughput_ratio = outcome.saved_share / baseline.saved_share;
+        let control_ratio = control.filter(|_| kind == RunKind::Attack).map(|control| {
+            let (group_ratio, entry_ratio) = outcome.compute_p99_ratios(control);
+            group_ratio.max(entry_ratio)
+        });
         let expect = &scenario.expect;
         let is_sanctioned = expect
             .hostile_state
@@ -67,19 +77,39 @@ impl Row {
         let is_within_limits = kind != RunKind::Attack
             || (p99_ratio.max(worst_entry_p99_ratio) <= expect.max_p99_ratio
                 && throughput_ratio >= expect.min_throughput_ratio
+                && control_ratio.zip(expect.max_control_ratio).is_none_or(|(ratio, limit)| ratio <= limit)
                 && is_sanctioned);
-        Self { name, p99_ratio, worst_entry_p99_ratio, throughput_ratio, is_within_limits, outcome }
+        Self {
+            name,
+            p99_ratio,
+            worst_entry_p99_ratio,
+            control_ratio,
+            throughput_ratio,
+            is_within_limits,
+            outcome,
+        }
     }
 }
 
 fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Error> {
-    let mut text = String::from("p50 ms  p99 ms  ratio  worst entry  ratio  saved  max MB/s  view  run\n");
-    for Row { name, p99_ratio, worst_entry_p99_ratio, throughput_ratio, is_within_limits, outcome } in rows {
-        let Outcome { p50_ms, p99_ms, worst_entry_p99_ms, view, missing_strategies, .. } = outcome;
+    let mut text =
+        String::from("p50 ms  p99 ms  ratio  worst entry  of control  saved  max MB/s  view  run\n");
+    for Row {
+        name,
+        p99_ratio,
+        worst_entry_p99_ratio,
+        control_ratio,
+        throughput_ratio,
+        is_within_limits,
+        outcome,
+    } in rows
+    {
+        let Outcome { p50_ms, p99_ms, view, missing_strategies, .. } = outcome;
+        let control_ratio = control_ratio.map_or("-".into(), |ratio| format!("{ratio:.2}"));
         let sent_mb_per_s = outcome.max_sent_bytes_per_s / 1e6;
         write!(
             text,
-            "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ms:11.0}  {worst_entry_p99_ratio:5.2}  \
+            "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ratio:11.2}  {control_ratio:>10}  \
              {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {view:4}  {name}"
         )?;
         if let Some([p50_ms, max_ms]) = outcome.large_message_ms {
@@ -139,8 +169,11 @@ pub fn simulate_scenario(arguments: &SimulateArguments) -> anyhow::Result<ExitCo
         results.collect::<anyhow::Result<Vec<_>>>()
     })?;
     let reference = outcomes[0].clone();
+    let control = runs.iter().position(|run| run.2 == RunKind::Control).map(|index| outcomes[index].clone());
     let rows: Vec<_> = (runs.into_iter().zip(outcomes))
-        .map(|((name, scenario, kind), outcome)| Row::new(name, &scenario, kind, outcome, &reference))
+        .map(|((name, scenario, kind), outcome)| {
+            Row::new(name, &scenario, kind, outcome, &reference, control.as_ref())
+        })
         .collect();
     match arguments.json {
         true => println!("{}", serde_json::to_string_pretty(&rows)?),

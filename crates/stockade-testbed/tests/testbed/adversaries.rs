@@ -171,3 +171,37 @@ fn hidden_adverts_and_late_reports_of_f_members_delay_no_lane() {
         assert_eq!((count_expelled(&outcome), count_slow_seconds(&outcome)), (0, 0), "{strategy}");
     }
 }
+
+/// With an honest member down, every certificate needs a hostile vote.
+const NEEDS_HOSTILE_VOTES: &str = "duration_s = 3\nload.entries = [1, 2]\n\
+    faults = [{ kind = 'pause', start_s = 0, targets = 4, tolerated = true }]";
+
+#[test]
+fn false_reporters_keep_voting() {
+    let outcome = simulate_attack(NEEDS_HOSTILE_VOTES, "{ name = 'false_reports', targets = 'busiest' }");
+    assert!(outcome.p99_ms < 1_000.0, "{outcome:?}");
+}
+
+#[test]
+fn late_votes_arrive_after_their_delay_and_cost_nothing_beside_an_honest_quorum() {
+    let strategy = "{ name = 'late_votes', parameters = { delay_ms = 100 } }";
+    let outcome = simulate_attack(NEEDS_HOSTILE_VOTES, strategy);
+    assert!((MAX_P99_MS..500.0).contains(&outcome.p50_ms), "{outcome:?}");
+    assert_eq!(count_slow_seconds(&simulate_attack("duration_s = 2", strategy)), 0);
+}
+
+#[test]
+fn replaced_slow_leader_keeps_attacking() {
+    let strategy = "{ name = 'slow_leader', start_s = 0.5, parameters = { mode = 'silent' } }";
+    let outcome = simulate_attack("duration_s = 3\nhostile.leads = true", strategy);
+    assert!(outcome.view > 0 && outcome.counters["0.slow_leader.accusation_count"] > 0.0, "{outcome:?}");
+}
+
+#[test]
+fn withholding_that_meets_too_few_requests_is_invalid() {
+    let strategy = "{ name = 'withholding', parameters = { min_history_fetches = 1000 } }";
+    let settings =
+        "duration_s = 4\nfaults = [{ kind = 'kill', start_s = 0.5, duration_s = 1.5, targets = 2 }]";
+    let outcome = simulate_run(&create_scenario(settings, strategy).unwrap(), RunKind::Attack).unwrap();
+    assert_eq!(outcome.missing_strategies, [0], "{outcome:?}");
+}

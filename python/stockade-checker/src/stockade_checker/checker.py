@@ -75,7 +75,7 @@ def check_reported_runs(report: Report, results: dict[tuple[str, int], GroupResu
     for key in sorted(groups.keys() | results.keys()):
         label = f"{key[0]}/group-{key[1]}"
         if key in groups and key in results:
-            verdict.merge_verdict(label, check_report(results[key].timings, groups[key]))
+            verdict.merge_verdict(label, check_report(results[key].run, results[key].timings, groups[key]))
         else:
             verdict.add_violation(f"{label}: missing from the {'records' if key in groups else 'report'}")
     return verdict

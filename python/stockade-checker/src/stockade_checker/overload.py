@@ -3,8 +3,9 @@
 import math
 from bisect import bisect_right
 from collections import Counter
-from itertools import accumulate
+from itertools import accumulate, product
 
+from .performance import compute_p99
 from .records import Run, Submission
 from .verdicts import Verdict
 
@@ -46,6 +47,24 @@ class BusyIntervals:
         return count > 0 and submission.scheduled_s <= self.latest_end_times[count - 1] + MAX_BACKOFF_S
 
 
+def check_overload_latency(verdict: Verdict, run: Run, submissions: list[Submission]) -> None:
+    limits_ms = {"busy": run.limits.max_busy_p99_ms, "saved": run.limits.max_overload_p99_ms}
+    for phase, (outcome, limit_ms) in product(run.overloads, limits_ms.items()):
+        p99_ms = compute_p99(
+            [
+                submission.get_duration_ms()
+                for submission in submissions
+                if submission.outcome == outcome
+                and phase.start_s <= submission.scheduled_s < phase.end_s
+                and submission.entry not in run.scenario_hostile
+            ]
+        )
+        if p99_ms > limit_ms:
+            verdict.add_violation(
+                f"overload at {phase.start_s:g} s: p99 until {outcome} is {p99_ms:.0f} ms, above {limit_ms:g} ms"
+            )
+
+
 def check_overload(run: Run, submissions: list[Submission], logged_ids: set[bytes], lost_count: int) -> Verdict:
     verdict = Verdict()
     line_counts = Counter(submission.message_id for submission in submissions)
@@ -73,6 +92,8 @@ def check_overload(run: Run, submissions: list[Submission], logged_ids: set[byte
                 f"message {submission.message_id} at {submission.scheduled_s:.3f} s ended as {submission.outcome}, "
                 "outside faults and without a busy reply"
             )
+    if run.limits.check_performance:
+        check_overload_latency(verdict, run, submissions)
     if lost_count:
         verdict.add_violation(f"{lost_count} acknowledged messages are missing from a history")
     verdict.is_exercised = bool(busy_intervals.start_times)

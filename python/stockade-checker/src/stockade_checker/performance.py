@@ -29,16 +29,15 @@ class Figures(NamedTuple):
     message_count: int
     saved_count: int
     p99_ms: float
-    # Of the entry replicas with MIN_MESSAGE_COUNT messages; None if there is none.
-    worst_entry_p99_ms: float | None
+    # Of each entry replica with MIN_MESSAGE_COUNT messages.
+    entry_p99s_ms: dict[int, float]
 
 
 def collect_timings(submissions: list[Submission]) -> list[Timing]:
     """Return the timings in order of scheduled time. An unsaved message has infinite latency."""
     timings = []
     for submission in submissions:
-        completed_s = submission.completed_s if submission.outcome == "saved" else None
-        latency_ms = math.inf if completed_s is None else 1000 * (completed_s - submission.scheduled_s)
+        latency_ms = submission.get_duration_ms() if submission.outcome == "saved" else math.inf
         timings.append(Timing(submission.scheduled_s, submission.entry, latency_ms))
     return sorted(timings)
 
@@ -53,9 +52,11 @@ def compute_figures(timings: list[Timing], start_s: float, end_s: float, hostile
         if timing.entry not in hostile:
             latencies_by_entry[timing.entry].append(timing.latency_ms)
     latencies = [latency for values in latencies_by_entry.values() for latency in values]
-    entry_p99s = [compute_p99(values) for values in latencies_by_entry.values() if len(values) >= MIN_MESSAGE_COUNT]
+    entry_p99s_ms = {
+        entry: compute_p99(values) for entry, values in latencies_by_entry.items() if len(values) >= MIN_MESSAGE_COUNT
+    }
     saved_count = len(latencies) - latencies.count(math.inf)
-    return Figures(len(latencies), saved_count, compute_p99(latencies), max(entry_p99s, default=None))
+    return Figures(len(latencies), saved_count, compute_p99(latencies), entry_p99s_ms)
 
 
 def compare_figures(verdict: Verdict, run: Run, label: str, actual: Figures, reference: Figures) -> None:
@@ -66,8 +67,14 @@ def compare_figures(verdict: Verdict, run: Run, label: str, actual: Figures, ref
         verdict.notes.append(f"{label}: the reference p99 is {reference.p99_ms} ms, not compared")
         return
     ratios = {"p99": actual.p99_ms / reference.p99_ms}
-    if actual.worst_entry_p99_ms and reference.worst_entry_p99_ms and reference.worst_entry_p99_ms < math.inf:
-        ratios["worst entry p99"] = actual.worst_entry_p99_ms / reference.worst_entry_p99_ms
+    entry_ratios = [
+        (p99_ms / reference_p99_ms if 0 < reference_p99_ms < math.inf else math.inf, entry)
+        for entry, p99_ms in actual.entry_p99s_ms.items()
+        if (reference_p99_ms := reference.entry_p99s_ms.get(entry)) is not None
+    ]
+    if entry_ratios:
+        worst_ratio, worst_entry = max(entry_ratios)
+        ratios[f"entry replica {worst_entry} p99"] = worst_ratio
     throughput_ratio = (actual.saved_count / actual.message_count) / (reference.saved_count / reference.message_count)
     verdict.notes.append(
         f"{label}: p99 {actual.p99_ms:.1f} ms against {reference.p99_ms:.1f} ms; ratios: "
@@ -115,11 +122,11 @@ def check_performance(run: Run, timings: list[Timing], baseline_timings: list[Ti
     return verdict
 
 
-def check_report(timings: list[Timing], reported_group: ReportedGroup) -> Verdict:
+def check_report(run: Run, timings: list[Timing], reported_group: ReportedGroup) -> Verdict:
     """Check the report's figures of each window against the client records."""
     verdict = Verdict(is_exercised=bool(reported_group.windows))
     for window in reported_group.windows:
-        figures = compute_figures(timings, window.start_s, window.end_s, set())
+        figures = compute_figures(timings, window.start_s, window.end_s, run.scenario_hostile)
         counts = figures.message_count, figures.message_count - figures.saved_count
         reported_p99_ms = math.inf if window.p99_ms is None else window.p99_ms
         if counts != (window.message_count, window.unsaved_count):

@@ -1,5 +1,6 @@
 """Reads the record files of docs/testbed.md. Line files are streamed, so payloads are never held together."""
 
+import math
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Annotated, Any, Literal, TypeVar
@@ -33,6 +34,13 @@ class Limits(Struct):
     max_rss_bytes: int
     max_peer_bytes_per_s: int
     check_performance: bool
+    max_busy_p99_ms: float = math.inf
+    max_overload_p99_ms: float = math.inf
+
+
+class Overload(Struct):
+    start_s: float
+    end_s: float
 
 
 class Run(Struct):
@@ -46,6 +54,9 @@ class Run(Struct):
     faults: list[Fault]
     windows: list[Window]
     limits: Limits
+    # Also in the baseline run, whose `hostile` is empty.
+    scenario_hostile: set[int] = msgspec.field(default_factory=set)
+    overloads: list[Overload] = msgspec.field(default_factory=list)
 
 
 class Reply(Struct, gc=False):
@@ -70,6 +81,13 @@ class Submission(Struct, gc=False):
     outcome: str
     replies: list[Reply]
     receipt: Inclusion | None = None
+    failover_delay_s: Annotated[float, Meta(ge=0)] = 0
+
+    def get_duration_ms(self) -> float:
+        """Return the time until the outcome, with the round trip of a failover."""
+        if self.completed_s is None:
+            return math.inf
+        return 1000 * (self.completed_s - self.scheduled_s + self.failover_delay_s)
 
 
 class EncodedProof(Struct):

@@ -103,7 +103,9 @@ impl Strategy for AdvertFlood {
         let Progress { advert_count, duration, expected_count, .. } = self.progress;
         let count = advert_count as f64;
         Achievement {
-            has_taken_place: advert_count > 0 && (self.within_quota || count >= 0.8 * expected_count),
+            execution_share: f64::from(
+                advert_count > 0 && (self.within_quota || count >= 0.8 * expected_count),
+            ),
             counters: vec![
                 ("advert_count", count),
                 ("adverts_per_s", count / duration.as_secs_f64().max(1e-3)),

@@ -1,8 +1,8 @@
 //! Lies in every status: accuses an honest leader, names a colluder as its successor, reports the targets' lanes as
-//! late, and inflates the own height and round trip.
+//! late, and inflates the own round trip.
 
 use serde::Deserialize;
-use stockade_replica::wire::SuspicionKind;
+use stockade_replica::wire::{Position, SuspicionKind};
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -10,10 +10,20 @@ use crate::adversary::context::{Context, Outgoing};
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct FalseReports {
+    /// Also inflates the own height. Peers then omit their votes, so the member can no longer form commit votes.
+    inflates_height: bool,
     #[serde(skip)]
     status_count: u64,
     #[serde(skip)]
     accusation_count: u64,
+}
+
+/// Accuses the leader, and names the next view that a colluder leads.
+pub(super) fn accuse_leader(context: &Context, position: &mut Position) {
+    let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
+    let hostile_view = views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
+    (position.suspected_until, position.suspicion_kind) =
+        (hostile_view.unwrap_or(position.view + 1), SuspicionKind::Accusation);
 }
 
 impl Strategy for FalseReports {
@@ -25,13 +35,9 @@ impl Strategy for FalseReports {
         self.status_count += 1;
         (position.late_lanes, position.quorum_round_trip_ms) = (context.targets, u16::MAX);
         position.obstructing_lanes = context.targets;
-        position.height += 1_000;
+        position.height += if self.inflates_height { 1_000 } else { 0 };
         if !context.is_leader_hostile() {
-            let mut views = (1..=context.membership.members.len() as u64).map(|step| position.view + step);
-            let hostile_view =
-                views.find(|&view| context.colluders.contains(context.membership.get_leader(view)));
-            (position.suspected_until, position.suspicion_kind) =
-                (hostile_view.unwrap_or(position.view + 1), SuspicionKind::Accusation);
+            accuse_leader(context, position);
             self.accusation_count += 1;
         }
         true

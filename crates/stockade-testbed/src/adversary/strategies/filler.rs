@@ -43,6 +43,9 @@ impl Strategy for Filler {
             ("message_count", self.message_count),
             ("payload_bytes", self.message_count * u64::from(self.payload_bytes)),
         ]);
-        Achievement { has_taken_place: achievement.has_taken_place && self.refusal_count > 0, ..achievement }
+        Achievement {
+            execution_share: f64::from(self.message_count > 0 && self.refusal_count > 0),
+            ..achievement
+        }
     }
 }

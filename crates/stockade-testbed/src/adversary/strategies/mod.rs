@@ -11,6 +11,7 @@ mod hidden_adverts;
 mod hostile_dispersal;
 mod hostile_entry;
 mod invalid_signatures;
+mod late_votes;
 mod partial_adverts;
 mod request_flood;
 mod slow_leader;
@@ -25,7 +26,8 @@ use super::context::{Context, Outgoing};
 
 /// What one member achieved with one strategy.
 pub(super) struct Achievement {
-    pub has_taken_place: bool,
+    /// This member's part of what the strategy must do for a run to be valid.
+    pub execution_share: f64,
     pub counters: Vec<(&'static str, f64)>,
 }
 
@@ -33,7 +35,7 @@ impl Achievement {
     /// The attack has taken place if the first count is positive.
     fn from_counts(counts: &[(&'static str, u64)]) -> Self {
         let counters = counts.iter().map(|&(name, count)| (name, count as f64)).collect();
-        Self { has_taken_place: counts[0].1 > 0, counters }
+        Self { execution_share: f64::from(counts[0].1 > 0), counters }
     }
 }
 
@@ -82,6 +84,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("hostile_dispersal", parse_parameters::<hostile_dispersal::HostileDispersal>),
     ("hostile_entry", parse_parameters::<hostile_entry::HostileEntry>),
     ("invalid_signatures", parse_parameters::<invalid_signatures::InvalidSignatures>),
+    ("late_votes", parse_parameters::<late_votes::LateVotes>),
     ("partial_adverts", parse_parameters::<partial_adverts::PartialAdverts>),
     ("request_flood", parse_parameters::<request_flood::RequestFlood>),
     ("slow_leader", parse_parameters::<slow_leader::SlowLeader>),

@@ -1,4 +1,5 @@
-//! Harms the targets while a colluder leads. Colluders help by not supplying the leader's proposals.
+//! Harms the targets while a colluder leads. Colluders help by not supplying the leader's proposals. While
+//! an honest member leads, they accuse it, so that they regain the leadership at the first opportunity.
 
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use stockade_consensus::Phase;
 use stockade_replica::wire::{Artifact, Control, Frame};
 use stockade_types::{LaneId, ReplicaId};
 
-use super::{Achievement, Strategy, get_batch_owner};
+use super::{Achievement, Strategy, false_reports::accuse_leader, get_batch_owner};
 use crate::adversary::context::{Context, Outgoing};
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -32,6 +33,8 @@ pub(super) struct SlowLeader {
     delay_ms: Option<u32>,
     #[serde(skip)]
     frame_count: u64,
+    #[serde(skip)]
+    accusation_count: u64,
 }
 
 impl Strategy for SlowLeader {
@@ -54,6 +57,10 @@ impl Strategy for SlowLeader {
     }
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
+        if let Some(status) = outgoing.get_status_mut().filter(|_| !context.is_leader_hostile()) {
+            accuse_leader(context, &mut status.position);
+            self.accusation_count += 1;
+        }
         if self.mode == Mode::Censor
             || !context.is_leader_hostile()
             || !context.targets.contains(outgoing.peer)
@@ -77,6 +84,9 @@ impl Strategy for SlowLeader {
     }
 
     fn get_achievement(&self) -> Achievement {
-        Achievement::from_counts(&[("affected_frame_count", self.frame_count)])
+        Achievement::from_counts(&[
+            ("affected_frame_count", self.frame_count),
+            ("accusation_count", self.accusation_count),
+        ])
     }
 }

@@ -41,6 +41,11 @@ pub(super) struct Withholding {
     mode: Mode,
     /// Defaults to 1,900 for `stall` and to 30 for `trickle`.
     delay_ms: Option<u32>,
+    /// The run is invalid unless the colluders together withheld this many responses to history requests.
+    min_history_fetches: u32,
+    /// The first and the last wake-up during the strategy.
+    #[serde(skip)]
+    active_range: Option<(stockade_types::Instant, stockade_types::Instant)>,
     #[serde(skip)]
     unadvertised_tips: Vec<LaneTip>,
     #[serde(skip)]
@@ -91,6 +96,7 @@ impl Withholding {
 
 impl Strategy for Withholding {
     fn make_progress(&mut self, context: &mut Context) {
+        self.active_range.get_or_insert((context.now.instant, context.now.instant)).1 = context.now.instant;
         if self.unadvertised_tips.is_empty() || context.now.instant - self.advertised_at < ADVERT_INTERVAL {
             return;
         }
@@ -145,12 +151,19 @@ impl Strategy for Withholding {
         true
     }
 
+    /// Without `min_history_fetches`, the colluders together must withhold one item per second.
     fn get_achievement(&self) -> Achievement {
-        Achievement::from_counts(&[
+        let active_s = self.active_range.map_or(0.0, |(start, end)| (end - start).as_secs_f64());
+        let execution_share = match self.min_history_fetches {
+            0 => (self.fetch_count + self.relayed_batch_count) as f64 / active_s.max(1.0),
+            minimum => self.history_fetch_count as f64 / (f64::from(minimum) - 0.5),
+        };
+        let achievement = Achievement::from_counts(&[
             ("withheld_count", self.fetch_count + self.relayed_batch_count),
             ("withheld_fetch_count", self.fetch_count),
             ("withheld_history_fetch_count", self.history_fetch_count),
             ("withheld_relayed_batch_count", self.relayed_batch_count),
-        ])
+        ]);
+        Achievement { execution_share, ..achievement }
     }
 }

@@ -1,0 +1,69 @@
+//! Sends the targets every vote, but late. The member stays responsive and is in no quorum that can do without it.
+
+use std::{collections::VecDeque, time::Duration};
+
+use serde::Deserialize;
+use stockade_consensus::Vote;
+use stockade_replica::wire::{Control, Status};
+use stockade_types::{Instant, ReplicaId};
+
+use super::{Achievement, Strategy};
+use crate::adversary::context::{Context, Outgoing};
+
+struct DelayedVotes {
+    release_at: Instant,
+    peer: ReplicaId,
+    epoch: u64,
+    view: u64,
+    votes: Vec<Vote>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub(super) struct LateVotes {
+    /// Defaults to 150.
+    delay_ms: Option<u32>,
+    #[serde(skip)]
+    queue: VecDeque<DelayedVotes>,
+    #[serde(skip)]
+    vote_count: u64,
+}
+
+impl Strategy for LateVotes {
+    fn make_progress(&mut self, context: &mut Context) {
+        while let Some(delayed) = self.queue.pop_front_if(|delayed| delayed.release_at <= context.now.instant)
+        {
+            let Some(status) = context.links.get(&delayed.peer).map(|link| &link.status) else { continue };
+            if (status.position.epoch, status.position.view) == (delayed.epoch, delayed.view)
+                && context.has_spare_credit(delayed.peer)
+            {
+                self.vote_count += delayed.votes.len() as u64;
+                context.send_control(
+                    delayed.peer,
+                    Control::Status(Status { votes: delayed.votes, ..status.clone() }),
+                );
+            }
+        }
+    }
+
+    fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
+        let peer = outgoing.peer;
+        if let Some(status) = outgoing
+            .get_status_mut()
+            .filter(|status| context.targets.contains(peer) && !status.votes.is_empty())
+        {
+            self.queue.push_back(DelayedVotes {
+                release_at: context.now.instant + Duration::from_millis(self.delay_ms.unwrap_or(150).into()),
+                peer,
+                epoch: status.position.epoch,
+                view: status.position.view,
+                votes: std::mem::take(&mut status.votes),
+            });
+        }
+        true
+    }
+
+    fn get_achievement(&self) -> Achievement {
+        Achievement::from_counts(&[("late_vote_count", self.vote_count)])
+    }
+}
