@@ -17,11 +17,12 @@ use stockade_transport::{Event, Limits, PeerStats, Transport};
 use stockade_types::{Channel, ReplicaId};
 
 const WARMUP: Duration = Duration::from_secs(3);
-const VOTE_INTERVAL: Duration = Duration::from_millis(10);
+const BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+const FLOOD_INTERVAL: Duration = Duration::from_micros(250);
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
 enum Traffic {
-    /// To each member, 100 datagrams/s of 500 B and 33 batches/s of 2 KB.
+    /// For each block, every member gets a slice with a status, and later a status alone.
     Reference,
     /// Every replica sends 64 KB batches to every member as fast as it can, without quotas.
     Saturation,
@@ -36,11 +37,14 @@ struct Arguments {
     traffic: Traffic,
     #[arg(long, default_value_t = 40)]
     replica_count: usize,
+    /// Symbols of 1,100 B in a slice.
+    #[arg(long, default_value_t = 4)]
+    symbol_count: usize,
     #[arg(long, default_value_t = 5)]
     duration_s: u64,
     #[arg(long, default_value_t = 1472)]
     max_udp_payload_bytes: u16,
-    #[arg(long, default_value_t = 2500)]
+    #[arg(long, default_value_t = 4000)]
     tick_us: u64,
     /// Routes all packets through a single-threaded link emulator, which suits small groups only.
     #[arg(long)]
@@ -56,10 +60,12 @@ struct Report {
     cpu_time: Duration,
     wakeup_count: u64,
     frame_bytes: u64,
+    send_count: u64,
+    sent_bytes: u64,
     sent_packets: u64,
     lost_packets: u64,
     read_pauses: u64,
-    /// One-way latencies of datagrams and batches.
+    /// One-way latencies of statuses and symbols.
     latencies: [Vec<Duration>; 2],
 }
 
@@ -114,7 +120,13 @@ fn main() {
         get_mean(|report| report.read_pauses as f64),
         get_mean(|report| report.frame_bytes as f64) / 1e6,
     );
-    for (index, name) in ["datagram", "batch"].into_iter().enumerate() {
+    let block_rate = (arguments.replica_count - 1) as f64 / BLOCK_INTERVAL.as_secs_f64();
+    println!(
+        "per block and peer: {:.2} sends, {:.0} bytes",
+        get_mean(|report| report.send_count as f64) / block_rate,
+        get_mean(|report| report.sent_bytes as f64) / block_rate,
+    );
+    for (index, name) in ["status", "symbol"].into_iter().enumerate() {
         let mut latencies: Vec<Duration> =
             reports.iter().flat_map(|report| report.latencies[index].clone()).collect();
         latencies.sort_unstable();
@@ -138,8 +150,9 @@ fn run_replica(mut transport: Transport, index: usize, arguments: &Arguments, st
         _ => None,
     };
     let backlog_frame = Bytes::from(vec![0; 64_000]);
-    let mut next_vote_at = start + VOTE_INTERVAL * index as u32 / arguments.replica_count as u32;
-    let mut vote_count = index;
+    // The members' sends spread over a quarter of the interval, as they do behind unequal links.
+    let mut next_send_at = start + BLOCK_INTERVAL / 4 * index as u32 / arguments.replica_count as u32;
+    let mut is_slice_due = true;
     let mut run_until = |deadline: Instant| {
         let mut report = Report::default();
         let get_totals = |transport: &Transport| {
@@ -152,21 +165,25 @@ fn run_replica(mut transport: Transport, index: usize, arguments: &Arguments, st
                 sum(|stats| stats.sent_packets),
                 sum(|stats| stats.lost_packets),
                 sum(|stats| stats.read_pauses),
+                sum(|stats| stats.send_count),
+                sum(|stats| stats.sent_bytes),
             )
         };
         let before = get_totals(&transport);
         while Instant::now() < deadline {
-            transport.wait(if is_flooder { Instant::now() + VOTE_INTERVAL / 40 } else { next_vote_at });
+            transport.wait(if is_flooder { Instant::now() + FLOOD_INTERVAL } else { next_send_at });
             report.wakeup_count += 1;
             record_events(&mut transport, &mut report, start);
-            if Instant::now() >= next_vote_at || is_flooder {
-                next_vote_at += VOTE_INTERVAL;
-                vote_count += 1;
-                let has_batch = vote_count.is_multiple_of(3) && !is_flooder;
-                for (channel, size_bytes) in
-                    [(Channel::Datagram, 500)].into_iter().chain(has_batch.then_some((Channel::Batch, 2000)))
-                {
-                    let frame = group::create_frame(start.elapsed().as_micros() as usize, size_bytes);
+            if Instant::now() >= next_send_at || is_flooder {
+                let symbol_count = if is_slice_due && !is_flooder { arguments.symbol_count } else { 0 };
+                next_send_at += BLOCK_INTERVAL / 4 * if is_slice_due { 1 } else { 3 };
+                is_slice_due = !is_slice_due;
+                let timestamp = (start.elapsed().as_micros() as u64).to_le_bytes();
+                let symbols = std::iter::repeat_n((Channel::Datagram, 1100), symbol_count);
+                for (channel, size_bytes) in [(Channel::Duplicated, 300)].into_iter().chain(symbols) {
+                    let mut frame = vec![0; size_bytes];
+                    frame[..8].copy_from_slice(&timestamp);
+                    let frame = Bytes::from(frame);
                     for peer in &peers {
                         transport.send_frame(*peer, channel, frame.clone());
                     }
@@ -185,6 +202,8 @@ fn run_replica(mut transport: Transport, index: usize, arguments: &Arguments, st
             sent_packets: after.1 - before.1,
             lost_packets: after.2 - before.2,
             read_pauses: after.3 - before.3,
+            send_count: after.4 - before.4,
+            sent_bytes: after.5 - before.5,
             ..report
         }
     };
@@ -194,12 +213,12 @@ fn run_replica(mut transport: Transport, index: usize, arguments: &Arguments, st
 
 fn record_events(transport: &mut Transport, report: &mut Report, start: Instant) {
     while let Some(event) = transport.poll_event() {
-        let Event::Frame { peer, channel, bytes } = event else { continue };
+        let Event::Frame { peer, bytes, .. } = event else { continue };
         report.frame_bytes += bytes.len() as u64;
         let sent_us = u64::from_le_bytes(bytes[..8].try_into().unwrap());
         if peer.to_index() == 0 && sent_us > 0 {
             let latency = start.elapsed().saturating_sub(Duration::from_micros(sent_us));
-            report.latencies[usize::from(channel == Channel::Batch)].push(latency);
+            report.latencies[usize::from(bytes.len() > 300)].push(latency);
         }
     }
 }

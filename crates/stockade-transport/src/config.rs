@@ -10,6 +10,7 @@ pub const MAX_URGENT_FRAME_BYTES: usize = 256 * 1024;
 pub(crate) const MIN_UDP_PAYLOAD_BYTES: u16 = 1200;
 /// Largest UDP payload, and largest total of one segmented send.
 pub(crate) const MAX_UDP_PAYLOAD_BYTES: u16 = 65_000;
+const TWO_SLICES_BYTES: usize = 3_400_000;
 
 /// Identity and limits of the local replica.
 #[derive(Clone)]
@@ -52,9 +53,9 @@ pub struct PeerConfig {
 pub struct Limits {
     /// UDP payload to one member, retransmissions included, and separately from it.
     pub peer_bytes_per_s: u64,
-    /// Packets from one member, not counting those that are filled with stream or shard data.
+    /// Packets from one member, not counting those that are filled with stream data, shards or large datagrams.
     pub peer_packets_per_s: u64,
-    /// [`Channel::Datagram`] frames from one member. The excess is dropped.
+    /// [`Channel::Datagram`] and [`Channel::Duplicated`] frames below 512 bytes from one member. The excess is dropped.
     pub peer_datagrams_per_s: u64,
     /// Handshakes accepted from one member. All unadvertised addresses together get five times as many.
     pub peer_handshakes_per_s: u64,
@@ -89,7 +90,7 @@ pub struct Limits {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            peer_bytes_per_s: 12_000_000,
+            peer_bytes_per_s: 40_000_000,
             peer_packets_per_s: 800,
             peer_datagrams_per_s: 600,
             peer_handshakes_per_s: 2,
@@ -100,7 +101,7 @@ impl Default for Limits {
             max_frame_bytes: 3 << 20,
             queue_bytes: 1 << 20,
             window_bytes: 1 << 20,
-            socket_buffer_bytes: 1 << 20,
+            socket_buffer_bytes: 2 << 20,
             max_udp_payload_bytes: MAX_UDP_PAYLOAD_BYTES,
             tick: Duration::from_millis(4),
             max_queue_delay: Duration::from_millis(10),
@@ -146,11 +147,13 @@ impl Limits {
         Ok(())
     }
 
-    /// Returns the size below which the queue of `channel` accepts a frame. A lane's owner sends a whole window of
-    /// credit at once, as frames that all members' queues share, and `max_frame_bytes` exceeds that window.
+    /// Returns the size below which the queue of `channel` accepts a frame. The channels that carry slices, batches
+    /// and fragments get a block's worth at once, and hold two of the largest slices at the default capacity.
     pub fn get_queue_bytes(&self, channel: Channel) -> usize {
         match channel {
-            Channel::Batch | Channel::Bulk => self.queue_bytes.max(self.max_frame_bytes),
+            Channel::Datagram | Channel::Protected | Channel::Batch | Channel::Bulk => {
+                self.queue_bytes.max(self.max_frame_bytes).max(TWO_SLICES_BYTES)
+            }
             _ => self.queue_bytes,
         }
     }

@@ -6,6 +6,7 @@ use stockade_types::ReplicaId;
 
 use crate::{
     Event, Limits, PeerStats,
+    packing::Packer,
     quota::{ReadQuota, SendQuota},
     socket::Socket,
     token_bucket::TokenBucket,
@@ -19,6 +20,7 @@ pub(crate) struct Context {
     /// Bounded because sockets are read only while it is empty, and a read pass is bounded.
     pub events: VecDeque<Event>,
     pub packet_buffer: Vec<u8>,
+    pub packer: Packer,
     pub uplink: TokenBucket,
     pub unadvertised_handshakes: TokenBucket,
     /// Pays for replies to unadvertised addresses, so that an impostor cannot spend a member's quota.
@@ -51,9 +53,11 @@ impl Account {
     pub fn send_setup_packet(&mut self, destination: SocketAddr, context: &mut Context) {
         if self.get_socket_to(destination).is_some() {
             self.send_packets(destination, None, context);
+            self.send_quota.charge_quic_send();
         } else if !context.packet_buffer.is_empty() {
             context.listen_socket.send(destination, &context.packet_buffer, None);
-            context.unadvertised_sends.charge_send(context.packet_buffer.len());
+            context.unadvertised_sends.charge_bytes(context.packet_buffer.len());
+            context.unadvertised_sends.charge_quic_send();
         }
     }
 
@@ -68,6 +72,7 @@ impl Account {
         if packets.is_empty() {
             return;
         }
+        let segment_bytes = segment_bytes.filter(|size_bytes| *size_bytes < packets.len());
         self.get_socket_to(destination).unwrap_or(&context.listen_socket).send(
             destination,
             packets,
@@ -76,7 +81,8 @@ impl Account {
         self.stats.sent_bytes += packets.len() as u64;
         self.stats.sent_packets +=
             segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes)) as u64;
-        self.send_quota.charge_send(packets.len());
+        self.stats.send_count += 1;
+        self.send_quota.charge_bytes(packets.len());
         context.uplink.charge_tokens(packets.len() as f64);
     }
 }

@@ -40,6 +40,8 @@ pub struct PeerStats {
     /// UDP payload, retransmissions included.
     pub sent_bytes: u64,
     pub sent_packets: u64,
+    /// System calls that sent the packets.
+    pub send_count: u64,
     /// Sent packets that were declared lost.
     pub lost_packets: u64,
     /// UDP payload read from the member's socket.

@@ -46,20 +46,24 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod cipher;
 mod config;
 mod context;
 mod datagram;
 mod erasure;
 mod event;
+mod feedback;
 mod link;
 mod memory;
 mod pacing;
+mod packing;
 mod peer;
 mod poller;
 mod quic;
 mod quota;
 mod resolver;
 mod scheduler;
+mod shard;
 mod socket;
 mod stream;
 mod sync_budget;

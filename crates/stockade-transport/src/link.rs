@@ -1,38 +1,40 @@
 //! The established connection to one member: channel queues, packet output and frame input.
 //!
-//! Invariant: stream bytes enter QUIC only when the scheduler grants them, and leave in the same flush, so a
-//! datagram never queues behind them. Memory: see [`crate::memory`].
+//! Invariant: stream bytes enter QUIC only when the scheduler grants them, and leave in the same flush. QUIC sends
+//! nothing while the streams are idle. Memory: see [`crate::memory`].
 
 use std::{
-    collections::VecDeque,
+    net::SocketAddr,
     sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, ConnectionEvent, Dir, ReadError, StreamEvent, StreamId, VarInt};
-use stockade_types::Channel;
+use stockade_types::{Channel, ReplicaId};
 
 use crate::{
     Event, Limits, PeerStats,
-    config::MAX_UDP_PAYLOAD_BYTES,
+    config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
     context::{Account, Context},
-    datagram::{DatagramDecoder, DatagramEncoder, Decoded, encode_plain},
-    pacing::{Pacer, PathMonitor, PathTotals},
-    quic::{DATAGRAM_BUFFER_BYTES, Session, get_stream_window_bytes},
+    datagram::{Content, DatagramPath},
+    pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
+    quic::{Session, get_stream_window_bytes},
+    shard::ShardEncoder,
+    socket::{MAX_SEGMENTS, Received},
     stream::{self, FrameQueue, FrameReader, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
 };
 
-/// The kernel's limit for one segmented send.
-const MAX_SEGMENTS: usize = 64;
+const DATAGRAM_SECRET_LABEL: &[u8] = b"EXPORTER-stockade-datagrams";
+/// A link that sent no feedback for this long sends it alone, which keeps the link alive.
+pub(crate) const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// After this much stream data in either direction, feedback leaves twice per round, so that the pacers have samples.
+const STREAM_BYTES_PER_FEEDBACK: usize = 16 * 1024;
 /// Header, authentication tag and frame header of a packet, rounded up.
 const PACKET_OVERHEAD_BYTES: usize = 64;
-/// Shards enter QUIC up to this backlog, which bounds how long a plain datagram waits behind them.
-const MAX_SHARD_BACKLOG_BYTES: usize = 32 * 1024;
 /// Largest stream chunk between two quota checks: at most 1,024 frames.
 const MAX_CHUNK_BYTES: usize = 4096;
-/// A host that is short of CPU looks congested at any rate, so links to it stay here (`journal/fleet.md`). The links
-/// from 39 members together still fit a downlink of 300 Mbit/s.
+/// The links from 39 members together fit a downlink of 300 Mbit/s at this rate.
 const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
 
 #[derive(Debug, thiserror::Error)]
@@ -69,30 +71,32 @@ pub(crate) struct Link {
     pub served_bytes: [u64; STREAM_COUNT],
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
-    data_shards: VecDeque<Bytes>,
-    parity_shards: VecDeque<Bytes>,
-    queued_shard_bytes: usize,
-    empty_datagram_space_bytes: usize,
+    datagrams: DatagramPath,
+    /// The address of the peer, and the path MTU as UDP payload. QUIC has both, in memory that is rarely cached.
+    path: (SocketAddr, u16),
+    quic_lost_packets: u64,
+    needs_keep_alive: bool,
+    stream_bytes_since_feedback: usize,
     readers: [FrameReader; STREAM_COUNT],
     /// Bit `i` is set while stream `i` may have unread data.
     readable_mask: u8,
-    decoder: DatagramDecoder,
     /// Wire bytes of new data that QUIC holds. Whatever else it sends is a retransmission or an ACK.
     granted_bytes: usize,
-    /// QUIC puts datagrams first, so the next packet carries the frame of [`Channel::Duplicated`].
-    duplicates_next_packet: bool,
     /// QUIC may have something to send.
     is_dirty: bool,
     /// The last flush stopped at a quota.
     is_backlogged: bool,
     timeout: Option<Instant>,
-    reported_lost_packets: u64,
-    /// The acknowledged total, and when it last grew.
-    progress: (u64, Instant),
+    /// The totals at the last check, and when `acknowledged_bytes` last grew.
+    checked_totals: PathTotals,
+    progressed_at: Instant,
 }
 
 impl Link {
-    pub fn new(mut session: Session, limits: &Limits, now: Instant) -> Self {
+    pub fn new(mut session: Session, peer: ReplicaId, context: &Context, now: Instant) -> Self {
+        let Context { local_id, limits, .. } = context;
+        let [send_secret, receive_secret] = [*local_id, peer]
+            .map(|sender| session.export_secret(DATAGRAM_SECRET_LABEL, &[sender.to_index() as u8]));
         let connection = &mut session.connection;
         connection.set_max_concurrent_streams(Dir::Uni, VarInt::from_u32(STREAM_COUNT as u32));
         Self {
@@ -101,30 +105,27 @@ impl Link {
             served_bytes: [0; STREAM_COUNT],
             queues: Default::default(),
             opened_stream_count: 0,
-            data_shards: VecDeque::new(),
-            parity_shards: VecDeque::new(),
-            queued_shard_bytes: 0,
-            empty_datagram_space_bytes: connection.datagrams().send_buffer_space(),
+            datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
+            path: (connection.remote_address(), connection.current_mtu()),
+            quic_lost_packets: 0,
+            needs_keep_alive: false,
+            stream_bytes_since_feedback: 0,
             readers: Default::default(),
             readable_mask: 0,
-            decoder: DatagramDecoder::default(),
             granted_bytes: 0,
-            duplicates_next_packet: false,
             is_dirty: true,
             is_backlogged: false,
             timeout: None,
-            reported_lost_packets: 0,
-            progress: (0, now),
+            checked_totals: PathTotals::default(),
+            progressed_at: now,
             session,
         }
     }
 
-    /// Returns the queued bytes of `channel`. Plain datagrams wait inside QUIC and are not counted.
     pub fn get_queued_bytes(&self, channel: Channel) -> usize {
         match stream::get_stream_index(channel) {
             Some(stream_index) => self.queues[stream_index].get_queued_bytes(),
-            None if channel == Channel::Protected => self.queued_shard_bytes,
-            None => 0,
+            None => self.datagrams.get_queued_bytes(channel),
         }
     }
 
@@ -132,40 +133,62 @@ impl Link {
         self.queues.iter().any(|queue| queue.get_queued_bytes() > 0)
     }
 
-    /// Queues a frame that is within the channel's limits. Returns false if QUIC refuses the datagram.
+    /// Queues a frame that is within the channel's limits.
     pub fn queue_frame(
         &mut self,
+        peer: ReplicaId,
         channel: Channel,
         frame: Bytes,
-        encoder: &mut DatagramEncoder,
-        account: &mut Account,
-    ) -> bool {
-        if let Some(stream_index) = stream::get_stream_index(channel) {
-            self.queues[stream_index].push_frame(frame);
-            return true;
+        encoder: &mut ShardEncoder,
+    ) {
+        match stream::get_stream_index(channel) {
+            Some(stream_index) => self.queues[stream_index].push_frame(frame),
+            None => self.datagrams.queue_frame(peer, channel, frame, encoder),
         }
-        if channel != Channel::Protected {
-            self.duplicates_next_packet |= channel == Channel::Duplicated;
-            return self.send_datagram(encode_plain(&frame));
-        }
-        account.send_quota.refund_payload(frame.len());
-        let max_datagram_bytes = self.session.connection.datagrams().max_size().unwrap_or(0);
-        let shards = encoder.encode_protected(account.id, frame, max_datagram_bytes);
-        self.queued_shard_bytes += shards.data.iter().chain(&shards.parity).map(Bytes::len).sum::<usize>();
-        self.data_shards.extend(shards.data.iter().cloned());
-        self.parity_shards.extend(shards.parity.iter().cloned());
-        self.is_dirty = true;
-        true
     }
 
-    fn send_datagram(&mut self, datagram: Bytes) -> bool {
-        let wire_bytes = datagram.len() + PACKET_OVERHEAD_BYTES;
-        let is_accepted = self.session.connection.datagrams().send(datagram, false).is_ok();
-        if is_accepted {
-            self.granted_bytes += wire_bytes;
-            self.is_dirty = true;
+    pub fn has_queued_datagrams(&self) -> bool {
+        self.get_queued_bytes(Channel::Datagram) + self.get_queued_bytes(Channel::Duplicated) > 0
+    }
+
+    pub fn is_feedback_due(&self, now: Instant) -> bool {
+        self.needs_keep_alive
+            || (self.stream_bytes_since_feedback >= STREAM_BYTES_PER_FEEDBACK
+                && now >= self.datagrams.feedback_sent_at + MIN_ROUND / 2)
+    }
+
+    /// Makes at most one send of datagram packets, and returns its size. Unless `is_uplink_available`, only
+    /// duplicated frames and feedback leave.
+    pub fn send_datagrams(
+        &mut self,
+        is_uplink_available: bool,
+        account: &mut Account,
+        context: &mut Context,
+        now: Instant,
+    ) -> usize {
+        let includes_records = is_uplink_available
+            && self.get_queued_bytes(Channel::Datagram) > 0
+            && account.send_quota.get_paced_bytes(true, now) > 0.0;
+        let is_due =
+            includes_records || self.get_queued_bytes(Channel::Duplicated) > 0 || self.is_feedback_due(now);
+        if !is_due || !account.send_quota.is_available(now) {
+            return 0;
         }
-        is_accepted
+        // The first send of a flush has feedback. `now` can be old, since other links' sends came first.
+        let feedback_time = (self.datagrams.feedback_sent_at <= now).then(Instant::now);
+        (self.needs_keep_alive, self.stream_bytes_since_feedback) = (false, 0);
+        let (destination, payload_bytes) = self.path;
+        let segment_bytes = self.datagrams.write_send(
+            &mut context.packer,
+            includes_records,
+            feedback_time,
+            payload_bytes.into(),
+            &mut account.send_quota,
+            &mut context.packet_buffer,
+        );
+        account.send_packets(destination, Some(segment_bytes), context);
+        self.pacer.record_unpaced_bytes(context.packet_buffer.len());
+        context.packet_buffer.len()
     }
 
     /// Writes at most `max_bytes` of one stream's queue, within the link's own limits. Returns the count.
@@ -181,7 +204,7 @@ impl Link {
         if stream_index >= self.opened_stream_count || (self.is_backlogged && !is_urgent) {
             return 0;
         }
-        let quota_bytes = account.send_quota.get_stream_bytes(is_urgent, now) - self.granted_bytes as f64;
+        let quota_bytes = account.send_quota.get_paced_bytes(is_urgent, now) - self.granted_bytes as f64;
         let max_bytes =
             max_bytes.min(quota_bytes.min(self.pacer.get_available_bytes(is_urgent, now)) as usize);
         let (window_bytes, max_start_bytes) = if is_urgent {
@@ -203,6 +226,7 @@ impl Link {
         if size_bytes > 0 {
             self.pacer.charge_bytes(size_bytes, is_urgent, now);
             account.send_quota.refund_payload(size_bytes);
+            self.stream_bytes_since_feedback += size_bytes;
             self.granted_bytes += size_bytes + size_bytes / 32 + PACKET_OVERHEAD_BYTES;
             self.is_dirty = true;
         }
@@ -227,84 +251,72 @@ impl Link {
         } else if !self.is_dirty {
             return;
         }
-        let packet_bytes = usize::from(self.session.connection.current_mtu());
+        self.path.1 = self.session.connection.current_mtu();
+        let packet_bytes = usize::from(self.path.1);
         let max_segments = (usize::from(MAX_UDP_PAYLOAD_BYTES) / packet_bytes).clamp(1, MAX_SEGMENTS);
         let mut spare_bytes = spare_bytes.max(1);
         self.is_backlogged = loop {
-            self.release_shards();
             let allowed_bytes = self.granted_bytes + spare_bytes;
             if allowed_bytes == 0 || !account.send_quota.is_available(now) {
                 break true;
             }
             context.packet_buffer.clear();
-            // The copy is a further segment of the same send, if that can have several.
-            let copy_count = usize::from(self.duplicates_next_packet && max_segments > 1);
-            let segment_count = allowed_bytes.div_ceil(packet_bytes).min(max_segments - copy_count);
+            let segment_count = allowed_bytes.div_ceil(packet_bytes).min(max_segments);
             let Some(transmit) =
                 self.session.connection.poll_transmit(now, segment_count, &mut context.packet_buffer)
             else {
                 self.granted_bytes = 0;
                 break false;
             };
-            let mut segment_bytes = transmit.segment_size;
-            // The receiver's QUIC discards the second copy by its packet number.
-            if std::mem::take(&mut self.duplicates_next_packet) && copy_count == 0 {
-                account.send_packets(transmit.destination, None, context);
-            } else if copy_count > 0 {
-                let size_bytes = *segment_bytes.get_or_insert(transmit.size);
-                context.packet_buffer.extend_from_within(..size_bytes);
-                context.packet_buffer.rotate_right(size_bytes);
-                account.send_quota.charge_send(0);
-            }
-            account.send_packets(transmit.destination, segment_bytes, context);
+            account.send_packets(transmit.destination, transmit.segment_size, context);
+            account.send_quota.charge_quic_send();
             account.read_quota.refund_acknowledgements(transmit.size);
             spare_bytes = spare_bytes.saturating_sub(transmit.size.saturating_sub(self.granted_bytes));
             self.granted_bytes = self.granted_bytes.saturating_sub(transmit.size);
         };
-        self.is_dirty = self.is_backlogged || self.queued_shard_bytes > 0;
+        self.is_dirty = self.is_backlogged;
         self.timeout = self.session.connection.poll_timeout();
+        self.quic_lost_packets = self.session.connection.stats().path.lost_packets;
     }
 
-    /// Moves shards into QUIC. Parity follows only when QUIC holds no datagram, so it starts a new packet.
-    fn release_shards(&mut self) {
-        if self.queued_shard_bytes == 0 {
-            return;
-        }
-        let is_parity_due = self.data_shards.is_empty() && self.get_datagram_backlog_bytes() == 0;
-        while self.get_datagram_backlog_bytes() < MAX_SHARD_BACKLOG_BYTES
-            && let Some(shard) =
-                if is_parity_due { self.parity_shards.pop_front() } else { self.data_shards.pop_front() }
-        {
-            self.queued_shard_bytes -= shard.len();
-            self.send_datagram(shard);
-        }
-    }
-
-    fn get_datagram_backlog_bytes(&mut self) -> usize {
-        const _: () =
-            assert!(MAX_SHARD_BACKLOG_BYTES + 2 * MAX_UDP_PAYLOAD_BYTES as usize <= DATAGRAM_BUFFER_BYTES);
-        self.empty_datagram_space_bytes - self.session.connection.datagrams().send_buffer_space()
-    }
-
-    pub fn handle_packet(&mut self, packet: ConnectionEvent, now: Instant) {
-        let connection = &mut self.session.connection;
-        let previous_rtt = connection.rtt();
-        connection.handle_event(packet);
+    pub fn handle_quic_packet(&mut self, packet: ConnectionEvent) {
+        self.session.connection.handle_event(packet);
         self.is_dirty = true;
-        let smoothed_rtt = connection.rtt();
-        if smoothed_rtt == previous_rtt {
+    }
+
+    /// Turns a datagram packet into events.
+    pub fn handle_datagram_packet(
+        &mut self,
+        received: &Received,
+        packet: &mut [u8],
+        account: &mut Account,
+        context: &mut Context,
+        now: Instant,
+    ) {
+        // QUIC accepts no other address either, so a link ends when its peer moves.
+        if received.source != self.path.0 {
             return;
         }
-        // quinn exposes only the 7/8 moving average of RFC 9002. Inverting it gives the sample, net of ACK delay.
-        let sample = (8 * smoothed_rtt).saturating_sub(7 * previous_rtt).max(connection.min_rtt());
-        if self.monitor.record_rtt(sample, now) {
-            let stats = connection.stats();
-            let totals = PathTotals {
-                acknowledged_bytes: self.session.acknowledged_bytes.load(Relaxed),
-                lost_bytes: stats.path.lost_bytes,
-                lost_packets: stats.path.lost_packets,
-            };
+        let Account { id: peer, read_quota, stats, .. } = account;
+        let mut rtt_sample = None;
+        self.datagrams.read_packet(packet, received.arrived_at, read_quota, now, |content| match content {
+            Content::Frame(channel, bytes) => {
+                context.events.push_back(Event::Frame { peer: *peer, channel, bytes })
+            }
+            Content::ExcessFrame => stats.quota_drops += 1,
+            Content::RoundTrip(rtt) => rtt_sample = Some(rtt),
+        });
+        if rtt_sample.is_some_and(|rtt| self.monitor.record_rtt(rtt, now)) {
+            let totals = self.get_totals();
             self.pacer.handle_round(self.monitor.finish_round(totals, now), now);
+        }
+    }
+
+    fn get_totals(&self) -> PathTotals {
+        let feedback = &self.datagrams.feedback;
+        PathTotals {
+            acknowledged_bytes: self.session.acknowledged_bytes.load(Relaxed) + feedback.delivered_bytes,
+            lost_packets: self.quic_lost_packets + feedback.lost_packets,
         }
     }
 
@@ -337,7 +349,6 @@ impl Link {
             }
         }
         self.open_streams();
-        self.read_datagrams(account, context, now);
         for stream_index in 0..STREAM_COUNT {
             if self.readable_mask >> stream_index & 1 == 1 {
                 self.read_stream(stream_index, account, context, now)?;
@@ -353,28 +364,6 @@ impl Link {
             // A stream that was just opened is not closed.
             let _ = self.session.connection.send_stream(id).set_priority(-(self.opened_stream_count as i32));
             self.opened_stream_count += 1;
-        }
-    }
-
-    fn read_datagrams(&mut self, account: &mut Account, context: &mut Context, now: Instant) {
-        while let Some(datagram) = self.session.connection.datagrams().recv() {
-            account.read_quota.charge_frame();
-            let (channel, bytes) = match self.decoder.decode(datagram) {
-                None => continue,
-                Some(Decoded::Plain(bytes)) if account.read_quota.try_charge_datagram(now) => {
-                    (Channel::Datagram, bytes)
-                }
-                Some(Decoded::Plain(_)) => {
-                    account.stats.quota_drops += 1;
-                    continue;
-                }
-                Some(Decoded::Protected(bytes)) => {
-                    // Twice the size also pays for the parity shards.
-                    account.read_quota.refund_payload(2 * bytes.len());
-                    (Channel::Protected, bytes)
-                }
-            };
-            context.events.push_back(Event::Frame { peer: account.id, channel, bytes });
         }
     }
 
@@ -405,6 +394,7 @@ impl Link {
             self.is_dirty = true;
             account.read_quota.refund_payload(chunk.len());
             account.send_quota.refund_acknowledgements(chunk.len());
+            self.stream_bytes_since_feedback += chunk.len();
             let mut input = &chunk[..];
             while let Some(bytes) = reader.read_frame(&mut input, max_frame_bytes)? {
                 account.read_quota.charge_frame();
@@ -419,27 +409,29 @@ impl Link {
         Ok(())
     }
 
-    /// Updates `stats`, probes a silent peer, and fails if it stays silent.
+    /// Updates `stats`, keeps the link alive, and fails if the peer has confirmed no packet for `idle_timeout`.
     pub fn check_progress(
         &mut self,
         stats: &mut PeerStats,
         limits: &Limits,
         now: Instant,
     ) -> Result<(), LinkError> {
-        let path = self.session.connection.stats().path;
-        stats.lost_packets += path.lost_packets - self.reported_lost_packets;
-        self.reported_lost_packets = path.lost_packets;
-        stats.udp_payload_bytes = path.current_mtu;
+        let totals = self.get_totals();
+        let previous = std::mem::replace(&mut self.checked_totals, totals);
+        stats.lost_packets = stats.lost_packets.saturating_add(totals.lost_packets - previous.lost_packets);
+        stats.udp_payload_bytes = self.path.1;
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
-        let acknowledged_bytes = self.session.acknowledged_bytes.load(Relaxed);
-        if acknowledged_bytes > self.progress.0 {
-            self.progress = (acknowledged_bytes, now);
-        } else if now > self.progress.1 + limits.idle_timeout {
-            return Err(LinkError::TimedOut(limits.idle_timeout));
-        } else {
-            self.session.connection.ping();
+        self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
+        // QUIC cannot see that datagram packets stopped fitting the path, so their loss restarts its MTU discovery.
+        if self.datagrams.take_black_hole_suspicion() && self.path.1 > MIN_UDP_PAYLOAD_BYTES {
+            self.session.connection.path_changed(now);
             self.is_dirty = true;
+        }
+        if totals.acknowledged_bytes > previous.acknowledged_bytes {
+            self.progressed_at = now;
+        } else if now > self.progressed_at + limits.idle_timeout {
+            return Err(LinkError::TimedOut(limits.idle_timeout));
         }
         Ok(())
     }

@@ -3,12 +3,8 @@
 use stockade_types::{Channel, MAX_PROTECTED_FRAME_BYTES};
 
 use crate::{
-    Limits,
-    datagram::MAX_PARTIAL_BYTES,
-    link::get_max_partial_bytes,
-    peer::HANDSHAKE_SLOT_COUNT,
-    quic::{CRYPTO_BUFFER_BYTES, DATAGRAM_BUFFER_BYTES},
-    stream::STREAM_CHANNELS,
+    Limits, link::get_max_partial_bytes, peer::HANDSHAKE_SLOT_COUNT, quic::CRYPTO_BUFFER_BYTES,
+    shard::MAX_PARTIAL_BYTES, stream::STREAM_CHANNELS,
 };
 
 /// Allowance for keys, packet records and other state of one connection.
@@ -31,16 +27,16 @@ impl MemoryBound {
         // Parity shards add at most half to the data shards of incomplete frames.
         let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
         let connection_bytes = CONNECTION_STATE_BYTES + CRYPTO_BUFFER_BYTES;
-        let queue_bytes: usize = (STREAM_CHANNELS.into_iter().chain([Channel::Protected]))
-            .map(|channel| limits.get_queue_bytes(channel) + limits.get_max_frame_bytes(channel))
-            .sum();
+        let queue_bytes: usize =
+            (STREAM_CHANNELS.into_iter().chain([Channel::Protected, Channel::Duplicated]))
+                .map(|channel| limits.get_queue_bytes(channel) + limits.get_max_frame_bytes(channel))
+                .sum();
         Self {
             receive_bytes_per_peer: get_max_partial_bytes(limits)
                 + reordered_bytes
                 + shard_bytes
-                + DATAGRAM_BUFFER_BYTES
                 + (1 + HANDSHAKE_SLOT_COUNT) * connection_bytes,
-            send_bytes_per_peer: queue_bytes + limits.window_bytes + DATAGRAM_BUFFER_BYTES,
+            send_bytes_per_peer: queue_bytes + limits.window_bytes,
         }
     }
 

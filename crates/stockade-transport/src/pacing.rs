@@ -1,8 +1,8 @@
-//! Delay-based congestion control of stream writes, for one link or for the whole uplink.
+//! Delay-based congestion control, of one link's streams or of the whole uplink.
 //!
-//! Invariant: datagrams never wait for it. The rate falls when the lowest round trip of a whole round exceeds the
-//! path's minimum by `max_queue_delay`, or when loss is far above random loss. Control and batch frames have
-//! their own rate, with a higher threshold, so the background streams yield first and keep a minimum rate.
+//! Invariant: duplicated frames never wait for it. The rate falls when the lowest round trip of a whole round exceeds the
+//! path's minimum by `max_queue_delay`, or when loss is far above random loss. Datagrams, control and batch
+//! frames have their own rate, with a higher threshold, so the background streams yield first and keep a minimum rate.
 //! Measurements: `journal/transport-congestion.md`.
 
 use std::time::{Duration, Instant};
@@ -20,6 +20,8 @@ const MIN_URGENT_BURST_BYTES: f64 = 256.0 * 1024.0;
 const MIN_BACKGROUND_BURST_BYTES: f64 = 8.0 * 1024.0;
 /// Unlimited configurations start here, so that a few decreases reach any real capacity.
 const MAX_BYTES_PER_S: f64 = 2.5e9;
+/// Loss is heavy above one packet per this many delivered bytes: about a ninth of full packets.
+const HEAVY_LOSS_BYTES: u64 = 10_000;
 /// The minimum round trip covers this many periods, so it follows a longer route within 8 s.
 const RTT_PERIOD_COUNT: usize = 8;
 const RTT_PERIOD: Duration = Duration::from_secs(1);
@@ -30,7 +32,6 @@ pub(crate) struct Round {
     pub duration: Duration,
     pub base_rtt: Duration,
     pub queue_delay: Duration,
-
     pub delivered_bytes_per_s: f64,
     pub has_heavy_loss: bool,
 }
@@ -83,6 +84,11 @@ impl Pacer {
         controller.bucket.charge_tokens(size_bytes as f64);
         controller.round_bytes += size_bytes;
         controller.is_limiting |= controller.bucket.get_tokens(now) < controller.bucket.get_burst() / 4.0;
+    }
+
+    /// Counts urgent bytes that do not wait for this pacer, so that the background rate leaves room for them.
+    pub fn record_unpaced_bytes(&mut self, size_bytes: usize) {
+        self.urgent.round_bytes += size_bytes;
     }
 
     pub fn handle_round(&mut self, round: &Round, now: Instant) {
@@ -165,7 +171,6 @@ impl RateController {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PathTotals {
     pub acknowledged_bytes: u64,
-    pub lost_bytes: u64,
     pub lost_packets: u64,
 }
 
@@ -219,15 +224,13 @@ impl PathMonitor {
         let start = std::mem::replace(&mut self.round_start_totals, totals);
         let base_rtt = self.period_rtts.into_iter().fold(Duration::MAX, Duration::min);
         let delivered_bytes = totals.acknowledged_bytes - start.acknowledged_bytes;
-
+        let lost_packets = totals.lost_packets - start.lost_packets;
         self.last_round = Round {
             duration,
             base_rtt,
             queue_delay: std::mem::replace(&mut self.round_rtt, Duration::MAX).saturating_sub(base_rtt),
-
             delivered_bytes_per_s: delivered_bytes as f64 / duration.as_secs_f64(),
-            has_heavy_loss: totals.lost_packets - start.lost_packets >= 8
-                && 8 * (totals.lost_bytes - start.lost_bytes) > delivered_bytes,
+            has_heavy_loss: lost_packets >= 8 && lost_packets > delivered_bytes / HEAVY_LOSS_BYTES,
         };
         &self.last_round
     }

@@ -16,12 +16,13 @@ use quinn_proto::{DatagramEvent, Incoming, StreamEvent};
 
 use crate::{
     Event, PeerConfig, PeerStats,
+    cipher::is_datagram_packet,
     context::{Account, Context},
     link::{Link, LinkError},
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     resolver::Resolver,
-    socket::Socket,
+    socket::{Received, Socket},
     tls::Identity,
     token_bucket::TokenBucket,
 };
@@ -163,11 +164,33 @@ impl Peer {
         self.handshakes[origin as usize] = Some(Box::new(Handshake { session, started_at: now }));
     }
 
-    pub fn handle_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
+    /// Handles the packets of one read, whose bytes are `packets`.
+    pub fn handle_packets(
+        &mut self,
+        received: &Received,
+        packets: &mut [u8],
+        context: &mut Context,
+        now: Instant,
+    ) {
+        let mut has_quic_packets = false;
+        for packet in packets.chunks_mut(received.segment_bytes) {
+            if !is_datagram_packet(packet) {
+                self.handle_quic_packet(received.source, packet, context, now);
+                has_quic_packets = true;
+            } else if let Some(link) = &mut self.link {
+                link.handle_datagram_packet(received, packet, &mut self.account, context, now);
+            }
+        }
+        if has_quic_packets {
+            self.read_frames(context, now);
+        }
+    }
+
+    fn handle_quic_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
         match self.endpoint.route_packet(source, packet, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
-                    return link.handle_packet(event, now);
+                    return link.handle_quic_packet(event);
                 }
                 for slot in 0..HANDSHAKE_SLOT_COUNT {
                     if let Some(handshake) =
@@ -202,20 +225,16 @@ impl Peer {
                 _ => {}
             }
         }
-        let connection = &mut handshake.session.connection;
-        if !is_adopted {
-            // Each buffered datagram would keep its whole packet allocated.
-            while connection.datagrams().recv().is_some() {}
-        }
-        let mut link_key = [0; 16];
         if is_adopted
-            && !connection.is_handshaking()
-            && connection.crypto_session().export_keying_material(&mut link_key, LINK_KEY_LABEL, &[]).is_ok()
+            && !handshake.session.connection.is_handshaking()
             && let Some(handshake) = self.handshakes[slot].take()
         {
             self.close_connections(&LinkError::Replaced, context, now);
             self.authenticated_address = Some(handshake.session.connection.remote_address());
-            self.link = Some(Link::new(handshake.session, &context.limits, now));
+            let link_key = handshake.session.export_secret(LINK_KEY_LABEL, &[]);
+            let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
+            // The peer drops datagram packets that arrive before the stream credit.
+            link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
             context.events.push_back(Event::Connected { peer: self.account.id, link_key });

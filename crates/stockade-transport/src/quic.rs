@@ -2,7 +2,7 @@
 //!
 //! Invariant: the first byte of a packet's destination connection id is the id of its sender. It selects the
 //! endpoint, and with it the only key that the handshake accepts. QUIC's congestion window never blocks, because
-//! datagrams share it; [`crate::pacing`] limits stream writes instead.
+//! random loss would shrink it; [`crate::pacing`] limits stream writes instead.
 
 use std::{
     any::Any,
@@ -31,8 +31,6 @@ use crate::{
     tls::Identity,
 };
 
-/// Datagram frames that wait inside a connection, in each direction.
-pub(crate) const DATAGRAM_BUFFER_BYTES: usize = 192 * 1024;
 pub(crate) const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
 const CONNECTION_ID_BYTES: usize = 5;
 const INITIAL_CONNECTION_ID_BYTES: usize = 16;
@@ -59,6 +57,16 @@ pub(crate) struct Session {
     pub acknowledged_bytes: Arc<AtomicU64>,
 }
 
+impl Session {
+    /// Returns a secret of the completed handshake, which both sides derive from `label` and `context`.
+    pub fn export_secret<const N: usize>(&self, label: &[u8], context: &[u8]) -> [u8; N] {
+        let mut secret = [0; N];
+        let result = self.connection.crypto_session().export_keying_material(&mut secret, label, context);
+        result.expect("the handshake is complete, and N is within HKDF's limit");
+        secret
+    }
+}
+
 pub(crate) struct PeerEndpoint {
     endpoint: Endpoint,
     local_id: ReplicaId,
@@ -72,6 +80,8 @@ impl PeerEndpoint {
         let sender = peer.id;
         let mut config = EndpointConfig::default();
         config.cid_generator(move || Box::new(SenderIdGenerator(sender)));
+        // The fixed bit distinguishes QUIC packets from datagram packets.
+        config.grease_quic_bit(false);
         config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("the size is a valid UDP payload");
         let server_config = Arc::new(ServerConfig::with_crypto(server_tls.clone()));
         let endpoint = Endpoint::new(Arc::new(config), Some(server_config), true, None);
@@ -159,6 +169,7 @@ fn create_transport_config(
     mtu_discovery
         .upper_bound(max_payload_bytes)
         .minimum_change(if max_payload_bytes > 9000 { 128 } else { 20 })
+        .interval(Duration::from_secs(60))
         .black_hole_cooldown(Duration::from_secs(10));
     let mut ack_frequency = AckFrequencyConfig::default();
     ack_frequency
@@ -174,8 +185,7 @@ fn create_transport_config(
         .receive_window(VarInt::from_u32(limits.window_bytes as u32))
         .stream_receive_window(VarInt::from_u32(get_stream_window_bytes(limits) as u32))
         .send_window(limits.window_bytes as u64)
-        .datagram_receive_buffer_size(Some(DATAGRAM_BUFFER_BYTES))
-        .datagram_send_buffer_size(DATAGRAM_BUFFER_BYTES)
+        .datagram_receive_buffer_size(None)
         .crypto_buffer_size(CRYPTO_BUFFER_BYTES)
         // The link has its own timeout, which a peer cannot defer by sending without acknowledging.
         .max_idle_timeout(None)

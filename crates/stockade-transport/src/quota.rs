@@ -4,15 +4,20 @@
 //! limits: it uses lower rates and shorter bursts. A read burst also covers the backlog of a paused receiver.
 //!
 //! Packets cost CPU regardless of size, so each is charged [`PACKET_COST`] units of work, and each byte that
-//! reaches the application in a stream or protected frame refunds one. Useful traffic is then limited by bytes,
+//! reaches the application refunds one, except in small plain datagrams. Useful traffic is then limited by bytes,
 //! while padding, duplicates, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
 
 use std::time::{Duration, Instant};
 
-use crate::{Limits, config::MIN_UDP_PAYLOAD_BYTES, token_bucket::TokenBucket};
+use crate::{
+    Limits, cipher::COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
+    shard::SHARD_HEADER_BYTES, token_bucket::TokenBucket,
+};
 
 const PACKET_COST: f64 = 512.0;
 const FRAME_COST: f64 = 64.0;
+/// A datagram frame of this size is limited by bytes, and a smaller one by `peer_datagrams_per_s`.
+const MIN_LARGE_DATAGRAM_BYTES: usize = 512;
 /// The debt that one read of coalesced packets can cause.
 const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
 /// A flood is then read in batches, which costs less per packet.
@@ -22,6 +27,16 @@ const READ_BYTES_BURST: Duration = Duration::from_millis(200);
 const SEND_BURST: Duration = Duration::from_millis(50);
 const MIN_BURST_BYTES: f64 = 128.0 * 1024.0;
 const FULL_PACKET_BYTES: f64 = MIN_UDP_PAYLOAD_BYTES as f64;
+
+/// Returns the refund that one record of a delivered frame earns at least.
+fn get_refunded_bytes(kind: RecordKind, size_bytes: usize) -> usize {
+    match kind {
+        RecordKind::Plain if size_bytes >= MIN_LARGE_DATAGRAM_BYTES => size_bytes,
+        RecordKind::Plain | RecordKind::Feedback => 0,
+        RecordKind::Duplicated => size_bytes,
+        RecordKind::Shard => size_bytes - SHARD_HEADER_BYTES,
+    }
+}
 
 #[derive(Debug)]
 pub(crate) struct ReadQuota {
@@ -76,8 +91,14 @@ impl ReadQuota {
         self.work.charge_tokens(FRAME_COST);
     }
 
-    pub fn try_charge_datagram(&mut self, now: Instant) -> bool {
-        self.datagrams.try_charge_one(now)
+    /// Returns whether a plain or duplicated frame is delivered, and if so refunds it.
+    pub fn try_admit_datagram(&mut self, kind: RecordKind, size_bytes: usize, now: Instant) -> bool {
+        let is_admitted = size_bytes >= MIN_LARGE_DATAGRAM_BYTES || self.datagrams.try_charge_one(now);
+        if is_admitted {
+            let copy_count = if kind == RecordKind::Duplicated { COPY_COUNT } else { 1 };
+            self.refund_payload(copy_count * get_refunded_bytes(kind, size_bytes));
+        }
+        is_admitted
     }
 
     pub fn refund_payload(&mut self, size_bytes: usize) {
@@ -93,7 +114,7 @@ impl ReadQuota {
 #[derive(Debug)]
 pub(crate) struct SendQuota {
     bytes: TokenBucket,
-    /// One token per system call. When they run out, frames wait and share packets.
+    /// One token per QUIC send, or per [`PACKET_COST`] of datagram work. When they run out, frames wait and share packets.
     sends: TokenBucket,
 }
 
@@ -109,14 +130,27 @@ impl SendQuota {
         self.bytes.get_tokens(now) > 0.0 && self.sends.get_tokens(now) > 0.0
     }
 
-    /// Returns the bytes available to streams, after a reserve for the channels of higher priority.
-    pub fn get_stream_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
+    /// Returns the bytes available to streams and queued datagrams, after a reserve for higher priorities.
+    pub fn get_paced_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
         self.bytes.get_tokens(now) - self.bytes.get_burst() * if is_urgent { 0.25 } else { 0.5 }
     }
 
-    pub fn charge_send(&mut self, size_bytes: usize) {
+    pub fn charge_bytes(&mut self, size_bytes: usize) {
         self.bytes.charge_tokens(size_bytes as f64);
+    }
+
+    pub fn charge_quic_send(&mut self) {
         self.sends.charge_tokens(1.0);
+    }
+
+    /// Returns what a record costs its receiver, net of the refund.
+    pub fn get_record_work(kind: RecordKind, size_bytes: usize) -> f64 {
+        FRAME_COST - get_refunded_bytes(kind, size_bytes) as f64
+    }
+
+    /// `record_work` is the sum of [`Self::get_record_work`] over the packets' records.
+    pub fn charge_datagram_work(&mut self, packet_count: usize, record_work: f64) {
+        self.sends.refund_tokens(-(packet_count as f64 + record_work / PACKET_COST));
     }
 
     /// Mirrors [`ReadQuota::refund_payload`] at the receiver.

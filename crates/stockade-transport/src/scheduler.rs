@@ -1,7 +1,9 @@
-//! Divides the uplink among the queued streams of all members.
+//! Divides the uplink among the queued frames of all members.
 //!
 //! Invariant: channels are served in priority order, and within a channel members get equal bytes (start-time fair
 //! queueing). A member that had nothing queued is served first, so it does not wait for those that request without end.
+//!
+//! Duplicated frames never wait. Control frames come next, then the other datagrams, in whole sends and round robin.
 //!
 //! Queueing in the local uplink delays every link, so the median delay over the links drives one more [`Pacer`].
 //! A hostile minority cannot move a median.
@@ -39,6 +41,8 @@ pub(crate) struct Scheduler {
     pub sync_budget: SyncBudget,
     /// For each stream, the virtual time at which its last grant started.
     virtual_bytes: [u64; STREAM_COUNT],
+    /// The member whose datagrams are served first.
+    next_datagram_index: usize,
     backlogged_indexes: Vec<usize>,
     round_robin_indexes: Vec<usize>,
 }
@@ -50,13 +54,14 @@ impl Scheduler {
             round_start: now,
             sync_budget: SyncBudget::new(limits, now),
             virtual_bytes: [0; STREAM_COUNT],
+            next_datagram_index: 0,
             backlogged_indexes: Vec::new(),
             round_robin_indexes: Vec::new(),
         }
     }
 
-    /// Grants stream bytes to the links. Returns whether any frame stays queued.
-    pub fn write_streams(&mut self, peers: &mut [Peer], context: &mut Context, now: Instant) -> bool {
+    /// Sends datagrams and grants stream bytes to the links. Returns whether any frame stays queued.
+    pub fn serve_queues(&mut self, peers: &mut [Peer], context: &mut Context, now: Instant) -> bool {
         if now >= self.round_start + MIN_ROUND {
             self.finish_round(peers, now);
         }
@@ -64,40 +69,87 @@ impl Scheduler {
             |peer: &Peer| peer.link.as_ref().is_some_and(|link| link.has_queued_streams());
         self.backlogged_indexes.clear();
         self.backlogged_indexes.extend((0..peers.len()).filter(|index| has_queued_streams(&peers[*index])));
+        // Stream bytes are charged to the uplink only when they leave, after this call.
+        let mut granted_bytes = self.grant_stream(0, 0, peers, context, now);
+        let has_queued_datagrams = self.send_datagrams(granted_bytes, peers, context, now);
+        for stream_index in 1..STREAM_COUNT {
+            granted_bytes += self.grant_stream(stream_index, granted_bytes, peers, context, now);
+        }
+        has_queued_datagrams || self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
+    }
+
+    /// Returns whether any datagram stays queued.
+    fn send_datagrams(
+        &mut self,
+        granted_bytes: usize,
+        peers: &mut [Peer],
+        context: &mut Context,
+        now: Instant,
+    ) -> bool {
+        let first_index = self.next_datagram_index.min(peers.len());
+        let indexes = &mut self.round_robin_indexes;
+        indexes.clear();
+        indexes.extend((first_index..peers.len()).chain(0..first_index).filter(|index| {
+            peers[*index]
+                .link
+                .as_ref()
+                .is_some_and(|link| link.has_queued_datagrams() || link.is_feedback_due(now))
+        }));
+        let mut has_queued_datagrams = false;
+        while !indexes.is_empty() {
+            indexes.retain(|index| {
+                let Peer { link: Some(link), account, .. } = &mut peers[*index] else { return false };
+                let is_uplink_available = context.uplink.get_tokens(now) > granted_bytes as f64
+                    && self.pacer.get_available_bytes(true, now) > 0.0;
+                let size_bytes = link.send_datagrams(is_uplink_available, account, context, now);
+                self.pacer.charge_bytes(size_bytes, true, now);
+                if is_uplink_available {
+                    self.next_datagram_index = index + 1;
+                }
+                has_queued_datagrams |= size_bytes == 0 && link.has_queued_datagrams();
+                size_bytes > 0 && link.has_queued_datagrams()
+            });
+        }
+        has_queued_datagrams
+    }
+
+    /// Returns the bytes that it granted to one stream of all links, after `granted_bytes` to higher priorities.
+    fn grant_stream(
+        &mut self,
+        stream_index: usize,
+        granted_bytes: usize,
+        peers: &mut [Peer],
+        context: &mut Context,
+        now: Instant,
+    ) -> usize {
         if self.backlogged_indexes.is_empty() {
-            return false;
+            return 0;
         }
-        let mut uplink_bytes = context.uplink.get_tokens(now);
-        for (stream_index, channel) in STREAM_CHANNELS.into_iter().enumerate() {
-            let is_urgent = stream::is_urgent(stream_index);
-            let reserved_bytes = if is_urgent { 0.0 } else { context.uplink.get_burst() / 2.0 };
-            let mut budget_bytes =
-                self.pacer.get_available_bytes(is_urgent, now).min(uplink_bytes - reserved_bytes);
-            let uses_sync_budget = matches!(channel, Channel::Repair | Channel::Sync);
-            if uses_sync_budget {
-                budget_bytes = budget_bytes.min(self.sync_budget.get_available_bytes(now));
-            }
-            // Members can request repairs without end, so repair leaves a quarter to the channels below it.
-            let has_lower_priority_data = |index: &usize| {
-                get_queued_bytes(&peers[*index], Channel::Bulk)
-                    + get_queued_bytes(&peers[*index], Channel::Sync)
-                    > 0
-            };
-            if channel == Channel::Repair && self.backlogged_indexes.iter().any(has_lower_priority_data) {
-                budget_bytes *= 0.75;
-            }
-            if budget_bytes < MIN_GRANT_BYTES {
-                continue;
-            }
-            let size_bytes =
-                self.write_channel(stream_index, budget_bytes as usize, peers, &context.limits, now);
-            uplink_bytes -= size_bytes as f64;
-            self.pacer.charge_bytes(size_bytes, is_urgent, now);
-            if uses_sync_budget {
-                self.sync_budget.charge_bytes(size_bytes);
-            }
+        let (channel, is_urgent) = (STREAM_CHANNELS[stream_index], stream::is_urgent(stream_index));
+        let reserved_bytes = if is_urgent { 0.0 } else { context.uplink.get_burst() / 2.0 };
+        let uplink_bytes = context.uplink.get_tokens(now) - granted_bytes as f64 - reserved_bytes;
+        let mut budget_bytes = self.pacer.get_available_bytes(is_urgent, now).min(uplink_bytes);
+        let uses_sync_budget = matches!(channel, Channel::Repair | Channel::Sync);
+        if uses_sync_budget {
+            budget_bytes = budget_bytes.min(self.sync_budget.get_available_bytes(now));
         }
-        self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
+        // Members can request repairs without end, so repair leaves a quarter to the channels below it.
+        let has_lower_priority_data = |index: &usize| {
+            get_queued_bytes(&peers[*index], Channel::Bulk) + get_queued_bytes(&peers[*index], Channel::Sync)
+                > 0
+        };
+        if channel == Channel::Repair && self.backlogged_indexes.iter().any(has_lower_priority_data) {
+            budget_bytes *= 0.75;
+        }
+        if budget_bytes < MIN_GRANT_BYTES {
+            return 0;
+        }
+        let size_bytes = self.write_channel(stream_index, budget_bytes as usize, peers, &context.limits, now);
+        self.pacer.charge_bytes(size_bytes, is_urgent, now);
+        if uses_sync_budget {
+            self.sync_budget.charge_bytes(size_bytes);
+        }
+        size_bytes
     }
 
     fn write_channel(
@@ -149,7 +201,6 @@ impl Scheduler {
         if link_count >= MIN_LINKS_FOR_MEDIAN && rounds.len() > link_count / 2 {
             rounds.sort_unstable_by_key(|round| std::cmp::Reverse(round.queue_delay));
             uplink_round.queue_delay = rounds[link_count / 2].queue_delay;
-
             uplink_round.delivered_bytes_per_s = rounds.iter().map(|round| round.delivered_bytes_per_s).sum();
             rounds.sort_unstable_by_key(|round| round.base_rtt);
             uplink_round.base_rtt = rounds[rounds.len() / 2].base_rtt;

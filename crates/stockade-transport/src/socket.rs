@@ -8,6 +8,7 @@ use std::{
     io::{self, IoSlice, IoSliceMut},
     net::{SocketAddr, UdpSocket},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
+    time::{Duration, Instant, SystemTime},
 };
 
 use nix::{
@@ -23,6 +24,9 @@ sockopt_impl!(IpMtuDiscover, SetOnly, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, l
 sockopt_impl!(Ipv6MtuDiscover, SetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU_DISCOVER, libc::c_int);
 sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int);
 
+/// The kernel's limit for one segmented send.
+pub(crate) const MAX_SEGMENTS: usize = 64;
+
 #[derive(Debug)]
 pub(crate) struct Socket {
     socket: UdpSocket,
@@ -34,6 +38,8 @@ pub(crate) struct Socket {
 /// Packets of one source, each `segment_bytes` long except the last.
 pub(crate) struct Received {
     pub source: SocketAddr,
+    /// When the kernel received them.
+    pub arrived_at: Instant,
     pub size_bytes: usize,
     pub segment_bytes: usize,
     pub new_overflow_count: u32,
@@ -99,9 +105,9 @@ impl Socket {
     /// Returns `None` if the queue is empty, or held an ICMP error.
     pub fn receive(&mut self, buffer: &mut [u8]) -> Option<Received> {
         #[repr(align(8))]
-        struct ControlBuffer([u8; 64]);
+        struct ControlBuffer([u8; 160]);
 
-        let mut control = ControlBuffer([0; 64]);
+        let mut control = ControlBuffer([0; 160]);
         let mut buffers = [IoSliceMut::new(buffer)];
         let descriptor = self.socket.as_raw_fd();
         let message = socket::recvmsg::<SockaddrStorage>(
@@ -118,9 +124,13 @@ impl Socket {
         };
         let mut segment_bytes = message.bytes;
         let mut new_overflow_count = 0;
+        let mut age = Duration::ZERO;
         for control_message in message.cmsgs().into_iter().flatten() {
             match control_message {
                 ControlMessageOwned::UdpGroSegments(size_bytes) => segment_bytes = size_bytes as usize,
+                ControlMessageOwned::ScmTimestampns(time) => {
+                    age = (SystemTime::UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default();
+                }
                 ControlMessageOwned::RxqOvfl(count) => {
                     new_overflow_count = count.wrapping_sub(self.overflow_count);
                     self.overflow_count = count;
@@ -128,8 +138,10 @@ impl Socket {
                 _ => {}
             }
         }
+        let now = Instant::now();
         Some(Received {
             source,
+            arrived_at: now.checked_sub(age).unwrap_or(now),
             size_bytes: message.bytes,
             segment_bytes: segment_bytes.max(1),
             new_overflow_count,
@@ -151,6 +163,7 @@ fn create_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSock
     setsockopt(&socket, sockopt::SndBuf, &buffer_bytes)?;
     setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
     setsockopt(&socket, sockopt::RxqOvfl, &1)?;
+    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     // MTU probes must be dropped, not fragmented.
     setsockopt(&socket, IpMtuDiscover, &libc::IP_PMTUDISC_PROBE)?;
     if address.is_ipv6() {

@@ -16,7 +16,7 @@ pub(crate) const STREAM_COUNT: usize = 5;
 const LENGTH_BYTES: usize = 4;
 const MIN_ALLOCATION_BYTES: usize = 64 * 1024;
 /// Charged to a queue for each frame, so that empty frames fill it too.
-const QUEUE_ENTRY_BYTES: usize = 64;
+pub(crate) const QUEUE_ENTRY_BYTES: usize = 64;
 
 pub(crate) fn get_stream_index(channel: Channel) -> Option<usize> {
     STREAM_CHANNELS.iter().position(|candidate| *candidate == channel)

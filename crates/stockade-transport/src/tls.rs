@@ -28,7 +28,7 @@ use crate::TransportConfig;
 /// DER encodings of RFC 8410, up to the 32 key bytes.
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// The digit is the version of the stream and datagram framing.
+/// The same in every release. The wire version and the group id follow it.
 const ALPN_PREFIX: &[u8] = b"stockade/1/";
 
 pub(crate) struct Identity {

@@ -16,20 +16,20 @@ use stockade_types::{Channel, MAX_MEMBERS, ReplicaId};
 use crate::{
     Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
     context::Context,
-    datagram::DatagramEncoder,
-    link::LinkError,
+    link::{LINK_CHECK_INTERVAL, LinkError},
+    packing::Packer,
     peer::Peer,
     poller::Poller,
     quic::parse_sender,
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     scheduler::{Scheduler, create_budget},
+    shard::ShardEncoder,
     socket::Socket,
     tls::Identity,
 };
 
 /// The poller's token for the listen socket. A member's socket has its id as token.
 const LISTEN_TOKEN: usize = MAX_MEMBERS;
-const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// A read pass ends after this much input, so that the application runs and replies.
 const MAX_PASS_BYTES: usize = 1 << 20;
 /// Counted for each read, so that small packets also end a pass.
@@ -52,7 +52,7 @@ pub struct Transport {
     peer_indexes: [Option<u8>; MAX_MEMBERS],
     poller: Poller,
     scheduler: Scheduler,
-    encoder: DatagramEncoder,
+    encoder: ShardEncoder,
     listen_quota: ReadQuota,
     resume_listening_at: Option<Instant>,
     next_link_check_at: Instant,
@@ -92,7 +92,7 @@ impl Transport {
             peer_indexes: [None; MAX_MEMBERS],
             poller,
             scheduler: Scheduler::new(&limits, now),
-            encoder: DatagramEncoder::default(),
+            encoder: ShardEncoder::default(),
             listen_quota: ReadQuota::new(&limits, true, now),
             resume_listening_at: None,
             next_link_check_at: now,
@@ -107,6 +107,7 @@ impl Transport {
                 listen_socket,
                 events: VecDeque::new(),
                 packet_buffer: Vec::new(),
+                packer: Packer::default(),
                 uplink: create_budget(limits.uplink_bytes_per_s, now),
                 unadvertised_sends: SendQuota::new(&limits, now),
                 unadvertised_handshakes: create_handshake_quota(handshakes_per_s, now),
@@ -175,13 +176,12 @@ impl Transport {
         let Some(index) = self.get_peer_index(peer) else { return false };
         let Peer { link, account, .. } = &mut self.peers[index];
         let limits = &self.context.limits;
-        let is_queued = link.as_mut().is_some_and(|link| {
+        let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
                 && link.get_queued_bytes(channel) < limits.get_queue_bytes(channel)
-                && link.queue_frame(channel, frame, &mut self.encoder, account)
         });
-        account.stats.queue_drops += u64::from(!is_queued);
-        is_queued
+        account.stats.queue_drops += u64::from(link.is_none());
+        link.map(|link| link.queue_frame(peer, channel, frame, &mut self.encoder)).is_some()
     }
 
     /// Returns the bytes that wait in one queue. It accepts frames while this is below
@@ -207,9 +207,9 @@ impl Transport {
             self.peers.iter_mut().for_each(|peer| peer.check_link(&mut self.context, now));
         }
         self.start_dials(now);
+        let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
         let spare_bytes = self.context.uplink.get_tokens(now) as usize / self.peers.len().max(1);
-        let has_queued_streams = self.scheduler.write_streams(&mut self.peers, &mut self.context, now);
-        let mut timeout = if has_queued_streams { now } else { self.next_link_check_at };
+        let mut timeout = if has_queued_frames { now } else { self.next_link_check_at };
         for peer in &mut self.peers {
             timeout =
                 timeout.min(peer.transmit_packets(spare_bytes, &mut self.context, now).unwrap_or(timeout));
@@ -297,13 +297,11 @@ impl Transport {
         stats.quota_drops += u64::from(received.new_overflow_count);
 
         // Coalesced packets have one source, and therefore one sender.
-        let packets = &self.receive_buffer[..received.size_bytes];
-        if let Some(index) = parse_sender(packets).and_then(|sender| self.get_peer_index(sender)) {
+        let packets = &mut self.receive_buffer[..received.size_bytes];
+        if let Some(index) = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()]) {
+            let index = usize::from(index);
             let peer = &mut self.peers[index];
-            for packet in packets.chunks(received.segment_bytes) {
-                peer.handle_packet(received.source, packet, &mut self.context, now);
-            }
-            peer.read_frames(&mut self.context, now);
+            peer.handle_packets(&received, packets, &mut self.context, now);
             if let Some(address) = peer.authenticated_address.take() {
                 self.connect_socket(index, address, true, now);
             }

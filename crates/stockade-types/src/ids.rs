@@ -221,28 +221,32 @@ impl Thresholds {
     }
 }
 
+/// Version of the packets and frames between replicas. Replicas with different versions refuse the link.
+/// Signed and stored data have their own version.
+pub const WIRE_VERSION: u32 = 2;
 /// Largest frame on [`Channel::Datagram`].
 pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1100;
 /// Largest frame on [`Channel::Protected`].
 pub const MAX_PROTECTED_FRAME_BYTES: usize = 64 * 1024;
 
-/// How a frame travels to a peer, in descending order of priority.
+/// How a frame travels to a peer. The streams are in descending order of priority.
 ///
 /// A frame arrives whole, at most once, and only on the connection for which it was sent. Any frame may be
-/// dropped: the stream channels drop frames when their queue is full or the connection ends.
+/// dropped: the stream channels drop frames when their queue is full or the connection ends. The unreliable frames
+/// for one peer between two flushes leave in one segmented send, if they fit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Channel {
-    /// One unreliable datagram: votes and adverts.
+    /// Unreliable, in one packet: the symbols of a slice. Waits for the uplink, in order with [`Self::Protected`].
     Datagram,
-    /// Like [`Self::Datagram`], as which it arrives, but its packet is sent twice.
+    /// Like [`Self::Datagram`], as which it arrives, but it is in three packets and never waits: votes.
     Duplicated,
     /// Unreliable datagrams with parity shards: proposals, and batches to the leader.
     Protected,
     /// Ordered stream: requests, certificates and view changes.
     Control,
-    /// Ordered stream: batches of main lanes.
+    /// Ordered stream: slices and batches that are too large for datagrams.
     Batch,
-    /// Ordered stream: responses and relayed batches.
+    /// Ordered stream: responses to requests.
     Repair,
     /// Ordered stream: fragments of large messages, and service artifacts.
     Bulk,

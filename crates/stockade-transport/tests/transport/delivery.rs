@@ -101,8 +101,8 @@ fn duplicated_frames_survive_loss_and_arrive_once() {
         assert!(group.send_frame(0, 1, Duplicated, frame.clone()));
         group.run_for(Duration::from_millis(3), |_| {});
     }
-    // Without the copies about 320 frames would arrive; with them, about 384.
-    group.run_until(|group| group.replicas[1].frames.len() >= 355);
+    // Without the copies about 320 frames would arrive; with them, about 397.
+    group.run_until(|group| group.replicas[1].frames.len() >= 386);
     let received = group.get_frames(1, Datagram);
     assert!(received.iter().all(|frame| expected.contains(frame)));
     assert_eq!(received.iter().collect::<BTreeSet<_>>().len(), group.replicas[1].frames.len());

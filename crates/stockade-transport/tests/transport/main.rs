@@ -1,5 +1,6 @@
 //! Tests of the transport over loopback sockets.
 
+mod blocks;
 mod connection;
 mod delivery;
 mod group;

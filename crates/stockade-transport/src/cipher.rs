@@ -1,0 +1,179 @@
+//! Encryption and replay protection of datagram packets, with secrets that the link's TLS session exports.
+//!
+//! ```text
+//! copy_number u8 | sender u8 | packet_number u48 | AES-128-GCM ciphertext | tag     (little endian)
+//! ```
+//!
+//! Invariant: each direction of each link has its own secret and uses a packet number, the nonce, once. A key
+//! protects 2^22 packets, half of the limit in RFC 9001, section 6.6. A packet is accepted at most once.
+
+use ring::{aead, hkdf};
+use stockade_types::ReplicaId;
+
+pub(crate) const HEADER_BYTES: usize = 8;
+const TAG_BYTES: usize = 16;
+pub(crate) const PACKET_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
+/// The consecutive packets that carry a duplicated frame.
+pub(crate) const COPY_COUNT: usize = 3;
+const KEY_PHASE_SHIFT: u32 = 22;
+
+pub(crate) type Secret = [u8; 32];
+
+/// A QUIC packet has one of its two highest bits set (RFC 9443).
+pub(crate) fn is_datagram_packet(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|byte| usize::from(*byte) <= COPY_COUNT)
+}
+
+struct PhaseKey {
+    phase: u64,
+    key: aead::LessSafeKey,
+}
+
+impl PhaseKey {
+    fn derive(secret: &Secret, phase: u64) -> Self {
+        let pseudorandom_key = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, secret);
+        let info: [&[u8]; 1] = [&phase.to_le_bytes()];
+        let key = pseudorandom_key.expand(&info, &aead::AES_128_GCM).expect("HKDF can output 16 bytes");
+        Self { phase, key: aead::LessSafeKey::new(key.into()) }
+    }
+}
+
+fn create_nonce(packet_number: u64) -> aead::Nonce {
+    let mut nonce = [0; aead::NONCE_LEN];
+    nonce[..8].copy_from_slice(&packet_number.to_le_bytes());
+    aead::Nonce::assume_unique_for_key(nonce)
+}
+
+pub(crate) struct Sealer {
+    sender: ReplicaId,
+    secret: Secret,
+    key: PhaseKey,
+    /// The header's 48 bits last for nine years at a million packets per second. The nonce has all 64.
+    next_packet_number: u64,
+}
+
+impl Sealer {
+    pub fn new(sender: ReplicaId, secret: Secret) -> Self {
+        Self { sender, secret, key: PhaseKey::derive(&secret, 0), next_packet_number: 0 }
+    }
+
+    /// Writes the header and the tag of `packet`, and encrypts the bytes between them.
+    ///
+    /// `copy_number` counts from 1 over the packets that carry the same duplicated frames, and is 0 in others.
+    pub fn seal_packet(&mut self, copy_number: usize, packet: &mut [u8]) {
+        let packet_number = self.next_packet_number;
+        self.next_packet_number += 1;
+        if packet_number >> KEY_PHASE_SHIFT != self.key.phase {
+            self.key = PhaseKey::derive(&self.secret, packet_number >> KEY_PHASE_SHIFT);
+        }
+        let header = (packet_number << 16 | (self.sender.to_index() << 8 | copy_number) as u64).to_le_bytes();
+        let tag_offset = packet.len() - TAG_BYTES;
+        let (nonce, payload) = (create_nonce(packet_number), &mut packet[HEADER_BYTES..tag_offset]);
+        let tag = self.key.key.seal_in_place_separate_tag(nonce, aead::Aad::from(header), payload);
+        packet[..HEADER_BYTES].copy_from_slice(&header);
+        packet[tag_offset..].copy_from_slice(tag.expect("a packet is below AES-GCM's size limit").as_ref());
+    }
+}
+
+pub(crate) struct OpenedPacket<'a> {
+    pub payload: &'a [u8],
+    /// No other packet with the same duplicated frames was accepted.
+    pub is_first_copy: bool,
+    /// No packet with a higher number was accepted.
+    pub is_newest: bool,
+}
+
+pub(crate) struct Opener {
+    secret: Secret,
+    key: PhaseKey,
+    /// One above the highest accepted packet number.
+    next_packet_number: u64,
+    /// Bit `i` is set if packet `next_packet_number - 1 - i` was accepted. Older packets count as accepted.
+    accepted_mask: u128,
+    accepted_count: u64,
+}
+
+impl Opener {
+    pub fn new(secret: Secret) -> Self {
+        let key = PhaseKey::derive(&secret, 0);
+        Self { secret, key, next_packet_number: 0, accepted_mask: 0, accepted_count: 0 }
+    }
+
+    /// Returns how many packets below the highest accepted one are missing.
+    pub fn get_missing_count(&self) -> u64 {
+        self.next_packet_number - self.accepted_count
+    }
+
+    fn is_accepted(&self, packet_number: u64) -> bool {
+        let age = self.next_packet_number.checked_sub(packet_number + 1);
+        age.is_some_and(|age| age >= u128::BITS.into() || self.accepted_mask >> age & 1 == 1)
+    }
+
+    /// Decrypts `packet` in place. Returns `None` if it is forged, replayed or too old.
+    pub fn open_packet<'a>(&mut self, packet: &'a mut [u8]) -> Option<OpenedPacket<'a>> {
+        let (&mut header, ciphertext) = packet.split_first_chunk_mut::<HEADER_BYTES>()?;
+        let packet_number = u64::from_le_bytes(header) >> 16;
+        if self.is_accepted(packet_number) {
+            return None;
+        }
+        let phase = packet_number >> KEY_PHASE_SHIFT;
+        let other_key = (phase != self.key.phase).then(|| Box::new(PhaseKey::derive(&self.secret, phase)));
+        let key = &other_key.as_deref().unwrap_or(&self.key).key;
+        let payload =
+            key.open_in_place(create_nonce(packet_number), aead::Aad::from(header), ciphertext).ok()?;
+        if let Some(key) = other_key {
+            self.key = *key;
+        }
+        let first_copy = (packet_number + 1).saturating_sub(header[0].into());
+        let is_first_copy = !(first_copy..first_copy + COPY_COUNT as u64).any(|copy| self.is_accepted(copy));
+        let advance = (packet_number + 1).saturating_sub(self.next_packet_number);
+        self.next_packet_number += advance;
+        self.accepted_mask = self.accepted_mask.unbounded_shl(advance.min(u128::BITS.into()) as u32)
+            | 1 << (self.next_packet_number - 1 - packet_number);
+        self.accepted_count += 1;
+        Some(OpenedPacket { payload, is_first_copy, is_newest: advance > 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_pair() -> (Sealer, Opener) {
+        (Sealer::new(ReplicaId::from_index(5), [1; 32]), Opener::new([1; 32]))
+    }
+
+    fn create_packet(sealer: &mut Sealer) -> Vec<u8> {
+        let mut packet = vec![7; PACKET_OVERHEAD_BYTES + 20];
+        sealer.seal_packet(0, &mut packet);
+        packet
+    }
+
+    #[test]
+    fn modified_truncated_and_foreign_packets_are_rejected() {
+        let (mut sealer, mut opener) = create_pair();
+        let mut packet = create_packet(&mut sealer);
+        assert!(!packet.windows(4).any(|window| window == [7; 4]));
+        for bit_index in 0..8 * packet.len() {
+            let mut modified = packet.clone();
+            modified[bit_index / 8] ^= 1 << (bit_index % 8);
+            assert!(opener.open_packet(&mut modified).is_none(), "bit_index={bit_index}");
+            assert!(opener.open_packet(&mut packet.clone()[..bit_index / 8]).is_none());
+        }
+        assert!(Opener::new([2; 32]).open_packet(&mut packet.clone()).is_none());
+        assert_eq!(opener.open_packet(&mut packet).unwrap().payload, [7; 20]);
+    }
+
+    #[test]
+    fn reordered_packets_are_accepted_once_across_a_key_change() {
+        let (mut sealer, mut opener) = create_pair();
+        sealer.next_packet_number = (1 << KEY_PHASE_SHIFT) - 100;
+        let packets: Vec<_> = (0..200).map(|_| create_packet(&mut sealer)).collect();
+        assert_eq!(sealer.key.phase, 1);
+        let mut count_accepted = || {
+            let is_accepted = |packet: &&Vec<u8>| opener.open_packet(&mut packet.to_vec()).is_some();
+            packets.iter().rev().filter(is_accepted).count()
+        };
+        assert_eq!([count_accepted(), count_accepted()], [128, 0]);
+    }
+}

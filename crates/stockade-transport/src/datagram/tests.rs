@@ -1,0 +1,116 @@
+use stockade_types::Channel::{Datagram, Duplicated, Protected};
+
+use super::*;
+use crate::{Limits, config::MAX_UDP_PAYLOAD_BYTES, socket::MAX_SEGMENTS};
+
+type Send = Vec<Vec<u8>>;
+
+fn create_frame(index: usize, size_bytes: usize) -> Bytes {
+    index.to_le_bytes().into_iter().cycle().take(size_bytes).collect()
+}
+
+fn create_path() -> DatagramPath {
+    DatagramPath::new(ReplicaId::from_index(0), [1; 32], [1; 32], Instant::now())
+}
+
+/// Returns the sends of one flush of frames with the given channels and sizes.
+fn write_sends(frames: &[(Channel, usize)], path_payload_bytes: usize) -> Vec<Send> {
+    let (mut path, mut encoder, now) = (create_path(), ShardEncoder::default(), Instant::now());
+    for (index, (channel, size_bytes)) in frames.iter().enumerate() {
+        path.queue_frame(ReplicaId::from_index(1), *channel, create_frame(index, *size_bytes), &mut encoder);
+    }
+    let (mut packer, mut quota) = (Packer::default(), SendQuota::new(&Limits::default(), now));
+    let (mut sends, mut packets) = (Vec::new(), Vec::new());
+    while path.get_queued_bytes(Datagram) + path.get_queued_bytes(Duplicated) > 0 {
+        let segment_bytes =
+            path.write_send(&mut packer, true, Some(now), path_payload_bytes, &mut quota, &mut packets);
+        assert!(segment_bytes <= path_payload_bytes && packets.len().div_ceil(segment_bytes) <= MAX_SEGMENTS);
+        assert!(packets.len() <= usize::from(MAX_UDP_PAYLOAD_BYTES) + 500);
+        sends.push(packets.chunks(segment_bytes).map(<[u8]>::to_vec).collect());
+    }
+    sends
+}
+
+fn read_frames<'a>(packets: impl IntoIterator<Item = &'a Vec<u8>>) -> Vec<Bytes> {
+    let (mut path, mut frames, now) = (create_path(), Vec::new(), Instant::now());
+    let mut quota = ReadQuota::new(&Limits::default(), false, now);
+    for packet in packets {
+        path.read_packet(&mut packet.clone(), now, &mut quota, now, |content| {
+            if let Content::Frame(_, frame) = content {
+                frames.push(frame);
+            }
+        });
+    }
+    frames
+}
+
+fn create_block(symbol_count: usize) -> Vec<(Channel, usize)> {
+    [vec![(Duplicated, 330)], vec![(Datagram, 1100); symbol_count]].concat()
+}
+
+#[test]
+fn block_is_one_send_with_the_cheapest_layout() {
+    // The status shares packets with a short slice, and has its own beside a long one or at a small MTU.
+    for (symbol_count, path_payload_bytes, expected_packet_count, max_bytes) in [
+        (0, 1472, 3, 1110),
+        (1, 1472, 3, 3300),
+        (4, 1472, 4, 5600),
+        (40, 1472, 43, 48_500),
+        (4, 1200, 7, 7900),
+    ] {
+        let sends = write_sends(&create_block(symbol_count), path_payload_bytes);
+        let packet_counts: Vec<_> = sends.iter().map(Vec::len).collect();
+        assert_eq!(packet_counts, [expected_packet_count], "symbol_count={symbol_count}");
+        assert!(sends[0].concat().len() <= max_bytes, "{} > {max_bytes}", sends[0].concat().len());
+    }
+    let leader_frames = [create_block(12), vec![(Protected, 5000), (Protected, 100)]].concat();
+    assert_eq!(write_sends(&leader_frames, 1472).len(), 1);
+    assert_eq!(write_sends(&create_block(1400), 1472).len(), 1403usize.div_ceil(56));
+}
+
+#[test]
+fn duplicated_frame_is_in_exactly_three_packets_and_arrives_once() {
+    let status = create_frame(0, 330);
+    for symbol_count in [0, 1, 4, 12, 40] {
+        let packets = write_sends(&create_block(symbol_count), 1472).remove(0);
+        let carriers = packets.iter().filter(|packet| read_frames([*packet]).contains(&status));
+        assert_eq!(carriers.count(), 3, "symbol_count={symbol_count}");
+        let frames = read_frames(packets.iter().rev().chain(&packets));
+        assert_eq!(frames.iter().filter(|frame| **frame == status).count(), 1);
+        assert_eq!(frames.len(), 1 + symbol_count);
+    }
+}
+
+#[test]
+fn random_frames_arrive_in_order_and_only_plain_ones_depend_on_a_single_packet() {
+    let mut random_state = 1usize;
+    let mut generate_below = |limit: usize| {
+        random_state = random_state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
+        (random_state >> 33) % limit
+    };
+    for iteration in 0..100 {
+        let generate_frame = |_| {
+            let (channel, max_bytes) =
+                [(Datagram, 1100), (Duplicated, 1100), (Protected, 9000)][generate_below(3)];
+            (channel, 8 + (generate_below(max_bytes - 7) >> generate_below(4)))
+        };
+        let frames: Vec<_> = (0..1 + iteration).map(generate_frame).collect();
+        let packets = write_sends(&frames, [1200, 1472][iteration % 2]).concat();
+        let select_frames = |received: &[Bytes], channels: &[Channel]| {
+            let indexes = received.iter().map(|frame| usize::from(frame[0]));
+            indexes.filter(|index| channels.contains(&frames[*index].0)).collect::<Vec<_>>()
+        };
+        let expected: Vec<_> =
+            frames.iter().enumerate().map(|(index, frame)| create_frame(index, frame.1)).collect();
+        let received = read_frames(&packets);
+        assert!(received.iter().all(|frame| expected.contains(frame)));
+        for channels in [&[Duplicated][..], &[Datagram, Protected]] {
+            assert_eq!(select_frames(&received, channels), select_frames(&expected, channels));
+        }
+        let lost_index = generate_below(packets.len());
+        let received = read_frames(packets[..lost_index].iter().chain(&packets[lost_index + 1..]));
+        let mut redundant_indexes = select_frames(&received, &[Duplicated, Protected]);
+        redundant_indexes.sort_unstable();
+        assert_eq!(redundant_indexes, select_frames(&expected, &[Duplicated, Protected]));
+    }
+}

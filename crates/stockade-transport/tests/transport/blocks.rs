@@ -1,0 +1,114 @@
+//! The traffic of the coded data path: a slice with a status, then a status alone.
+
+use std::time::{Duration, Instant};
+
+use stockade_transport::Limits;
+use stockade_types::{
+    Channel::{Bulk, Datagram, Duplicated, Protected},
+    ReplicaId,
+};
+
+use crate::{
+    group::{Group, create_frame},
+    relay::Conditions,
+};
+
+fn queue_slice(group: &mut Group, source: usize, destination: usize, symbol_count: usize) {
+    let symbol = create_frame(0, 1100);
+    assert!((0..symbol_count).all(|_| group.send_frame(source, destination, Datagram, symbol.clone())));
+    assert!(group.send_frame(source, destination, Duplicated, create_frame(1, 330)));
+}
+
+fn wait_for_mtu(group: &mut Group, expected_bytes: u16) {
+    group.run_until(|group| {
+        [(0, 1), (1, 0)].map(|(a, b)| group.get_stats(a, b).udp_payload_bytes) == [expected_bytes; 2]
+    });
+}
+
+#[test]
+fn each_flush_is_one_send_and_nothing_else_sends_even_under_loss() {
+    let limits = Limits { max_udp_payload_bytes: 1472, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(Conditions::default()));
+    wait_for_mtu(&mut group, 1472);
+    group.set_loss(0.02);
+    // A stall of this machine can cause a keep-alive, so one run without an extra send suffices.
+    group.run_until(|group| {
+        let before = [group.get_stats(0, 1), group.get_stats(1, 0)];
+        for symbol_count in [4, 0, 12, 0].repeat(5) {
+            queue_slice(group, 0, 1, symbol_count);
+            queue_slice(group, 1, 0, symbol_count);
+            assert!(symbol_count == 0 || group.send_frame(0, 1, Protected, create_frame(2, 5000)));
+            group.run_for(Duration::from_millis(30), |_| {});
+        }
+        let after = [group.get_stats(0, 1), group.get_stats(1, 0)];
+        [0, 1].map(|index| after[index].send_count - before[index].send_count) == [20, 20]
+    });
+}
+
+#[test]
+fn two_largest_slices_fit_the_queue_and_the_default_quotas() {
+    let mut group = Group::connect(&[&Limits::default(); 2], None);
+    queue_slice(&mut group, 0, 1, 1400);
+    queue_slice(&mut group, 0, 1, 1400);
+    // The kernel may cap the socket buffer below a slice, so the count is of what left the socket.
+    group.run_until(|group| {
+        if group.replicas[0].transport.get_queued_bytes(ReplicaId::from_index(1), Datagram) == 0 {
+            queue_slice(group, 0, 1, 1400);
+        }
+        group.replicas[1].frames.len() >= 6000
+    });
+    let stats = group.get_stats(1, 0);
+    assert!(
+        stats.read_pauses == 0 && group.replicas[1].frames.len() as u64 + 200 > stats.received_packets,
+        "{stats:?}"
+    );
+}
+
+#[test]
+fn slices_wait_for_the_uplink_and_statuses_do_not() {
+    let start = Instant::now();
+    let limits = Limits { uplink_bytes_per_s: 1_000_000, max_udp_payload_bytes: 1472, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 4], None);
+    (1..4).for_each(|destination| queue_slice(&mut group, 0, destination, 150));
+    group.run_until(|group| {
+        let sent_bytes: u64 = (1..4).map(|peer| group.get_stats(0, peer).sent_bytes).sum();
+        assert!(sent_bytes as f64 <= 150_000.0 + 1e6 * start.elapsed().as_secs_f64());
+        group.replicas[1..].iter().all(|replica| replica.frames.len() == 151)
+    });
+    assert!(group.replicas[1..].iter().all(|replica| replica.frames[0].2.len() == 330));
+}
+
+#[test]
+fn pauses_of_the_receiver_change_neither_the_pacing_rate_nor_the_round_trip() {
+    let limits = Limits { peer_bytes_per_s: 4_000_000, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], None);
+    let frame = create_frame(0, 20_000);
+    for _ in 0..20 {
+        group.replicas[1].is_paused = true;
+        group.run_for(Duration::from_millis(70), |group| _ = group.send_frame(0, 1, Bulk, frame.clone()));
+        group.replicas[1].is_paused = false;
+        // One iteration, in which the receiver has only old packets to answer.
+        let mut iteration_count = 0;
+        group.run_until(|_| std::mem::replace(&mut iteration_count, 1) == 1);
+    }
+    let stats = group.get_stats(0, 1);
+    assert!(stats.pacing_bytes_per_s == 4_000_000 && stats.rtt < Duration::from_millis(20), "{stats:?}");
+}
+
+#[test]
+fn slices_arrive_again_after_the_path_mtu_shrinks() {
+    let limits = Limits { max_udp_payload_bytes: 1472, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(Conditions::default()));
+    wait_for_mtu(&mut group, 1472);
+    let link_key = group.replicas[0].link_keys[1];
+    group.relay.as_ref().unwrap().lock_state().conditions.max_payload_bytes = Some(1300);
+    group.run_until(|group| {
+        group.replicas[1].frames.clear();
+        for symbol_count in [4, 0] {
+            queue_slice(group, 0, 1, symbol_count);
+            group.run_for(Duration::from_millis(20), |_| {});
+        }
+        group.replicas[1].frames.len() >= 6
+    });
+    assert_eq!(group.replicas[0].link_keys[1], link_key);
+}
