@@ -1,0 +1,178 @@
+//! Opens a group that release 171778e wrote and left killed under load. `create_fixture.py` describes its content.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader, Write},
+    net::TcpListener,
+    path::Path,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use serde_json::{Value, json};
+use stockade_node::{NodeConfig, load_identity};
+use stockade_storage::IdLookup;
+use stockade_types::{Digest, GroupFile, Receipt};
+use tempfile::TempDir;
+
+/// The certified epochs fix the replicas' ports at 8900 to 8907. A listener on the next port reserves them.
+const BASE_PORT: u16 = 8900;
+const TIMEOUT: Duration = Duration::from_secs(120);
+
+struct SavedMessage {
+    request: Value,
+    payload: Vec<u8>,
+    message_id: Digest,
+    index: u64,
+    height: u64,
+    receipt: Receipt,
+}
+
+fn decode_base64(value: &Value) -> Vec<u8> {
+    BASE64_STANDARD.decode(value.as_str().unwrap()).unwrap()
+}
+
+fn extract_fixture() -> (TempDir, Vec<SavedMessage>) {
+    let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/format-1.tar.gz");
+    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status().unwrap().success());
+    let replies: Vec<Value> =
+        serde_json::from_slice(&fs::read(directory.path().join("receipts.json")).unwrap()).unwrap();
+    let parse_reply = |reply: Value| SavedMessage {
+        payload: decode_base64(&reply["payload"]),
+        message_id: reply["message_id"].as_str().unwrap().parse().unwrap(),
+        index: reply["index"].as_u64().unwrap(),
+        height: reply["height"].as_u64().unwrap(),
+        receipt: borsh::from_slice(&decode_base64(&reply["receipt"])).unwrap(),
+        request: json!({"payload": reply["payload"], "nonce": "", "expires_at_ms": reply["expires_at_ms"]}),
+    };
+    let messages: Vec<_> = replies.into_iter().map(parse_reply).collect();
+    assert!(messages.len() >= 75, "message count {}", messages.len());
+    (directory, messages)
+}
+
+fn get_config_path(directory: &Path, replica: u16) -> std::path::PathBuf {
+    directory.join(format!("replica-{replica}/config.toml"))
+}
+
+#[track_caller]
+fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TIMEOUT;
+    loop {
+        if let Some(value) = get_value() {
+            return value;
+        }
+        assert!(Instant::now() < deadline, "timeout while waiting for {description}");
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}
+
+#[test]
+fn reads_the_group_file_receipts_and_logs() {
+    let (directory, messages) = extract_fixture();
+    let epochs = GroupFile::read_from(&directory.path().join("group.toml")).unwrap().epochs;
+    assert_eq!(epochs.get_newest().epoch.number, 2);
+    for SavedMessage { receipt, message_id, index, height, .. } in &messages {
+        assert_eq!(receipt.verify(&epochs).unwrap().height, *height);
+        assert_eq!((receipt.inclusion.message_id, receipt.inclusion.index), (*message_id, *index));
+    }
+    let mut unfinalized_batch_count = 0;
+    for replica in 0..4 {
+        let config = NodeConfig::read_from(&get_config_path(directory.path(), replica)).unwrap();
+        let storage_config = config.to_storage_config(load_identity(&config).unwrap().0.get_public_key());
+        let storage = stockade_storage::open(&storage_config, drop).unwrap();
+        let (recovered, reader) = (storage.recovered, storage.reader);
+        let expected_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
+        assert!(recovered.epoch_proofs.iter().map(|proof| &proof.epoch).eq(expected_epochs));
+        assert_eq!(storage.replay.last().unwrap().header.height, reader.get_stored_height());
+        assert_eq!(reader.get_first_height() == 1, replica == 0);
+        assert!(recovered.checkpoint.is_some());
+        let prepared = recovered.signing_state.unwrap().prepared.unwrap();
+        prepared.verify(epochs.get_newest()).unwrap();
+        if prepared.block.height > reader.get_final_height() {
+            assert!(recovered.proposals.iter().any(|proposal| proposal.digest == prepared.block.digest));
+            unfinalized_batch_count += recovered.batches.len();
+        }
+        let stored_heights = reader.get_first_height()..=reader.get_final_height();
+        let stored_messages = messages.iter().filter(|message| stored_heights.contains(&message.height));
+        assert!(stored_messages.clone().count() >= 40, "replica {replica}");
+        for &SavedMessage { ref payload, message_id, index, height, .. } in stored_messages {
+            let offset = (index - reader.read_block(height).unwrap().summary.first_index) as usize;
+            assert!(reader.read_messages(height, offset..offset + 1, 1).unwrap()[0].get_payload() == payload);
+            let find_message =
+                || Some(reader.find_message(message_id)).filter(|&lookup| lookup != IdLookup::Incomplete);
+            assert_eq!(wait_for_value("the id index", find_message), IdLookup::Found { height, index });
+        }
+    }
+    assert!(unfinalized_batch_count > 0);
+}
+
+struct ReplicaProcess(Child);
+
+impl ReplicaProcess {
+    fn query_store(&mut self, query: &str) -> String {
+        writeln!(self.0.stdin.as_mut().unwrap(), "{query}").unwrap();
+        BufReader::new(self.0.stdout.as_mut().unwrap()).lines().next().unwrap().unwrap()
+    }
+}
+
+impl Drop for ReplicaProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+/// Repeats the request until it succeeds. A final refusal fails the test.
+#[track_caller]
+fn send_request(replica: u16, path: &str, body: Option<&Value>) -> Value {
+    let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
+    let (agent, url) =
+        (config.build().new_agent(), format!("http://127.0.0.1:{}{path}", BASE_PORT + replica));
+    wait_for_value(&url, || {
+        let response = match body {
+            Some(body) => agent.post(&url).content_type("application/json").send(body.to_string()),
+            None => agent.get(&url).call(),
+        };
+        assert!(!matches!(response, Err(ureq::Error::StatusCode(400..=428))), "{url}: {response:?}");
+        Some(serde_json::from_slice(&response.ok()?.body_mut().read_to_vec().unwrap()).unwrap())
+    })
+}
+
+#[test]
+fn continues_the_group_with_every_receipt_and_the_service_state() {
+    let (directory, messages) = extract_fixture();
+    let _reservation = wait_for_value("the ports", || TcpListener::bind(("127.0.0.1", BASE_PORT + 8)).ok());
+    let start_replica = |replica| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-key-value"));
+        command.arg("--config").arg(get_config_path(directory.path(), replica));
+        ReplicaProcess(command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap())
+    };
+    let mut processes: Vec<_> = (0..4).map(start_replica).collect();
+    // Each entry replica continues its old lane.
+    for replica in 0..4 {
+        let request = json!({"payload": BASE64_STANDARD.encode(format!("set upgraded-{replica} yes"))});
+        let index = send_request(replica, "/v1/messages", Some(&request))["index"].as_u64().unwrap();
+        assert!(messages.iter().all(|message| message.index < index));
+    }
+    for (replica, process) in (0..).zip(&mut processes) {
+        wait_for_value("the service", || (process.query_store("get upgraded-3") == "\"yes\"").then_some(()));
+        let status = send_request(replica, "/v1/status", None);
+        assert_eq!(status["epoch"], 2, "a replica rejoined");
+        for message in &messages {
+            // The services of replicas 1 to 3 get the pruned messages from a snapshot.
+            let (key, value) = str::from_utf8(&message.payload[4..]).unwrap().split_once(' ').unwrap();
+            assert!(process.query_store(&format!("get {key}")).trim_matches('"') == value, "{key}");
+            if replica == 0 || Some(message.index) >= status["first_index"].as_u64() {
+                let page = send_request(
+                    replica,
+                    &format!("/v1/messages?from_index={}&limit=1", message.index),
+                    None,
+                );
+                assert!(decode_base64(&page["messages"][0]["payload"]) == message.payload, "{key}");
+                let reply = send_request(replica, "/v1/messages", Some(&message.request));
+                assert_eq!(reply["index"], message.index);
+            }
+        }
+    }
+}
