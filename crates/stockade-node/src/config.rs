@@ -13,7 +13,10 @@ use std::{
 use serde::{Deserialize, Serialize};
 use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
-use stockade_types::{Digest, MAX_MEMBERS, Parameters, PublicKey, ReplicaId};
+use stockade_types::{
+    Digest, MAX_MEMBERS, MAX_TOML_FILE_BYTES, Parameters, PublicKey, ReplicaId, TomlError, parse_toml,
+    read_text_file,
+};
 
 use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
 
@@ -22,6 +25,8 @@ const GROUP_WINDOW_BYTES: usize = 12 << 20;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = 512 << 20;
+/// The log prunes whole segments, and keeps the active one, a preallocated one and a reserve.
+const MIN_SEGMENT_COUNT: u64 = 8;
 const MAX_API_THREADS: usize = 256;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -112,7 +117,7 @@ pub enum ConfigError {
     #[error("configuration file {path}: {cause}")]
     Invalid { path: PathBuf, cause: Box<ConfigError> },
     #[error(transparent)]
-    Syntax(#[from] toml::de::Error),
+    Syntax(#[from] TomlError),
     #[error(transparent)]
     Unrepresentable(#[from] toml::ser::Error),
     #[error(transparent)]
@@ -130,6 +135,15 @@ pub enum ConfigError {
     MemoryLimitTooLow { max_memory_bytes: u64, required_bytes: u64 },
     #[error("api_thread_count {0} exceeds the limit {MAX_API_THREADS}")]
     TooManyApiThreads(NonZeroUsize),
+    #[error(
+        "api_listen_address {0} is not a loopback address, so anyone who reaches it could read and submit messages; \
+         configure [api.tls], or set `allow_plaintext = true` under [api]"
+    )]
+    PlaintextApi(SocketAddr),
+    #[error(
+        "snapshots.segment_bytes {segment_bytes} exceeds 1/{MIN_SEGMENT_COUNT} of max_disk_bytes {max_disk_bytes}"
+    )]
+    SegmentTooLarge { segment_bytes: u64, max_disk_bytes: u64 },
 }
 
 impl NodeConfig {
@@ -163,15 +177,15 @@ impl NodeConfig {
 
     /// Reads and validates the file at `path`, and resolves its paths against the file's directory.
     pub fn read_from(path: &Path) -> Result<Self, ConfigError> {
-        let text =
-            std::fs::read_to_string(path).map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
+        let text = read_text_file(path, MAX_TOML_FILE_BYTES)
+            .map_err(|cause| ConfigError::Read { path: path.into(), cause })?;
         let config = Self::from_toml(&text)
             .map_err(|cause| ConfigError::Invalid { path: path.into(), cause: cause.into() })?;
         Ok(config.resolve_paths(path))
     }
 
     pub fn from_toml(text: &str) -> Result<Self, ConfigError> {
-        let config: Self = toml::from_str(text)?;
+        let config: Self = parse_toml(text)?;
         config.validate()?;
         Ok(config)
     }
@@ -201,6 +215,15 @@ impl NodeConfig {
         }
         if self.api_thread_count.get() > MAX_API_THREADS {
             return Err(ConfigError::TooManyApiThreads(self.api_thread_count));
+        }
+        if let Some((segment_bytes, max_disk_bytes)) = self.snapshots.segment_bytes.zip(self.max_disk_bytes)
+            && segment_bytes > max_disk_bytes / MIN_SEGMENT_COUNT
+        {
+            return Err(ConfigError::SegmentTooLarge { segment_bytes, max_disk_bytes });
+        }
+        let is_loopback = self.api_listen_address.ip().to_canonical().is_loopback();
+        if !is_loopback && self.api.tls.is_none() && !self.api.allow_plaintext {
+            return Err(ConfigError::PlaintextApi(self.api_listen_address));
         }
         self.api.validate()?;
         self.service.validate()?;
@@ -307,12 +330,40 @@ mod tests {
     }
 
     #[test]
+    fn serves_plaintext_beyond_loopback_only_by_choice() {
+        let parse = |address: &str, line: &str| {
+            let key = "api_listen_address = ";
+            NodeConfig::from_toml(
+                &(create_text().replace(&format!("{key}\"127.0.0.1:1"), &format!("{key}\"{address}")) + line),
+            )
+        };
+        for address in ["0.0.0.0:1", "[::]:1", "192.0.2.1:1"] {
+            assert!(matches!(parse(address, ""), Err(ConfigError::PlaintextApi(_))), "{address}");
+            parse(address, "api.allow_plaintext = true").unwrap();
+            parse(address, "api.tls = { certificate_file = 'a', key_file = 'b' }").unwrap();
+        }
+        parse("[::1]:1", "").unwrap();
+    }
+
+    #[test]
+    fn does_not_quote_a_key_file() {
+        let error =
+            NodeConfig::from_toml(&format!("stockade-secret-key-v1:{}", "ab".repeat(32))).unwrap_err();
+        assert!(!error.to_string().contains("abab"), "{error}");
+    }
+
+    #[test]
     fn names_unknown_keys_and_values_out_of_range() {
         for (line, expected) in [
             ("max_disc_bytes = 1", "max_disc_bytes"),
             ("max_disk_bytes = 1", "max_disk_bytes 1"),
             ("transport.windows_bytes = 1", "windows_bytes"),
             ("transport.window_bytes = 1", "window_bytes is 1"),
+            ("api.submit_timeout_ms = 1", "api.submit_timeout_ms 1"),
+            (
+                "max_disk_bytes = 600_000_000\nsnapshots.segment_bytes = 700_000_000",
+                "segment_bytes 700000000",
+            ),
         ] {
             let error = NodeConfig::from_toml(&(create_text() + line)).unwrap_err().to_string();
             assert!(error.contains(expected), "{error}");

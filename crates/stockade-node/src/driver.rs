@@ -7,7 +7,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, OnceLock, mpsc},
-    time::{self, Duration, SystemTime},
+    time::{self, Duration},
 };
 
 use stockade_replica::{Admission, Input, Output, Protocol};
@@ -17,8 +17,11 @@ use stockade_types::{EpochChain, Instant, LogRecord, Member, Now, ReplicaId};
 
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
+    health::HealthMonitor,
     history_server::{HistoryResponse, HistoryServer},
+    latency::{Stage, StageLatencies},
     service::{ServiceHost, ServiceNotification},
+    snapshot::{Timestamp, get_unix_ms},
     status_log::StatusLog,
 };
 
@@ -46,6 +49,7 @@ pub(crate) struct Notifier {
     pub sender: mpsc::Sender<Notification>,
     /// Set once the transport exists; the loop reads earlier notifications in its first iteration.
     pub waker: Arc<OnceLock<Waker>>,
+    pub latencies: StageLatencies,
 }
 
 impl Notifier {
@@ -66,8 +70,11 @@ pub(crate) struct Clock {
 
 impl Clock {
     pub fn get_now(self) -> Now {
-        let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        Now { instant: Instant(0) + self.origin.elapsed(), unix_ms: unix_time.as_millis() as u64 }
+        Now { instant: Instant(0) + self.origin.elapsed(), unix_ms: get_unix_ms() }
+    }
+
+    fn to_timestamp(self, now: Now) -> Timestamp {
+        Timestamp { instant: self.to_system_instant(now.instant), unix_ms: now.unix_ms }
     }
 
     fn to_system_instant(self, instant: Instant) -> time::Instant {
@@ -86,6 +93,7 @@ pub(crate) struct Driver<P> {
     pub api: DriverHandle,
     pub notifications: mpsc::Receiver<Notification>,
     pub epochs: EpochChain,
+    pub latencies: StageLatencies,
     pub state: DriverState,
 }
 
@@ -93,15 +101,29 @@ pub(crate) struct Driver<P> {
 pub(crate) struct DriverState {
     peers: Vec<Member>,
     throttle_expiries: BTreeMap<ReplicaId, Instant>,
+    /// The largest of any epoch, because the log holds entries from all of them.
+    max_frame_bytes: usize,
     is_space_low: bool,
     is_space_exhausted: bool,
+    damaged_block_count: usize,
+    /// When the protocol last ran its timers.
+    progressed_at: Now,
+    health: HealthMonitor,
     snapshot_deadline: Instant,
     status_log: StatusLog,
+}
+
+fn get_max_frame_bytes(epochs: &EpochChain) -> usize {
+    let later_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
+    let all_epochs = later_epochs.chain([&epochs.get_genesis().epoch]);
+    all_epochs.map(|epoch| epoch.parameters.get_max_frame_bytes()).fold(0, usize::max)
 }
 
 impl<P: Protocol> Driver<P> {
     /// Runs until a stop request or a failure of storage or the API.
     pub fn run_event_loop(mut self) -> Result<(), NodeError> {
+        self.state.progressed_at = self.clock.get_now();
+        self.state.max_frame_bytes = get_max_frame_bytes(&self.epochs);
         loop {
             let now = self.clock.get_now();
             // Link changes come first, so that no frame meant for one link is sent on the next.
@@ -122,10 +144,13 @@ impl<P: Protocol> Driver<P> {
                         notification,
                         (&mut self.protocol, &self.writer, &self.api),
                     ),
-                    Notification::Damage(blocks) => self.protocol.handle_input(now, Input::Damage(blocks)),
+                    Notification::Damage(blocks) => {
+                        self.state.damaged_block_count = blocks.len();
+                        self.protocol.handle_input(now, Input::Damage(blocks));
+                    }
                     Notification::Drain(is_draining) => {
                         self.protocol.handle_input(now, Input::Drain(is_draining));
-                        self.publish_snapshot(now);
+                        self.state.snapshot_deadline = now.instant;
                     }
                     Notification::Stop(result) => return result,
                 }
@@ -137,14 +162,14 @@ impl<P: Protocol> Driver<P> {
                 self.wait_for_queues(now);
                 continue;
             }
-            self.handle_submissions(now, true);
+            self.handle_submissions(now, !self.state.health.is_sync_stalled(now));
             self.protocol.make_progress(now);
+            self.state.progressed_at = now;
             while let Some(output) = self.protocol.poll_output() {
                 self.execute_output(now, output);
             }
-            let parameters = &self.epochs.get_newest().epoch.parameters;
             let history_deadline =
-                self.history.start_reads(now.instant, &self.transport, parameters.get_max_frame_bytes());
+                self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
             self.transport.flush(time::Instant::now());
             if now.instant >= self.state.snapshot_deadline {
                 self.publish_snapshot(now);
@@ -174,9 +199,15 @@ impl<P: Protocol> Driver<P> {
 
     fn handle_storage_event(&mut self, now: Now, event: StorageEvent) -> Result<(), NodeError> {
         match event {
-            StorageEvent::Synced { token } => self.protocol.handle_input(now, Input::Synced { token }),
+            StorageEvent::Synced { token } => {
+                if let Some(started_at) = self.state.health.sync_started_at.take() {
+                    self.latencies.record_latency(Stage::Sync, now.instant - started_at);
+                }
+                self.protocol.handle_input(now, Input::Synced { token });
+            }
             StorageEvent::SpaceLow(is_space_low) => {
                 self.state.is_space_low = is_space_low;
+                self.state.snapshot_deadline = now.instant;
                 self.protocol.handle_input(now, Input::SpaceLow(is_space_low));
             }
             StorageEvent::SpaceExhausted(is_exhausted) => {
@@ -244,7 +275,10 @@ impl<P: Protocol> Driver<P> {
                 }
                 self.writer.append(record);
             }
-            Output::Sync { token, signing_state } => self.writer.sync(token, signing_state),
+            Output::Sync { token, signing_state } => {
+                self.state.health.sync_started_at = Some(now.instant);
+                self.writer.sync(token, signing_state);
+            }
             Output::ServeHistory { peer, request_id, request } => {
                 self.history.queue_request(peer, request_id, request)
             }
@@ -253,8 +287,11 @@ impl<P: Protocol> Driver<P> {
                 self.api.push_event(NodeEvent::Delivered(block));
             }
             Output::SetEpochs(epochs) => {
-                let max_frame_bytes = epochs.get_newest().epoch.parameters.get_max_frame_bytes();
-                self.transport.raise_max_frame_bytes(max_frame_bytes);
+                // The group file may list epochs that the delivered log has not reached.
+                self.state.max_frame_bytes = (self.state.max_frame_bytes)
+                    .max(get_max_frame_bytes(&self.epochs))
+                    .max(get_max_frame_bytes(&epochs));
+                self.transport.raise_max_frame_bytes(self.state.max_frame_bytes);
                 self.epochs = epochs;
                 self.publish_snapshot(now);
             }
@@ -299,11 +336,13 @@ impl<P: Protocol> Driver<P> {
             epochs: self.epochs.clone(),
             governance: self.protocol.get_governance().clone(),
             links: self.state.peers.iter().filter_map(get_link).collect(),
-            is_space_low: self.state.is_space_low,
-            peer_bytes_per_s: self.api.get_snapshot().peer_bytes_per_s,
+            is_space_low: self.state.is_space_low || self.state.is_space_exhausted,
+            damaged_block_count: self.state.damaged_block_count,
+            observed_at: self.clock.to_timestamp(self.state.progressed_at),
+            health: Default::default(),
             service: self.service.refresh_status(now, &mut self.protocol),
         };
-        snapshot.status.is_ready &= !self.state.is_space_exhausted;
+        snapshot.health = self.state.health.assess_health(now, &snapshot);
         self.state.status_log.log_changes(now, &snapshot);
         let interval =
             if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };

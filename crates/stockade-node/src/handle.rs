@@ -12,11 +12,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_accountability::Governance;
-use stockade_replica::{Admission, RecordRejection, ReplicaStatus};
-use stockade_transport::{PeerStats, Waker};
-use stockade_types::{DeliveredBlock, Digest, EpochChain, Message, ReplicaId};
-use tokio::sync::{Notify, oneshot};
+use stockade_replica::{Admission, RecordRejection};
+use stockade_transport::Waker;
+use stockade_types::{DeliveredBlock, Digest, Message};
+use tokio::{
+    sync::{Notify, oneshot},
+    time::Instant,
+};
+
+use crate::NodeSnapshot;
 
 /// Beyond it, submissions fail with [`SubmitError::QueueFull`].
 pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
@@ -26,23 +30,6 @@ pub const MAX_QUEUED_EVENT_BYTES: usize = 32 << 20;
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Charged per governance record, since each costs signature checks on the event loop.
 const RECORD_OVERHEAD_BYTES: usize = 256 << 10;
-
-/// The state of the node at one moment. It is replaced a few times per second, so the newest
-/// [`NodeEvent::Delivered`] may be ahead of it.
-#[derive(Clone, Debug)]
-pub struct NodeSnapshot {
-    pub status: ReplicaStatus,
-    /// The epochs of the delivered log. Replaced before the delivery of each closing block.
-    pub epochs: EpochChain,
-    /// Sanctions and tallies at the delivered height.
-    pub governance: Arc<Governance>,
-    /// Transport counters of each peer.
-    pub links: Vec<(ReplicaId, PeerStats)>,
-    pub is_space_low: bool,
-    /// The configured quota of each peer.
-    pub peer_bytes_per_s: u64,
-    pub service: crate::ServiceStatus,
-}
 
 #[derive(Debug)]
 pub enum NodeEvent {
@@ -94,7 +81,7 @@ impl<T> Queue<T> {
 
 struct Shared {
     submissions: Mutex<Queue<Submission>>,
-    events: Mutex<Queue<NodeEvent>>,
+    events: Mutex<Queue<(Instant, NodeEvent)>>,
     event_notify: Notify,
     snapshot: Mutex<Arc<NodeSnapshot>>,
     waker: Option<Waker>,
@@ -179,8 +166,9 @@ impl NodeHandle {
 }
 
 impl EventReceiver {
-    /// Waits for events and returns all that are queued, or `None` once the event loop has stopped. Cancel-safe.
-    pub async fn receive_events(&mut self) -> Option<VecDeque<NodeEvent>> {
+    /// Waits for events and returns all that are queued, each with its time, or `None` once the event loop has
+    /// stopped. Cancel-safe.
+    pub async fn receive_events(&mut self) -> Option<VecDeque<(Instant, NodeEvent)>> {
         loop {
             {
                 let mut queue = lock(&self.0.events);
@@ -213,7 +201,7 @@ impl DriverHandle {
             NodeEvent::Delivered(block) => (get_delivery_bytes(block), true),
         };
         let mut queue = lock(&self.0.events);
-        queue.push_entry(event, size_bytes);
+        queue.push_entry((Instant::now(), event), size_bytes);
         let is_full = queue.size_bytes > MAX_QUEUED_EVENT_BYTES;
         drop(queue);
         if is_urgent || is_full {
@@ -224,10 +212,6 @@ impl DriverHandle {
     /// Returns whether the API is more than [`MAX_QUEUED_EVENT_BYTES`] behind.
     pub fn is_event_queue_full(&self) -> bool {
         lock(&self.0.events).size_bytes > MAX_QUEUED_EVENT_BYTES
-    }
-
-    pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
-        lock(&self.0.snapshot).clone()
     }
 
     pub fn set_snapshot(&self, snapshot: NodeSnapshot) {

@@ -59,22 +59,34 @@ mod admin;
 mod api;
 mod config;
 mod damage_monitor;
+mod descriptors;
 mod driver;
 mod handle;
+mod health;
 mod history_server;
 mod identity;
+mod latency;
 mod memory;
 mod node;
 mod service;
 mod setup;
+mod snapshot;
 mod status_log;
 
 pub use admin::{AdminRequest, DrainReport, call_admin_socket};
-pub use api::*;
-pub use config::*;
-pub use handle::*;
-pub use identity::*;
-pub use memory::*;
-pub use node::*;
+pub use api::{ApiConfig, ServeError, TlsConfig};
+pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
+pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Submission, SubmitError};
+pub use health::{Cause, Problem};
+pub use identity::{IdentityError, generate_seed, load_identity, read_key_file};
+pub use memory::MemoryBudget;
+pub use node::{NodeError, run_node, run_service, run_wrapped_service};
 pub use service::*;
-pub use setup::*;
+pub use setup::{
+    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, initialize_replica, write_group_file,
+    write_key_file,
+};
+pub(crate) use snapshot::NodeSnapshot;
+
+/// The release and the commit of this build, such as `0.1.0 (5bb0153)`.
+pub const VERSION: &str = concat!(env!("CARGO_PKG_VERSION"), " (", env!("STOCKADE_REVISION"), ")");

@@ -9,7 +9,10 @@ use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
 use stockade_types::{BULK_WINDOW_BYTES, Membership, Thresholds};
 
-use crate::{ConfigError, MAX_QUEUED_EVENT_BYTES, MAX_QUEUED_SUBMISSION_BYTES, NodeConfig};
+use crate::{
+    ConfigError, NodeConfig,
+    handle::{MAX_QUEUED_EVENT_BYTES, MAX_QUEUED_SUBMISSION_BYTES},
+};
 
 /// Code, stacks, storage indexes, votes, proposals and recently final batches.
 const BASE_BYTES: u64 = 64 << 20;

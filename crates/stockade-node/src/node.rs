@@ -14,17 +14,22 @@ use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
 use stockade_storage::{Storage, StorageError};
 use stockade_transport::{Transport, TransportConfig, TransportError};
 use stockade_types::{EpochChainError, FORMAT_VERSION};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    sync::watch,
+};
 
 use crate::{
-    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, ServeError,
+    ConfigError, IdentityError, MemoryBudget, NodeConfig, NodeHandle, NodeSnapshot, ServeError, TlsConfig,
     admin::{AdminSocket, drain_before_stop},
-    create_handles,
+    api::{ApiResources, TlsContext, serve_api},
+    descriptors::limit_connections,
     driver::{Clock, Driver, DriverState, Notification, Notifier},
     generate_seed,
+    handle::create_handles,
     history_server::HistoryServer,
     identity::{check_member_key, read_key_and_group},
-    serve_api,
+    latency::StageLatencies,
     service::{Application, ServiceHandle, ServiceHost, ServiceSetupError},
 };
 
@@ -51,6 +56,10 @@ pub enum NodeError {
     ApiListen { address: SocketAddr, cause: io::Error },
     #[error("cannot listen on admin_socket {path}: {cause}")]
     AdminListen { path: PathBuf, cause: io::Error },
+    #[error(
+        "the limit of {limit} open files is below the {required_count} that this replica needs; raise `ulimit -n`"
+    )]
+    TooFewDescriptors { limit: u64, required_count: u64 },
     #[error("cannot start a thread or a signal handler: {0}")]
     Thread(#[from] io::Error),
     #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
@@ -62,7 +71,7 @@ pub enum NodeError {
 }
 
 /// Runs a replica on the calling thread until SIGTERM or SIGINT, or until storage or the API fails. SIGTERM drains
-/// the replica first.
+/// the replica first. SIGHUP reloads the TLS files.
 ///
 /// `wrap_replica` lets a program put its own [`Protocol`] around the started replica.
 pub fn run_node<P: Protocol>(
@@ -97,9 +106,10 @@ pub fn run_wrapped_service<P: Protocol>(
     }
 
     let (sender, notifications) = mpsc::channel();
-    let notifier = Notifier { sender, waker: Arc::default() };
+    let notifier = Notifier { sender, waker: Arc::default(), latencies: StageLatencies::default() };
     let started_node = Arc::new(OnceLock::new());
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
+    let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
     let storage_config = config.to_storage_config(key.get_public_key());
     let Storage { recovered, replay, writer, reader } = stockade_storage::open(&storage_config, {
         let notifier = notifier.clone();
@@ -115,6 +125,10 @@ pub fn run_wrapped_service<P: Protocol>(
     check_member_key(config, &key, &epochs)?;
     MemoryBudget::from_config(config, epochs.get_newest()).check_limit(config.max_memory_bytes)?;
 
+    let latencies = notifier.latencies.clone();
+    let mut api_config = config.clone();
+    api_config.api.max_connections =
+        limit_connections(config.api.max_connections, epochs.get_newest().members.len())?;
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let newest_epoch = &epochs.get_newest().epoch;
@@ -145,20 +159,16 @@ pub fn run_wrapped_service<P: Protocol>(
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, replay)?;
     let protocol = wrap_replica(replica, &replica_config);
 
-    let snapshot = NodeSnapshot {
-        status: protocol.get_status(clock.get_now()),
-        epochs: epochs.clone(),
-        governance: protocol.get_governance().clone(),
-        links: Vec::new(),
-        is_space_low: false,
-        peer_bytes_per_s: config.peer_bytes_per_s,
-        service: Default::default(),
-    };
+    let status = protocol.get_status(clock.get_now());
+    let snapshot = NodeSnapshot::new(status, epochs.clone(), protocol.get_governance().clone());
     let height = snapshot.status.height;
     let (node, events, api) = create_handles(snapshot, Some(waker));
     started_node.get_or_init(|| node.clone());
     admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
-    let server = runtime.spawn(serve_api(listener, config.api.clone(), node, events, reader));
+    let server = runtime.spawn(serve_api(
+        api_config,
+        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() },
+    ));
     runtime.spawn(async move {
         let result = match server.await {
             Ok(result) => result.map_err(NodeError::Api),
@@ -175,9 +185,20 @@ pub fn run_wrapped_service<P: Protocol>(
         "started"
     );
     let state = DriverState::default();
-    let result =
-        Driver { protocol, clock, transport, service, writer, history, api, notifications, epochs, state }
-            .run_event_loop();
+    let result = Driver {
+        protocol,
+        clock,
+        transport,
+        service,
+        writer,
+        history,
+        api,
+        notifications,
+        epochs,
+        latencies,
+        state,
+    }
+    .run_event_loop();
     runtime.shutdown_background();
     result.inspect(|()| tracing::info!("stopped"))
 }
@@ -207,4 +228,29 @@ fn start_runtime(
         });
     }
     Ok(runtime)
+}
+
+/// Loads the TLS files, and loads them again on each SIGHUP. Files that are not usable then leave the previous ones
+/// in effect.
+fn start_tls_reloader(
+    runtime: &tokio::runtime::Runtime,
+    config: Option<TlsConfig>,
+) -> Result<Option<watch::Receiver<Arc<TlsContext>>>, NodeError> {
+    let _context = runtime.enter();
+    // The handler stays installed after the stream is dropped, so SIGHUP never stops a replica.
+    let mut signals = signal(SignalKind::hangup())?;
+    let Some(config) = config else { return Ok(None) };
+    let (sender, receiver) = watch::channel(Arc::new(config.load_context().map_err(ConfigError::Api)?));
+    runtime.spawn(async move {
+        while signals.recv().await.is_some() {
+            match config.load_context() {
+                Ok(context) => {
+                    sender.send_replace(context.into());
+                    tracing::info!("reloaded the TLS files");
+                }
+                Err(error) => tracing::error!(%error, "keeping the previous TLS files"),
+            }
+        }
+    });
+    Ok(Some(receiver))
 }

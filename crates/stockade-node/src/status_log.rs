@@ -8,7 +8,7 @@ use std::time::Duration;
 use stockade_replica::ReplicaStatus;
 use stockade_types::{Instant, Now};
 
-use crate::NodeSnapshot;
+use crate::{Cause, NodeSnapshot};
 
 const COMPARE_INTERVAL: Duration = Duration::from_secs(1);
 /// For conditions that persist or can alternate: catch-up, links, suspicion and back pressure.
@@ -19,7 +19,7 @@ const CATCH_UP_LAG_BLOCKS: u64 = 100;
 #[derive(Default)]
 pub(crate) struct StatusLog {
     compared: Option<ReplicaStatus>,
-    is_space_low: bool,
+    cause: Option<Cause>,
     next_comparison: Instant,
     /// The time and the delivered height of the last progress check.
     progress: Option<(Instant, u64)>,
@@ -34,21 +34,22 @@ impl StatusLog {
         }
         self.next_comparison = now.instant + COMPARE_INTERVAL;
         let status = &snapshot.status;
-        let &ReplicaStatus { role, is_ready, is_draining, epoch, view, leader, height, .. } = status;
+        let &ReplicaStatus { role, epoch, view, leader, height, .. } = status;
         let previous = self.compared.replace(status.clone());
-        if previous.as_ref().is_none_or(|previous| {
-            (previous.role, previous.is_ready, previous.is_draining) != (role, is_ready, is_draining)
-        }) {
-            tracing::info!(?role, is_ready, is_draining, height, "role changed");
+        if previous.as_ref().is_none_or(|previous| previous.role != role) {
+            tracing::info!(?role, height, "role changed");
         }
         if previous.is_none_or(|previous| (previous.epoch, previous.view) != (epoch, view)) {
             let member_count = snapshot.epochs.get_newest().members.len();
             tracing::info!(epoch, view, %leader, member_count, height, "entered view");
         }
-        match (std::mem::replace(&mut self.is_space_low, snapshot.is_space_low), snapshot.is_space_low) {
-            (false, true) => tracing::warn!("disk space is low or max_disk_bytes is reached; replying busy"),
-            (true, false) => tracing::info!("disk space is available again"),
-            _ => {}
+        if std::mem::replace(&mut self.cause, snapshot.health.get_cause()) != self.cause {
+            match &snapshot.health.problem {
+                Some(problem) => {
+                    tracing::warn!(cause = problem.cause.get_name(), "not ready: {}", problem.message)
+                }
+                None => tracing::info!("ready"),
+            }
         }
         self.log_progress(now, status);
     }

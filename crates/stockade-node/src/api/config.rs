@@ -8,13 +8,15 @@ use super::ServeError;
 
 /// Each byte limit must admit the largest request or page.
 const MIN_LIMIT_BYTES: usize = 4 << 20;
+/// A shorter timeout expires during a single round trip between regions.
+const MIN_TIMEOUT_MS: u64 = 400;
 
 /// A client is a client certificate, or else an IPv4 address or an IPv6 /64 prefix. Every limit is answered
 /// with `busy`.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct ApiConfig {
-    /// The default leaves file descriptors for storage and peers under the common limit of 1024.
+    /// Lowered at start if the limit on file descriptors would otherwise leave too few for storage and peers.
     pub max_connections: usize,
     pub client_max_connections: usize,
     /// Request bodies being received, and messages waiting for a receipt.
@@ -33,19 +35,29 @@ pub struct ApiConfig {
     pub request_timeout_ms: u64,
     /// Closes a connection that has no request, or whose client takes no response data.
     pub idle_timeout_ms: u64,
+    /// Permits an `api_listen_address` beyond loopback without `tls`, which lets everyone who reaches it read and
+    /// submit messages.
+    pub allow_plaintext: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tls: Option<TlsConfig>,
 }
 
-/// PEM files. Relative paths are relative to the configuration file.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// PEM files. Relative paths are relative to the configuration file. If any authority is set, every client must
+/// present a certificate, whose issuer decides its role.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TlsConfig {
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
-    /// If set, every client must present a certificate that one of these authorities issued.
+    /// Authorities of the role `write`, which may make every request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub client_ca_file: Option<PathBuf>,
+    /// Authorities of the role `read`, which may not submit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub read_client_ca_file: Option<PathBuf>,
+    /// Authorities of the role `monitor`, which may neither submit nor read messages.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub monitor_client_ca_file: Option<PathBuf>,
 }
 
 impl Default for ApiConfig {
@@ -63,6 +75,7 @@ impl Default for ApiConfig {
             submit_timeout_ms: 10_000,
             request_timeout_ms: 10_000,
             idle_timeout_ms: 60_000,
+            allow_plaintext: false,
             tls: None,
         }
     }
@@ -82,9 +95,9 @@ impl ApiConfig {
             ("client_max_reads", self.client_max_reads as u64, 1, 64),
             ("max_subscriptions", self.max_subscriptions as u64, 0, 1 << 20),
             ("client_max_subscriptions", self.client_max_subscriptions as u64, 0, 1 << 20),
-            ("submit_timeout_ms", self.submit_timeout_ms, 1, 50_000),
-            ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
-            ("idle_timeout_ms", self.idle_timeout_ms, 1, 86_400_000),
+            ("submit_timeout_ms", self.submit_timeout_ms, MIN_TIMEOUT_MS, 50_000),
+            ("request_timeout_ms", self.request_timeout_ms, MIN_TIMEOUT_MS, 3_600_000),
+            ("idle_timeout_ms", self.idle_timeout_ms, MIN_TIMEOUT_MS, 86_400_000),
         ];
         match ranges.into_iter().find(|(_, value, minimum, maximum)| !(minimum..=maximum).contains(&value)) {
             Some((name, value, minimum, maximum)) => {
@@ -94,11 +107,20 @@ impl ApiConfig {
         }
     }
 
-    pub fn resolve_paths(&mut self, directory: &Path) {
-        if let Some(TlsConfig { certificate_file, key_file, client_ca_file }) = &mut self.tls {
-            for path in [certificate_file, key_file].into_iter().chain(client_ca_file) {
-                *path = directory.join(&*path);
-            }
+    /// Loads the TLS files as a start does.
+    pub fn check_tls_files(&self) -> Result<(), ServeError> {
+        self.tls.iter().try_for_each(|tls| tls.load_context().map(drop))
+    }
+
+    pub(crate) fn resolve_paths(&mut self, directory: &Path) {
+        let Some(tls) = &mut self.tls else { return };
+        let authorities =
+            [&mut tls.client_ca_file, &mut tls.read_client_ca_file, &mut tls.monitor_client_ca_file];
+        for path in [&mut tls.certificate_file, &mut tls.key_file]
+            .into_iter()
+            .chain(authorities.into_iter().flatten())
+        {
+            *path = directory.join(&*path);
         }
     }
 

@@ -22,13 +22,13 @@ use tokio::{
     net::{TcpListener, TcpStream},
     time::{Instant, sleep, sleep_until, timeout},
 };
-use tokio_rustls::TlsAcceptor;
 
 use super::{
     Api,
+    access::ClientRole,
     body::{ActiveRequest, RequestBody, ResponseBody},
     error::ApiError,
-    grpc::GrpcRouter,
+    grpc::{self, GrpcRouter},
     json, lock,
     quota::{Budget, ClientKey, ClientQuota},
 };
@@ -46,7 +46,7 @@ pub(super) const CONNECTION_BYTES: usize = (RECEIVE_WINDOW_BYTES + 2 * BUFFER_BY
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Connections beyond a limit that are kept briefly to get a busy reply. Further ones are closed at once.
-const MAX_REFUSED_CONNECTIONS: usize = 64;
+pub(crate) const MAX_REFUSED_CONNECTIONS: usize = 64;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 /// Pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -62,6 +62,7 @@ pub(super) struct Activity {
 
 pub(super) struct Connection {
     pub client: Arc<ClientQuota>,
+    role: ClientRole,
     /// The reply to every request, if the connection is beyond a limit.
     refusal: Option<ApiError>,
     activity: Mutex<Activity>,
@@ -93,7 +94,6 @@ impl Connection {
 pub(super) struct Server {
     pub api: Arc<Api>,
     pub grpc: GrpcRouter,
-    pub tls: Option<TlsAcceptor>,
 }
 
 impl Server {
@@ -141,24 +141,35 @@ impl Server {
     ) {
         // This fails only for a socket that is already closed.
         let _ = socket.set_nodelay(true);
-        let Some(acceptor) = &self.tls else { return self.serve_http(socket, address_client, refusal).await };
+        let Some(mut tls) = self.api.tls.clone() else {
+            return self.serve_http(socket, address_client, ClientRole::Write, refusal).await;
+        };
+        let context = tls.borrow_and_update().clone();
         let request_timeout = Duration::from_millis(self.api.config.request_timeout_ms);
-        let stream = match timeout(request_timeout, acceptor.accept(socket)).await {
+        let stream = match timeout(request_timeout, context.acceptor.accept(socket)).await {
             Ok(Ok(stream)) => stream,
             Ok(Err(error)) => return tracing::debug!(%error, "TLS handshake failed"),
             Err(_) => return,
         };
-        let certificate = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
+        let Some(role) = context.find_role(&chain) else { return };
         let key =
-            certificate.map(|der| ClientKey::Certificate(Digest::of_parts("stockade/client", [&der[..]])));
+            chain.first().map(|der| ClientKey::Certificate(Digest::of_parts("stockade/client", [&der[..]])));
         let client = key.map_or_else(|| address_client.clone(), |key| self.api.quotas.get_client(key));
-        self.serve_http(stream, client, refusal).await;
+        let wait_for_role_change = async {
+            while tls.changed().await.is_ok() && tls.borrow_and_update().find_role(&chain) == Some(role) {}
+        };
+        tokio::select! {
+            () = self.serve_http(stream, client, role, refusal) => {}
+            () = wait_for_role_change => {}
+        }
     }
 
     async fn serve_http(
         self: Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         client: Arc<ClientQuota>,
+        role: ClientRole,
         refusal: Option<ApiError>,
     ) {
         let config = &self.api.config;
@@ -175,7 +186,7 @@ impl Server {
             .initial_stream_window_size(window_bytes)
             .max_frame_size(BUFFER_BYTES)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
-        let connection = Arc::new(Connection { client, refusal, activity: Mutex::default() });
+        let connection = Arc::new(Connection { client, role, refusal, activity: Mutex::default() });
         let service = service_fn(|request: Request<Incoming>| {
             // The first request reveals the protocol, and HTTP/1 has no window.
             if request.version() != hyper::Version::HTTP_2 {
@@ -196,7 +207,7 @@ impl Server {
         connection: Arc<Connection>,
         request: Request<Incoming>,
     ) -> Result<Response<ResponseBody>, Infallible> {
-        let client = connection.client.clone();
+        let (client, role) = (connection.client.clone(), connection.role);
         let refusal = connection.refusal.clone();
         let (active_request, admission) = ActiveRequest::start_request(connection);
         let admission =
@@ -206,12 +217,12 @@ impl Server {
         let content_type = request.headers().get(CONTENT_TYPE);
         let response = if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
         {
-            match admission {
+            match admission.and_then(|()| role.check_role(grpc::get_required_role(request.uri().path()))) {
                 Ok(()) => self.grpc.handle_request(client, request).await,
                 Err(error) => tonic::Status::from(error).into_http(),
             }
         } else {
-            json::handle_request(&self.api, &client, request, admission).await
+            json::handle_request(&self.api, &client, role, request, admission).await
         };
         Ok(response.map(|body| ResponseBody::new(body, active_request)))
     }

@@ -9,7 +9,7 @@ use stockade_storage::ReadError;
 use stockade_types::MessageError;
 use tonic::{Code, Status, metadata::AsciiMetadataValue};
 
-use crate::SubmitError;
+use crate::{NodeSnapshot, Problem, SubmitError};
 
 /// For limits of the API itself, which clear as soon as earlier requests complete.
 const DEFAULT_RETRY_AFTER: Duration = Duration::from_millis(50);
@@ -48,8 +48,26 @@ impl ApiError {
         Self::new(ErrorCode::Busy, format!("the limit {name} = {value} is reached"))
     }
 
-    pub fn not_ready() -> Self {
-        Self::new(ErrorCode::Unavailable, "the replica is catching up, is not a voter, or has no quorum")
+    pub fn from_problem(code: ErrorCode, problem: &Problem) -> Self {
+        Self {
+            details: vec![("cause", problem.cause.get_name().into())],
+            ..Self::new(code, &problem.message)
+        }
+    }
+
+    /// For a replica that is not caught up. `snapshot` may not show the cause yet, or no longer.
+    pub fn from_unready_snapshot(snapshot: &NodeSnapshot) -> Self {
+        match &snapshot.get_health().problem {
+            Some(problem) => Self::from_problem(ErrorCode::Unavailable, problem),
+            None => Self::new(
+                ErrorCode::Unavailable,
+                "the replica is catching up, is not a voter, or has no quorum",
+            ),
+        }
+    }
+
+    pub fn from_uncertified_height(height: u64) -> Self {
+        Self::new(ErrorCode::Unavailable, format!("the replica has no certificate for height {height} yet"))
     }
 
     /// Classifies a failure of the gRPC decoder.

@@ -17,18 +17,16 @@ use stockade_client::proto::{
 };
 use stockade_types::{Digest, encode};
 use tonic::{Code, Request, Response, Status, Streaming, body::Body, codegen::Service};
-use tonic_health::{
-    ServingStatus,
-    pb::health_server::HealthServer,
-    server::{HealthReporter, HealthService},
-};
+use tonic_health::pb::health_server::HealthServer;
 use tower::{ServiceExt, util::BoxCloneSyncService};
 
 use super::{
     Api,
+    access::ClientRole,
     body::{BodyMeter, MessageReader, RequestBody},
     error::ApiError,
-    history::{History, Section},
+    grpc_health::HealthService,
+    history::{Evidence, History, Section},
     json::encode_json,
     queries::Lookup,
     quota::ClientQuota,
@@ -64,20 +62,19 @@ where
     (S::NAME, BoxedService::new(service))
 }
 
-/// Reports readiness for the whole server and for the Stockade service.
-pub(super) async fn report_health(reporter: &HealthReporter, is_ready: bool) {
-    for name in ["", SERVICE_NAME] {
-        reporter
-            .set_service_status(
-                name,
-                if is_ready { ServingStatus::Serving } else { ServingStatus::NotServing },
-            )
-            .await;
+/// A method that is not listed needs the highest role.
+pub(super) fn get_required_role(path: &str) -> ClientRole {
+    match path.strip_prefix("/stockade.v1.Stockade/") {
+        None | Some("GetStatus" | "GetBlock" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
+            ClientRole::Monitor
+        }
+        Some("Read" | "Subscribe" | "ReadIds" | "Lookup") => ClientRole::Read,
+        Some(_) => ClientRole::Write,
     }
 }
 
 impl GrpcRouter {
-    pub fn new(api: Arc<Api>, health: HealthReporter) -> Self {
+    pub fn new(api: Arc<Api>) -> Self {
         let configure_reflection = || {
             tonic_reflection::server::Builder::configure()
                 .register_encoded_file_descriptor_set(proto::FILE_DESCRIPTOR_SET)
@@ -85,9 +82,10 @@ impl GrpcRouter {
         };
         let services = vec![
             box_service(
-                StockadeServer::new(GrpcService(api)).max_decoding_message_size(proto::MAX_REQUEST_BYTES),
+                StockadeServer::new(GrpcService(api.clone()))
+                    .max_decoding_message_size(proto::MAX_REQUEST_BYTES),
             ),
-            box_service(HealthServer::new(HealthService::from_health_reporter(health))),
+            box_service(HealthServer::new(HealthService(api))),
             box_service(configure_reflection().build_v1().expect("the compiled descriptors are valid")),
             box_service(configure_reflection().build_v1alpha().expect("the compiled descriptors are valid")),
         ];
@@ -159,13 +157,13 @@ fn encode_page(page: Result<proto::Page, Status>) -> Result<Frame<bytes::Bytes>,
 }
 
 #[derive(Clone)]
-struct Caller {
+pub(super) struct Caller {
     client: Arc<ClientQuota>,
     meter: BodyMeter,
 }
 
 /// Also releases the charge and the timeout of what the request has received.
-fn split_request<T>(request: Request<T>) -> (Caller, T) {
+pub(super) fn split_request<T>(request: Request<T>) -> (Caller, T) {
     let (_, mut extensions, message) = request.into_parts();
     let caller: Caller = extensions.remove().expect("the router inserts the caller");
     caller.meter.release_received();
@@ -206,12 +204,15 @@ impl Stockade for GrpcService {
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
-        let ((caller, request), readiness) = (split_request(request), self.0.check_ready());
-        let page = self.0.read_large(&caller.client, move |history| read_page(history, request)).await?;
-        if page.sections.is_empty() {
-            readiness?;
-        }
-        Ok(Response::new(page))
+        let (caller, request) = split_request(request);
+        let read = move |history: &History, evidence: Evidence| {
+            let page = read_page(history, request)?;
+            if page.sections.is_empty() {
+                history.check_end_of_log(request.from_index, evidence)?;
+            }
+            Ok(page)
+        };
+        Ok(Response::new(self.0.read_large(&caller.client, read).await?))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
@@ -232,12 +233,12 @@ impl Stockade for GrpcService {
     }
 
     async fn read_ids(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::IdPage> {
-        let ((caller, request), readiness) = (split_request(request), self.0.check_ready());
-        let read = move |history: &History| history.read_ids(request.from_index, request.limit as usize);
+        let (caller, request) = split_request(request);
+        let read = move |history: &History, evidence: Evidence| {
+            let ids = history.read_ids(request.from_index, request.limit as usize)?;
+            if ids.is_empty() { evidence.map(|()| ids) } else { Ok(ids) }
+        };
         let ids = self.0.read_large(&caller.client, read).await?;
-        if ids.is_empty() {
-            readiness?;
-        }
         Ok(Response::new(proto::IdPage { message_ids: proto::encode_digests(&ids) }))
     }
 
@@ -359,7 +360,7 @@ async fn wait_for_page(
     )
     .await;
     loop {
-        match api.read_large(client, move |history| read_page(history, request)).await {
+        match api.read_large(client, move |history, _| read_page(history, request)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
             result => return result,
         }

@@ -30,6 +30,10 @@ const MAX_CACHED_TREES: usize = 4;
 /// Messages that this replica called expired, for lookups that do not state the expiry.
 const MAX_REMEMBERED_EXPIRIES: usize = 4096;
 
+/// `Ok` if storage holds everything that the group had saved shortly before the read began. Every answer that rests
+/// on the absence of data needs it.
+pub(super) type Evidence = Result<(), ApiError>;
+
 pub(super) enum Location {
     Saved { height: u64, index: u64 },
     Expired { timestamp_ms: u64 },
@@ -163,6 +167,17 @@ impl History {
         match self.reader.find_height(index) {
             Err(ReadError::NotFinal { .. }) => Ok(None),
             result => Ok(Some(result?).filter(|&height| height <= max_height)),
+        }
+    }
+
+    /// Justifies an empty page at `from_index`.
+    pub fn check_end_of_log(&self, from_index: u64, evidence: Evidence) -> Result<(), ApiError> {
+        evidence?;
+        // Another replica may already hold the certificate and have issued a receipt.
+        let certified_height = self.reader.get_certified_height();
+        match self.find_height(from_index, u64::MAX)? {
+            Some(height) if height > certified_height => Err(ApiError::from_uncertified_height(height)),
+            _ => Ok(()),
         }
     }
 

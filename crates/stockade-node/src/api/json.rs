@@ -6,7 +6,7 @@
 use std::{borrow::Cow, fmt::Display, num::NonZeroUsize, str::FromStr, sync::Arc, time::Duration};
 
 use base64::{
-    Engine,
+    DecodeError, Engine,
     engine::general_purpose::{STANDARD, STANDARD_PAD_INDIFFERENT},
 };
 use bytes::Bytes;
@@ -24,9 +24,10 @@ use tonic::body::Body;
 
 use super::{
     Api,
+    access::ClientRole,
     body::RequestBody,
     error::ApiError,
-    history::{History, MAX_PAGE_BYTES, create_receipt},
+    history::{Evidence, History, MAX_PAGE_BYTES, create_receipt},
     monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT},
     queries::Lookup,
     quota::ClientQuota,
@@ -47,9 +48,13 @@ fn decode_base64(name: &str, text: &str) -> Result<Vec<u8>, ApiError> {
     // The `base64` command wraps its output.
     let text =
         if text.contains('\n') { Cow::Owned(text.replace(['\r', '\n'], "")) } else { Cow::Borrowed(text) };
-    STANDARD_PAD_INDIFFERENT
-        .decode(&*text)
-        .map_err(|error| ApiError::invalid(format!("{name} is not base64: {error}")))
+    STANDARD_PAD_INDIFFERENT.decode(&*text).map_err(|error| match error {
+        DecodeError::InvalidByte(offset, b'-' | b'_') => ApiError::invalid(format!(
+            "{name} is not standard base64: offset {offset} has a symbol of the URL-safe alphabet; use + and / \
+             instead of - and _"
+        )),
+        _ => ApiError::invalid(format!("{name} is not base64: {error}")),
+    })
 }
 
 pub(super) fn encode_json(value: &impl Serialize) -> String {
@@ -124,6 +129,26 @@ enum Route<'a> {
     Script,
 }
 
+impl Route<'_> {
+    fn get_required_role(self) -> ClientRole {
+        match self {
+            Self::Submit | Self::Record => ClientRole::Write,
+            Self::Read | Self::Lookup(_) => ClientRole::Read,
+            Self::Liveness
+            | Self::Readiness
+            | Self::Block(_)
+            | Self::Epochs
+            | Self::Status
+            | Self::Evidence
+            | Self::Proposals
+            | Self::Metrics
+            | Self::Samples
+            | Self::Page
+            | Self::Script => ClientRole::Monitor,
+        }
+    }
+}
+
 /// Returns the routes of `path` for GET and for POST.
 fn find_routes(path: &str) -> [Option<Route<'_>>; 2] {
     let get_route = match path {
@@ -183,6 +208,7 @@ fn create_error_response(error: &ApiError) -> Response<Body> {
 pub(super) async fn handle_request(
     api: &Api,
     client: &Arc<ClientQuota>,
+    role: ClientRole,
     request: Request<RequestBody>,
     admission: Result<(), ApiError>,
 ) -> Response<Body> {
@@ -194,6 +220,9 @@ pub(super) async fn handle_request(
         Method::POST => routes[1],
         _ => None,
     };
+    let admission = admission
+        .and_then(|()| api.check_browser_request(&head))
+        .and_then(|()| route.map_or(Ok(()), |route| role.check_role(route.get_required_role())));
     let result = match (route, admission) {
         (Some(route @ (Route::Liveness | Route::Readiness)), _) | (Some(route), Ok(())) => {
             handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await
@@ -379,10 +408,14 @@ async fn lookup_message(
 async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) -> Result<String, ApiError> {
     let from_index = query.get_value("from_index")?.unwrap_or(0);
     let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
-    let (has_proofs, readiness) = (query.get_value("proofs")?.unwrap_or(false), api.check_ready());
-    let read = move |history: &History| {
+    let has_proofs = query.get_value("proofs")?.unwrap_or(false);
+    let read = move |history: &History, evidence: Evidence| {
         let (json, next_index) = encode_page(history, from_index, limit, has_proofs)?;
-        if next_index == from_index { readiness.map(|()| json) } else { Ok(json) }
+        if next_index == from_index {
+            history.check_end_of_log(from_index, evidence).map(|()| json)
+        } else {
+            Ok(json)
+        }
     };
     api.read_large(client, read).await
 }

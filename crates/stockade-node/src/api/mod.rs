@@ -3,11 +3,13 @@
 //! Invariant: the only acknowledgement is a receipt, and every answer comes from verified history.
 //! Memory: [`ApiConfig::get_memory_bound_bytes`].
 
+mod access;
 mod body;
 mod config;
 mod connection;
 mod error;
 mod grpc;
+mod grpc_health;
 mod history;
 mod json;
 mod monitoring;
@@ -27,12 +29,13 @@ use std::{
 };
 
 pub use config::{ApiConfig, TlsConfig};
+pub(crate) use connection::MAX_REFUSED_CONNECTIONS;
 use stockade_storage::Reader;
 use stockade_types::Digest;
+pub(crate) use tls::TlsContext;
 use tokio::sync::watch;
-use tonic_health::server::HealthReporter;
 
-use crate::{EventReceiver, NodeHandle};
+use crate::{EventReceiver, NodeConfig, NodeHandle, latency::StageLatencies};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ServeError {
@@ -54,6 +57,9 @@ struct Head {
 /// The state that all requests share.
 struct Api {
     config: ApiConfig,
+    settings: queries::Settings,
+    tls: Option<watch::Receiver<Arc<TlsContext>>>,
+    latencies: StageLatencies,
     group_id: Digest,
     node: NodeHandle,
     quotas: quota::Quotas,
@@ -67,16 +73,20 @@ fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds an API lock")
 }
 
+/// What the API gets from the rest of the node.
+pub(crate) struct ApiResources {
+    pub listener: std::net::TcpListener,
+    /// The current content of the TLS files.
+    pub tls: Option<watch::Receiver<Arc<TlsContext>>>,
+    pub node: NodeHandle,
+    pub events: EventReceiver,
+    pub reader: Reader,
+    pub latencies: StageLatencies,
+}
+
 /// Serves clients until the event loop stops.
-pub async fn serve_api(
-    listener: std::net::TcpListener,
-    config: ApiConfig,
-    node: NodeHandle,
-    events: EventReceiver,
-    reader: Reader,
-) -> Result<(), ServeError> {
-    config.validate()?;
-    let tls = config.tls.as_ref().map(TlsConfig::create_acceptor).transpose()?;
+pub(crate) async fn serve_api(config: NodeConfig, resources: ApiResources) -> Result<(), ServeError> {
+    let ApiResources { listener, tls, node, events, reader, latencies } = resources;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let height = reader.get_certified_height();
@@ -84,23 +94,20 @@ pub async fn serve_api(
     let head = Head { height, message_count };
     let api = Arc::new(Api {
         group_id: node.get_snapshot().epochs.get_group_id(),
-        quotas: quota::Quotas::new(&config),
+        quotas: quota::Quotas::new(&config.api),
         waiters: Mutex::default(),
         samples: Mutex::default(),
         history: Arc::new(history::History::new(reader, node.clone())),
         head: watch::Sender::new(head),
-        config,
+        settings: queries::Settings::from_config(&config),
+        config: config.api,
+        tls,
+        latencies,
         node,
     });
-    let health = HealthReporter::new();
-    grpc::report_health(&health, false).await;
-    let server = connection::Server {
-        api: api.clone(),
-        grpc: grpc::GrpcRouter::new(api.clone(), health.clone()),
-        tls,
-    };
+    let server = connection::Server { api: api.clone(), grpc: grpc::GrpcRouter::new(api.clone()) };
     tokio::select! {
-        () = api.handle_events(events, health) => Ok(()),
+        () = api.handle_events(events) => Ok(()),
         never = api.record_samples() => match never {},
         never = Arc::new(server).accept_connections(listener) => match never {},
     }

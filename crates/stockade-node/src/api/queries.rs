@@ -1,7 +1,7 @@
 //! The read-only calls that gRPC and JSON share.
 //!
 //! Invariant: a read sees every block that was delivered before it began. An answer that rests on the absence
-//! of data is given only by a ready replica, since one that is catching up may merely lack the data.
+//! of data needs [`Evidence`], since a replica that is behind or was paused may merely lack the data.
 
 use std::{sync::Arc, time::Duration};
 
@@ -17,14 +17,17 @@ use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, Repli
 use super::{
     Api,
     error::ApiError,
-    history::{History, Location, MAX_PAGE_BYTES},
+    history::{Evidence, History, Location, MAX_PAGE_BYTES},
     lock,
     monitoring::LinkStatus,
     quota::ClientQuota,
 };
+use crate::{NodeConfig, health::Health};
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A caught-up replica delivers a block within a round trip of the other members.
+const EVIDENCE_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) enum Lookup {
     Saved(Receipt),
@@ -33,18 +36,39 @@ pub(super) enum Lookup {
     Expired,
 }
 
+/// The part of the configuration that the status document shows.
+#[derive(Clone, Copy, Serialize)]
+pub(super) struct Settings {
+    peer_bytes_per_s: u64,
+    pub retention_s: Option<u64>,
+}
+
+impl Settings {
+    pub fn from_config(config: &NodeConfig) -> Self {
+        Self { peer_bytes_per_s: config.peer_bytes_per_s, retention_s: config.snapshots.retention_s }
+    }
+}
+
 #[derive(Serialize)]
 pub(super) struct StatusDocument {
     #[serde(flatten)]
     pub status: ReplicaStatus,
     #[serde(flatten)]
-    service: crate::ServiceStatus,
+    pub health: Health,
+    /// Whether the replica has fresh evidence that its log is complete.
+    pub is_caught_up: bool,
+    #[serde(flatten)]
+    pub service: crate::ServiceStatus,
+    has_service: bool,
+    #[serde(flatten)]
+    pub settings: Settings,
+    pub certificate_expires_at_ms: Option<u64>,
     pub group_id: Digest,
     pub group_name: String,
     pub members: Vec<MemberStatus>,
     pub thresholds: Thresholds,
     /// The first index that is not pruned.
-    first_index: u64,
+    pub first_index: u64,
     pub disk_used_bytes: u64,
     pub disk_free_bytes: u64,
     pub is_space_low: bool,
@@ -55,7 +79,6 @@ pub(super) struct StatusDocument {
     pub complaints: Vec<ComplaintTally>,
     sanctions: Vec<SanctionSummary>,
     links: Vec<LinkStatus>,
-    peer_bytes_per_s: u64,
 }
 
 impl Api {
@@ -63,28 +86,40 @@ impl Api {
         lock(&self.waiters).summary.map_or(0, |summary| summary.height)
     }
 
+    /// Fails unless the replica can save a message now.
     pub fn check_ready(&self) -> Result<(), ApiError> {
-        if self.node.get_snapshot().status.is_ready { Ok(()) } else { Err(ApiError::not_ready()) }
+        let snapshot = self.node.get_snapshot();
+        let health = snapshot.get_health();
+        health
+            .problem
+            .as_ref()
+            .map_or(Ok(()), |problem| Err(ApiError::from_problem(ErrorCode::Unavailable, problem)))
     }
 
     /// Runs `read` on a blocking thread, within the client's limit on concurrent reads.
     pub async fn read_history<T: Send + 'static>(
         &self,
         client: &ClientQuota,
-        read: impl FnOnce(&History) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let (history, height) = (self.history.clone(), self.get_delivered_height());
+        let (history, delivered_height) = (self.history.clone(), self.get_delivered_height());
+        let snapshot = self.node.get_snapshot();
+        let complete_height =
+            snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot));
+        drop(snapshot);
         let permit = client.reads.clone().acquire_owned().await;
         let job = tokio::task::spawn_blocking(move || {
             // The permit lives as long as the read, even if the client disconnects.
             let _permit = permit;
-            if !history.reader.wait_for_height(height, STORAGE_TIMEOUT) {
-                return Err(ApiError::new(
+            let wait_for_height = |height, timeout| match history.reader.wait_for_height(height, timeout) {
+                true => Ok(()),
+                false => Err(ApiError::new(
                     ErrorCode::Unavailable,
                     format!("storage has not reached height {height}"),
-                ));
-            }
-            read(&history)
+                )),
+            };
+            wait_for_height(delivered_height, STORAGE_TIMEOUT)?;
+            read(&history, complete_height.and_then(|height| wait_for_height(height, EVIDENCE_TIMEOUT)))
         });
         job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
     }
@@ -93,11 +128,13 @@ impl Api {
     pub async fn read_large<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
-        read: impl FnOnce(&History) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let unsent_bytes = client.unsent_bytes.clone();
-        self.read_history(client, move |history| unsent_bytes.check_room(0, 100).and_then(|()| read(history)))
-            .await
+        let read_within_limit = move |history: &History, evidence| {
+            unsent_bytes.check_room(0, 100).and_then(|()| read(history, evidence))
+        };
+        self.read_history(client, read_within_limit).await
     }
 
     pub async fn lookup_message(
@@ -106,8 +143,10 @@ impl Api {
         message_id: Digest,
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ApiError> {
-        let (is_pending, readiness) = (lock(&self.waiters).is_pending(&message_id), self.check_ready());
-        let read = move |history: &History| match history.locate_message(message_id, expires_at_ms) {
+        let is_pending = lock(&self.waiters).is_pending(&message_id);
+        let read = move |history: &History, evidence: Evidence| match history
+            .locate_message(message_id, expires_at_ms)
+        {
             Ok(Location::Saved { height, .. }) if height > history.reader.get_certified_height() => {
                 Ok(Lookup::Pending)
             }
@@ -116,7 +155,7 @@ impl Api {
             }
             _ if is_pending => Ok(Lookup::Pending),
             Ok(Location::Expired { .. }) => Ok(Lookup::Expired),
-            Ok(Location::Absent) => readiness.map(|()| Lookup::Unknown),
+            Ok(Location::Absent) => evidence.map(|()| Lookup::Unknown),
             Err(error) => Err(error),
         };
         self.read_history(client, read).await
@@ -133,11 +172,13 @@ impl Api {
                 "height 0 has no block; the first block has height 1",
             ));
         }
-        let readiness = self.check_ready();
-        let read = move |history: &History| {
+        let read = move |history: &History, evidence: Evidence| {
             let newest_height = history.reader.get_certified_height();
             if height > newest_height {
-                readiness?;
+                evidence?;
+                if height <= history.reader.get_final_height() {
+                    return Err(ApiError::from_uncertified_height(height));
+                }
                 let message = format!("height {height} is above the newest certified height {newest_height}");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
@@ -156,12 +197,18 @@ impl Api {
             status.block_timestamp_ms = summary.timestamp_ms;
             status.certified_height = status.certified_height.max(summary.height);
         }
+        let health = snapshot.get_health().into_owned();
+        status.is_ready = health.problem.is_none();
         StatusDocument {
             voters: status.list_voters().collect(),
             complaints: snapshot.governance.list_complaint_tallies(),
             sanctions: snapshot.governance.list_sanctions(),
             links: snapshot.links.iter().map(LinkStatus::from_stats).collect(),
-            peer_bytes_per_s: snapshot.peer_bytes_per_s,
+            settings: self.settings,
+            health,
+            is_caught_up: snapshot.get_complete_height().is_some(),
+            has_service: snapshot.service.is_service_current.is_some(),
+            certificate_expires_at_ms: self.tls.as_ref().map(|tls| tls.borrow().expires_at_ms),
             status,
             group_id: self.group_id,
             group_name: membership.epoch.name.clone(),
@@ -172,8 +219,8 @@ impl Api {
             disk_free_bytes: disk.free_bytes,
             is_space_low: snapshot.is_space_low,
             service: snapshot.service.clone(),
-            damaged_block_count: reader.get_damaged_heights().len(),
-            version: env!("CARGO_PKG_VERSION"),
+            damaged_block_count: snapshot.damaged_block_count,
+            version: crate::VERSION,
         }
     }
 
@@ -195,7 +242,7 @@ impl Api {
         let snapshot = self.node.get_snapshot();
         let build_report =
             move || -> EvidenceReport { snapshot.governance.build_evidence_report(&snapshot.epochs) };
-        self.read_large(client, move |_| Ok(super::json::encode_json(&build_report()))).await
+        self.read_large(client, move |_, _| Ok(super::json::encode_json(&build_report()))).await
     }
 
     pub fn build_proposals(&self) -> ProposalReport {
@@ -205,6 +252,11 @@ impl Api {
     pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {
         // Each record costs signature checks on the event loop, so a client gets few at a time.
         let _permit = client.reads.acquire().await;
-        self.node.submit_record(record).await?.map_err(ApiError::invalid)
+        let snapshot = self.node.get_snapshot();
+        // A record's validity depends on the epoch and the tallies, which may be outdated.
+        self.node.submit_record(record).await?.map_err(|rejection| match snapshot.get_complete_height() {
+            Some(_) => ApiError::invalid(rejection),
+            None => ApiError::from_unready_snapshot(&snapshot),
+        })
     }
 }

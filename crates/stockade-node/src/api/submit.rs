@@ -1,32 +1,27 @@
 //! Takes submissions from sessions to the replica, and the replica's events back to the waiters.
 //!
 //! Invariant: `expired` comes only from stored history, so a retry of a saved message gets its receipt however
-//! late it is. Messages are hashed before they get here, on the API's threads.
+//! late it is. `invalid` for a reason that depends on state comes only from a replica that was caught up when the
+//! message arrived, and still is. Messages are hashed before they get here, on the API's threads.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use stockade_client::proto::ErrorCode;
 use stockade_types::{
     FORMAT_VERSION, Inclusion, MAX_INLINE_MESSAGE_BYTES, Message, Receipt, get_message_charge,
 };
 use tokio::time::{Instant, MissedTickBehavior};
-use tonic_health::server::HealthReporter;
 
 use super::{
     Api, Head,
     error::ApiError,
-    grpc::report_health,
-    history::{History, Location},
+    history::{Evidence, History, Location},
     json::encode_base64,
     lock,
     quota::ClientQuota,
     waiters::{HistoryWaiter, Refusals, Reply, Session, SessionLeaves, Waiter},
 };
-use crate::{EventReceiver, NodeEvent};
+use crate::{EventReceiver, NodeEvent, snapshot::get_unix_ms};
 
 /// Of a message whose expiry the replica chooses.
 const DEFAULT_LIFETIME_MS: u64 = 30_000;
@@ -46,9 +41,9 @@ impl Api {
     /// Submits messages with their tags. Each gets one reply on `session`.
     pub fn submit_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>) {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
-        let deadline = now + Duration::from_millis(self.config.submit_timeout_ms);
-        let window_bytes =
-            self.node.get_snapshot().epochs.get_newest().epoch.parameters.lane_window_bytes as usize;
+        let snapshot = self.node.get_snapshot();
+        let was_caught_up = snapshot.get_complete_height().is_some();
+        let window_bytes = snapshot.epochs.get_newest().epoch.parameters.lane_window_bytes as usize;
         // The lock is held across the submission, so the events find the waiters registered.
         let mut waiters = lock(&self.waiters);
         let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
@@ -76,7 +71,9 @@ impl Api {
                 tag,
                 id: message.get_id(),
                 expires_at_ms: message.get_expiry_ms(),
-                deadline,
+                arrived_at: now,
+                admitted_at: None,
+                was_caught_up,
                 serial: token + admitted.len() as u64,
                 rejection: None,
                 _charges: [
@@ -151,47 +148,52 @@ impl Api {
 
     fn choose_expiry_ms(&self) -> u64 {
         let max_lifetime_ms = self.node.get_snapshot().epochs.get_newest().epoch.parameters.max_lifetime_ms;
-        let unix_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
         // A clock that is behind the block time would choose an expiry that has already passed.
-        unix_ms.max(self.node.get_snapshot().status.block_timestamp_ms)
+        get_unix_ms().max(self.node.get_snapshot().status.block_timestamp_ms)
             + DEFAULT_LIFETIME_MS.min(max_lifetime_ms / 2)
     }
 
     fn create_timeout_error(&self) -> ApiError {
         let timeout_ms = self.config.submit_timeout_ms;
+        let (cause, details) = match self.check_ready() {
+            Ok(()) => (String::new(), Vec::new()),
+            Err(error) => (format!(" ({error})"), error.details),
+        };
         let message = format!(
-            "no receipt within submit_timeout_ms = {timeout_ms}; retry with the same payload, nonce and expires_at_ms"
+            "no receipt within submit_timeout_ms = {timeout_ms}{cause}; retry with the same payload, nonce and \
+             expires_at_ms"
         );
-        ApiError::new(ErrorCode::OutcomeUnknown, message)
+        ApiError { details, ..ApiError::new(ErrorCode::OutcomeUnknown, message) }
     }
 
     /// Runs until the event loop stops.
-    pub async fn handle_events(self: &Arc<Self>, mut events: EventReceiver, health: HealthReporter) {
+    pub async fn handle_events(self: &Arc<Self>, mut events: EventReceiver) {
         let mut sweeps = tokio::time::interval(SWEEP_INTERVAL);
         sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (timeout_error, mut is_reported_ready) = (self.create_timeout_error(), false);
+        let timeout = Duration::from_millis(self.config.submit_timeout_ms);
         loop {
             tokio::select! {
                 received = events.receive_events() => match received {
-                    Some(received) => received.into_iter().for_each(|event| self.handle_event(event)),
+                    Some(received) => received.into_iter().for_each(|(time, event)| self.handle_event(time, event)),
                     None => return,
                 },
                 _ = sweeps.tick() => {
-                    let expired = lock(&self.waiters).remove_overdue(Instant::now(), &timeout_error);
+                    let timeout_error = self.create_timeout_error();
+                    let expired = lock(&self.waiters).remove_overdue(Instant::now(), timeout, &timeout_error);
                     self.answer_from_history(expired);
-                    if self.check_ready().is_ok() != is_reported_ready {
-                        is_reported_ready = !is_reported_ready;
-                        report_health(&health, is_reported_ready).await;
-                    }
                 }
             }
         }
     }
 
-    fn handle_event(self: &Arc<Self>, event: NodeEvent) {
+    fn handle_event(self: &Arc<Self>, time: Instant, event: NodeEvent) {
         match event {
             NodeEvent::Admissions { token, admissions } => {
-                let history_waiters = lock(&self.waiters).handle_admissions(token, admissions);
+                let snapshot = self.node.get_snapshot();
+                let mut waiters = lock(&self.waiters);
+                waiters.time_admission(time, &admissions, &self.latencies);
+                let history_waiters = waiters.handle_admissions(token, admissions, &snapshot);
+                drop(waiters);
                 self.answer_from_history(history_waiters);
             }
             NodeEvent::Rejections(rejections) => {
@@ -207,8 +209,7 @@ impl Api {
                         message_count: summary.get_end_index(),
                     });
                 }
-                let deadline = Instant::now() + Duration::from_millis(self.config.submit_timeout_ms);
-                lock(&self.waiters).handle_delivery(&delivered, deadline);
+                lock(&self.waiters).handle_delivery(Instant::now(), &delivered, &self.latencies);
             }
         }
     }
@@ -233,8 +234,8 @@ impl Api {
                     .await;
                 }
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
-                let read = move |history: &History| {
-                    answer_waiters(history, &job);
+                let read = move |history: &History, evidence| {
+                    answer_waiters(history, &evidence, &job);
                     Ok(())
                 };
                 if let Err(error) = api.read_history(&session.client, read).await {
@@ -260,7 +261,7 @@ fn describe_history_failure(error: ApiError) -> ApiError {
 }
 
 /// Replies to waiters of one session.
-fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
+fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter]) {
     let Some(session) = job.first().map(|(waiter, _)| &waiter.session) else { return };
     let (mut refusals, mut leaves_by_height) = (Refusals::default(), BTreeMap::<u64, Vec<(u64, u64)>>::new());
     for (waiter, index) in job {
@@ -280,9 +281,14 @@ fn answer_waiters(history: &History, job: &[HistoryWaiter]) {
                 );
                 ApiError::new(ErrorCode::Expired, message)
             }
-            Ok(Location::Absent) if let Some(reason) = &waiter.rejection => {
-                ApiError::invalid(format!("the service rejected the message: {reason}"))
-            }
+            Ok(Location::Absent) if let Some(rejection) = &waiter.rejection => match evidence {
+                Ok(()) if waiter.was_caught_up => ApiError::invalid(rejection),
+                Ok(()) => ApiError::new(
+                    ErrorCode::Unavailable,
+                    "the replica was catching up when it judged the message",
+                ),
+                Err(error) => error.clone(),
+            },
             Ok(Location::Absent) => {
                 ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")
             }

@@ -1,21 +1,33 @@
-//! Loads the TLS configuration.
+//! Loads the TLS files, and derives a client's role from the authority that issued its certificate.
 
 use std::{fmt, path::Path, sync::Arc};
 
+use stockade_types::read_text_file;
 use tokio_rustls::{
     TlsAcceptor,
     rustls::{
         RootCertStore, ServerConfig,
         crypto::ring,
         pki_types::{
-            CertificateDer, PrivateKeyDer,
+            CertificateDer, PrivateKeyDer, UnixTime,
             pem::{self, PemObject},
         },
-        server::WebPkiClientVerifier,
+        server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     },
 };
 
-use super::{ServeError, TlsConfig};
+use super::{ServeError, TlsConfig, access::ClientRole};
+
+const MAX_PEM_FILE_BYTES: u64 = 4 << 20;
+
+/// The content of the TLS files at one time.
+pub(crate) struct TlsContext {
+    pub(super) acceptor: TlsAcceptor,
+    /// In descending order of role. Empty if clients need no certificate.
+    verifiers: Vec<(ClientRole, Arc<dyn ClientCertVerifier>)>,
+    /// The earliest expiry in the server's certificate chain, as Unix time.
+    pub(super) expires_at_ms: u64,
+}
 
 fn describe_failure<E: fmt::Display>(name: &'static str, path: &Path) -> impl Fn(E) -> ServeError {
     move |cause| ServeError::Tls { name, path: path.to_owned(), cause: cause.to_string() }
@@ -23,36 +35,71 @@ fn describe_failure<E: fmt::Display>(name: &'static str, path: &Path) -> impl Fn
 
 /// Returns at least one item. A byte order mark is ignored.
 fn read_pem_items<T: PemObject>(name: &'static str, path: &Path) -> Result<Vec<T>, ServeError> {
-    let text = std::fs::read_to_string(path).map_err(describe_failure(name, path))?;
+    let text = read_text_file(path, MAX_PEM_FILE_BYTES).map_err(describe_failure(name, path))?;
     let items: Result<Vec<T>, _> =
         T::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes()).collect();
-    let items =
-        items.and_then(|items| if items.is_empty() { Err(pem::Error::NoItemsFound) } else { Ok(items) });
-    items.map_err(describe_failure(name, path))
+    // The library's other errors quote lines of the file, which may hold a key.
+    match items {
+        Ok(items) if !items.is_empty() => Ok(items),
+        Ok(_) => Err(describe_failure(name, path)(pem::Error::NoItemsFound)),
+        Err(_) => Err(describe_failure(name, path)("the PEM encoding is malformed")),
+    }
 }
 
 impl TlsConfig {
-    pub(super) fn create_acceptor(&self) -> Result<TlsAcceptor, ServeError> {
+    pub(crate) fn load_context(&self) -> Result<TlsContext, ServeError> {
         #[allow(deprecated, reason = "the peer transport uses the same provider")]
         let provider = Arc::new(ring::default_provider());
-        let verifier = match &self.client_ca_file {
-            None => WebPkiClientVerifier::no_client_auth(),
-            Some(path) => {
-                let mut roots = RootCertStore::empty();
-                for certificate in read_pem_items("client_ca_file", path)? {
-                    roots.add(certificate).map_err(describe_failure("client_ca_file", path))?;
-                }
-                let builder = WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone());
-                builder.build().map_err(describe_failure("client_ca_file", path))?
+        let (mut verifiers, mut all_roots) = (Vec::new(), RootCertStore::empty());
+        let mut handshake_verifier = WebPkiClientVerifier::no_client_auth();
+        for (role, name, path) in [
+            (ClientRole::Write, "client_ca_file", &self.client_ca_file),
+            (ClientRole::Read, "read_client_ca_file", &self.read_client_ca_file),
+            (ClientRole::Monitor, "monitor_client_ca_file", &self.monitor_client_ca_file),
+        ] {
+            let Some(path) = path else { continue };
+            for certificate in read_pem_items(name, path)? {
+                all_roots.add(certificate).map_err(describe_failure(name, path))?;
             }
-        };
+            // Each role's verifier also accepts the higher roles, so the last one accepts every client.
+            let builder =
+                WebPkiClientVerifier::builder_with_provider(all_roots.clone().into(), provider.clone());
+            handshake_verifier = builder.build().map_err(describe_failure(name, path))?;
+            verifiers.push((role, handshake_verifier.clone()));
+        }
         let chain = read_pem_items::<CertificateDer>("certificate_file", &self.certificate_file)?;
+        let mut expires_at_ms = u64::MAX;
+        for encoding in &chain {
+            let (_, certificate) = x509_parser::parse_x509_certificate(encoding)
+                .map_err(describe_failure("certificate_file", &self.certificate_file))?;
+            expires_at_ms =
+                expires_at_ms.min(certificate.validity().not_after.timestamp().max(0) as u64 * 1000);
+        }
         let key = read_pem_items::<PrivateKeyDer>("key_file", &self.key_file)?.swap_remove(0);
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()
-            .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+            .and_then(|builder| {
+                builder.with_client_cert_verifier(handshake_verifier).with_single_cert(chain, key)
+            })
             .map_err(describe_failure("key_file", &self.key_file))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(Arc::new(config).into())
+        Ok(TlsContext { acceptor: Arc::new(config).into(), verifiers, expires_at_ms })
+    }
+}
+
+impl TlsContext {
+    /// Returns the highest role of a client that has completed the handshake with `chain`, or `None` if no
+    /// authority of this context issued it.
+    pub(super) fn find_role(&self, chain: &[CertificateDer<'_>]) -> Option<ClientRole> {
+        if self.verifiers.is_empty() {
+            return Some(ClientRole::Write);
+        }
+        let (certificate, intermediates) = chain.split_first()?;
+        let mut verifiers = self.verifiers.iter();
+        verifiers
+            .find(|(_, verifier)| {
+                verifier.verify_client_cert(certificate, intermediates, UnixTime::now()).is_ok()
+            })
+            .map(|(role, _)| *role)
     }
 }

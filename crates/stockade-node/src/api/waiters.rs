@@ -20,6 +20,10 @@ use super::{
     monitoring::LatencyRecorder,
     quota::{Charge, ClientKey, ClientQuota},
 };
+use crate::{
+    NodeSnapshot,
+    latency::{Stage, StageLatencies},
+};
 
 /// Keeps one reply within the default message limit of gRPC libraries.
 const MAX_LEAVES_PER_REPLY: usize = 4096;
@@ -86,10 +90,14 @@ pub(super) struct Waiter {
     pub tag: u64,
     pub id: Digest,
     pub expires_at_ms: u64,
-    pub deadline: Instant,
+    pub arrived_at: Instant,
+    /// Set for one message of each submission, which stands for it in the stage histograms.
+    pub admitted_at: Option<Instant>,
+    /// Whether the replica had fresh evidence of a complete log when the message arrived.
+    pub was_caught_up: bool,
     /// The submission's token plus the message's position in it.
     pub serial: u64,
-    /// Why the service refused the message.
+    /// Why the message is invalid, unless it was saved earlier.
     pub rejection: Option<Box<str>>,
     pub _charges: [Charge; 2],
 }
@@ -125,25 +133,28 @@ impl Drop for Refusals {
 }
 
 /// Returns the error for an admission after which no delivery or stored block can answer.
-fn describe_refusal(admission: Admission) -> Option<ApiError> {
+fn describe_refusal(admission: Admission, snapshot: &NodeSnapshot) -> Option<ApiError> {
     match admission {
-        Admission::Admitted | Admission::Duplicate { .. } | Admission::PastExpiry => None,
-        Admission::Busy { retry_after } => Some(ApiError {
-            retry_after: Some(retry_after),
-            ..ApiError::new(ErrorCode::Busy, "the replica is at capacity; the message was not admitted")
-        }),
-        Admission::Unavailable => Some(ApiError::not_ready()),
-        Admission::ExpiryTooFar { max_ahead } => Some(ApiError::invalid(format!(
-            "expires_at_ms is more than {} ms after the replica's clock",
-            max_ahead.as_millis()
-        ))),
+        Admission::Admitted
+        | Admission::Duplicate { .. }
+        | Admission::PastExpiry
+        | Admission::ExpiryTooFar { .. } => None,
+        Admission::Busy { retry_after } => {
+            let error = match &snapshot.get_health().problem {
+                Some(problem) => ApiError::from_problem(ErrorCode::Busy, problem),
+                None => {
+                    ApiError::new(ErrorCode::Busy, "the replica is at capacity; the message was not admitted")
+                }
+            };
+            Some(ApiError { retry_after: Some(retry_after), ..error })
+        }
+        Admission::Unavailable => Some(ApiError::from_unready_snapshot(snapshot)),
     }
 }
 
 struct UncertifiedBlock {
     summary: DeliverySummary,
-    /// When `replies` stop waiting for a certificate.
-    deadline: Instant,
+    delivered_at: Instant,
     replies: Vec<(Arc<Session>, SessionLeaves)>,
 }
 
@@ -190,10 +201,25 @@ impl Waiters {
         })
     }
 
+    pub fn time_admission(
+        &mut self,
+        time: Instant,
+        admissions: &[(Digest, Admission)],
+        latencies: &StageLatencies,
+    ) {
+        if let Some((waiter, _)) = admissions.first().and_then(|(id, _)| self.by_id.get_mut(id))
+            && waiter.admitted_at.is_none()
+        {
+            waiter.admitted_at = Some(time);
+            latencies.record_latency(Stage::Admission, time - waiter.arrived_at);
+        }
+    }
+
     pub fn handle_admissions(
         &mut self,
         token: u64,
         admissions: Vec<(Digest, Admission)>,
+        snapshot: &NodeSnapshot,
     ) -> Vec<HistoryWaiter> {
         let (mut refusals, mut history_waiters) = (Refusals::default(), Vec::new());
         let mut described = (Admission::Admitted, None);
@@ -203,11 +229,18 @@ impl Waiters {
             }
             let Some(waiter) = self.remove_waiter(id, token + position as u64) else { continue };
             if described.0 != admission {
-                described = (admission, describe_refusal(admission));
+                described = (admission, describe_refusal(admission, snapshot));
             }
             match (&described.1, admission) {
                 (Some(error), _) => refusals.add_refusal(&waiter.session, waiter.tag, error),
                 (None, Admission::Duplicate { index }) => history_waiters.push((waiter, Some(index))),
+                (None, Admission::ExpiryTooFar { max_ahead }) => {
+                    let rejection = format!(
+                        "expires_at_ms is more than {} ms after the replica's clock",
+                        max_ahead.as_millis()
+                    );
+                    history_waiters.push((Waiter { rejection: Some(rejection.into()), ..waiter }, None));
+                }
                 (None, _) => history_waiters.push((waiter, None)),
             }
         }
@@ -217,12 +250,13 @@ impl Waiters {
     /// Stored history answers these, because a retry of a saved message gets its receipt whatever the service says now.
     pub fn handle_rejections(&mut self, rejections: Vec<(u64, Digest, String)>) -> Vec<HistoryWaiter> {
         let remove_rejected = |(serial, id, reason): (u64, Digest, String)| {
-            Some((Waiter { rejection: Some(reason.into()), ..self.remove_waiter(id, serial)? }, None))
+            let rejection = format!("the service rejected the message: {reason}");
+            Some((Waiter { rejection: Some(rejection.into()), ..self.remove_waiter(id, serial)? }, None))
         };
         rejections.into_iter().filter_map(remove_rejected).collect()
     }
 
-    pub fn handle_delivery(&mut self, delivered: &DeliveredBlock, deadline: Instant) {
+    pub fn handle_delivery(&mut self, now: Instant, delivered: &DeliveredBlock, latencies: &StageLatencies) {
         let summary = delivered.block.summary;
         self.summary = Some(summary);
         let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>)>::default();
@@ -231,10 +265,11 @@ impl Waiters {
                 break;
             }
             let Some((first, others)) = self.by_id.remove(&message.id) else { continue };
-            for Waiter { session, tag, deadline: waiter_deadline, .. } in std::iter::once(first).chain(others)
-            {
-                // Both deadlines are one timeout after their event.
-                self.latencies.record_latency(deadline - waiter_deadline);
+            for Waiter { session, tag, arrived_at, admitted_at, .. } in std::iter::once(first).chain(others) {
+                self.latencies.record_latency(now - arrived_at);
+                if let Some(admitted_at) = admitted_at {
+                    latencies.record_latency(Stage::Ordering, now - admitted_at);
+                }
                 sessions
                     .entry(Arc::as_ptr(&session).addr())
                     .or_insert((session, Vec::new()))
@@ -249,7 +284,7 @@ impl Waiters {
             );
         }
         if !replies.is_empty() || !self.uncertified.is_empty() {
-            self.uncertified.push(UncertifiedBlock { summary, deadline, replies });
+            self.uncertified.push(UncertifiedBlock { summary, delivered_at: now, replies });
         }
         let Some(certificate) = &delivered.block.certificate else { return };
         let summaries: Vec<_> = self.uncertified.iter().map(|block| block.summary).collect();
@@ -266,14 +301,20 @@ impl Waiters {
     }
 
     /// Answers the waiters that have timed out, and returns those whose expiry block time has passed.
-    pub fn remove_overdue(&mut self, now: Instant, timeout_error: &ApiError) -> Vec<HistoryWaiter> {
+    pub fn remove_overdue(
+        &mut self,
+        now: Instant,
+        timeout: Duration,
+        timeout_error: &ApiError,
+    ) -> Vec<HistoryWaiter> {
         self.active_clients.retain(|_, submitted_at| now - *submitted_at < ACTIVE_CLIENT_LIFETIME);
-        let overdue_count = self.uncertified.partition_point(|block| block.deadline <= now);
+        let overdue_count = self.uncertified.partition_point(|block| block.delivered_at + timeout <= now);
         for (session, leaves) in self.uncertified.drain(..overdue_count).flat_map(|block| block.replies) {
             session.send_reply(Reply::Refused { tags: leaves.tags, error: timeout_error.clone() });
         }
         let timestamp_ms = self.summary.map_or(0, |summary| summary.timestamp_ms);
-        let is_overdue = |waiter: &Waiter| waiter.deadline <= now || waiter.expires_at_ms < timestamp_ms;
+        let is_overdue =
+            |waiter: &Waiter| waiter.arrived_at + timeout <= now || waiter.expires_at_ms < timestamp_ms;
         let affected: Vec<_> = self
             .by_id
             .extract_if(|_, (first, others)| is_overdue(first) || others.iter().any(is_overdue))
@@ -285,7 +326,7 @@ impl Waiters {
         for waiter in waiters {
             if waiter.expires_at_ms < timestamp_ms {
                 expired.push((waiter, None));
-            } else if waiter.deadline <= now {
+            } else if waiter.arrived_at + timeout <= now {
                 refusals.add_refusal(&waiter.session, waiter.tag, timeout_error);
             } else {
                 self.add_waiter(waiter);

@@ -17,7 +17,10 @@ use stockade_replica::{PeerStatus, Role};
 use stockade_transport::PeerStats;
 use stockade_types::Class;
 
-use crate::api::{Api, lock, queries::StatusDocument};
+use crate::{
+    Cause,
+    api::{Api, lock, queries::StatusDocument},
+};
 
 const REFUSAL_CODES: [ErrorCode; 7] = [
     ErrorCode::Busy,
@@ -41,7 +44,8 @@ type Definition<T> = (MetricType, &'static str, &'static str, fn(&T) -> f64);
 
 #[rustfmt::skip]
 const STATUS_METRICS: &[Definition<StatusDocument>] = &[
-    (Gauge, "stockade_ready", "1 if the replica admits messages.", |d| d.status.is_ready.into()),
+    (Gauge, "stockade_ready", "1 if the replica can save a message now.", |d| d.status.is_ready.into()),
+    (Gauge, "stockade_caught_up", "1 if the replica has fresh evidence that its log is complete.", |d| d.is_caught_up.into()),
     (Gauge, "stockade_voter", "1 if the replica votes.", |d| (d.status.role == Role::Voter).into()),
     (Gauge, "stockade_draining", "1 if the replica is draining.", |d| d.status.is_draining.into()),
     (Gauge, "stockade_epoch", "Current epoch.", |d| d.status.epoch as f64),
@@ -59,7 +63,22 @@ const STATUS_METRICS: &[Definition<StatusDocument>] = &[
     (Gauge, "stockade_disk_used_bytes", "Size of the log and its indexes.", |d| d.disk_used_bytes as f64),
     (Gauge, "stockade_disk_free_bytes", "Available space of the file system.", |d| d.disk_free_bytes as f64),
     (Gauge, "stockade_disk_space_low", "1 if the replica replies busy for lack of disk space.", |d| d.is_space_low.into()),
+    (Gauge, "stockade_first_index", "Index of the oldest message that is not pruned.", |d| d.first_index as f64),
+    (Gauge, "stockade_live_messages", "Entries of the deduplication table.", |d| d.status.live_message_count as f64),
+    (Gauge, "stockade_snapshots", "Complete snapshots on the disk.", |d| d.service.snapshot_heights.len() as f64),
     (Gauge, "stockade_damaged_blocks", "Stored blocks that failed their checksum.", |d| d.damaged_block_count as f64),
+];
+
+/// A gauge that is absent if the feature is not in use.
+type OptionalGauge = (&'static str, &'static str, fn(&StatusDocument) -> Option<f64>);
+
+#[rustfmt::skip]
+const OPTIONAL_GAUGES: &[OptionalGauge] = &[
+    ("stockade_service_current", "1 if the service is attached and keeps up.", |d| d.service.is_service_current.map(f64::from)),
+    ("stockade_service_lag_blocks", "Delivered blocks that the service has not applied.", |d| Some(d.status.height.saturating_sub(d.service.service_applied_height?) as f64)),
+    ("stockade_snapshot_height", "Height of the newest snapshot on the disk.", |d| Some(*d.service.snapshot_heights.iter().max()? as f64)),
+    ("stockade_retention_seconds", "The configured retention_s.", |d| Some(d.settings.retention_s? as f64)),
+    ("stockade_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate chain expires.", |d| Some(d.certificate_expires_at_ms? as f64 / 1e3)),
 ];
 
 #[rustfmt::skip]
@@ -176,6 +195,16 @@ impl Api {
         let identity = vec![("version", document.version.into()), ("group_id", self.group_id.to_string())];
         scrape.add_family((Gauge, "stockade_build_info", "Always 1."), [(identity, 1.0)]);
         scrape.add_definitions(STATUS_METRICS, &[(vec![], &document)]);
+        for &(name, help, read_value) in OPTIONAL_GAUGES {
+            scrape.add_family((Gauge, name, help), read_value(&document).map(|value| (vec![], value)));
+        }
+        let causes = Cause::ALL.map(|cause| {
+            (vec![("cause", cause.get_name().into())], f64::from(document.health.get_cause() == Some(cause)))
+        });
+        scrape.add_family(
+            (Gauge, "stockade_unready", "1 for the cause for which the replica is not ready."),
+            causes,
+        );
         let peers = document.status.peers.iter().map(|peer| (vec![("peer", peer.replica.to_string())], peer));
         scrape.add_definitions(PEER_METRICS, &peers.collect::<Vec<_>>());
         let links = snapshot.links.iter().map(|(peer, link)| (vec![("peer", peer.to_string())], link));
@@ -203,6 +232,7 @@ impl Api {
         let mut registry =
             Registry::with_labels(labels.into_iter().map(|(name, value)| (name.into(), value.into())));
         registry.register_collector(Box::new(scrape));
+        self.latencies.register_metrics(&mut registry);
         let mut output = String::new();
         prometheus_text::encode(&mut output, &registry).expect("writing to a string cannot fail");
         output

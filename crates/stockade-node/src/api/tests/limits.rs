@@ -4,17 +4,6 @@ use super::*;
 
 const SUBMIT: &str = "POST /v1/messages";
 
-/// Returns the first reply with `expected_status`, since a limit clears only after the server notices a close.
-async fn call_until_status(server: &TestServer, target: &str, body: &str, expected_status: u16) -> Value {
-    for _ in 0..3000 {
-        match server.call_json(target, body).await {
-            (status, reply) if status == expected_status => return reply,
-            _ => tokio::time::sleep(Duration::from_millis(10)).await,
-        }
-    }
-    panic!("{target} never returned status {expected_status}");
-}
-
 #[tokio::test]
 async fn connection_limit_applies_per_client() {
     let server = TestServer::start(ApiConfig { client_max_connections: 2, ..ApiConfig::default() });

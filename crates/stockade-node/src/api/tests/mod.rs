@@ -1,5 +1,7 @@
 //! The API against real storage and a scripted replica.
 
+mod access;
+mod evidence;
 mod limits;
 mod protocols;
 mod receipts;
@@ -20,11 +22,15 @@ use stockade_types::{testing::TestGroup, *};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::{TcpSocket, TcpStream},
+    sync::watch,
 };
 use tonic::transport::{Channel, Endpoint};
 
-use super::{ApiConfig, json::encode_base64, serve_api};
-use crate::{DriverHandle, NodeEvent, NodeSnapshot, Submission, create_handles};
+use super::{ApiConfig, ApiResources, json::encode_base64, serve_api};
+use crate::{
+    DriverHandle, NodeConfig, NodeEvent, NodeSnapshot, Submission, handle::create_handles,
+    health::HealthMonitor,
+};
 
 const REPLICA: ReplicaId = ReplicaId::from_index(0);
 /// Far after every block timestamp that a test does not set itself.
@@ -43,6 +49,11 @@ struct MockReplica {
     refusal: Option<Admission>,
     /// Whether admitted messages are delivered without a call of `deliver_block`.
     is_delivering: bool,
+    is_ready: bool,
+    /// A paused replica publishes no snapshot.
+    is_paused: bool,
+    /// Makes the service reject every message for this reason.
+    rejection: Option<String>,
 }
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
@@ -66,15 +77,9 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         peers: Vec::new(),
     };
     let governance = Arc::new(Governance::new(&group.membership));
-    NodeSnapshot {
-        status,
-        epochs: group.epochs.clone(),
-        governance,
-        links: Vec::new(),
-        is_space_low: false,
-        peer_bytes_per_s: 1,
-        service: Default::default(),
-    }
+    let mut snapshot = NodeSnapshot::new(status, group.epochs.clone(), governance);
+    snapshot.health = HealthMonitor::default().assess_health(Now::default(), &snapshot);
+    snapshot
 }
 
 impl MockReplica {
@@ -91,9 +96,22 @@ impl MockReplica {
         }
     }
 
+    fn set_ready(&mut self, is_ready: bool) {
+        self.is_ready = is_ready;
+        self.driver.set_snapshot(create_snapshot(&self.group, is_ready));
+    }
+
     fn handle_submissions(&mut self) {
+        if !self.is_paused {
+            self.set_ready(self.is_ready);
+        }
         for submission in self.driver.take_submissions() {
             match submission {
+                Submission::Messages { token, messages } if let Some(reason) = &self.rejection => {
+                    let rejections =
+                        (token..).zip(messages).map(|(serial, new)| (serial, new.get_id(), reason.clone()));
+                    self.driver.push_event(NodeEvent::Rejections(rejections.collect()));
+                }
                 Submission::Messages { token, messages } => {
                     let admissions =
                         messages.into_iter().map(|new| (new.get_id(), self.admit_message(new))).collect();
@@ -183,6 +201,7 @@ struct TestServer {
     address: SocketAddr,
     epochs: EpochChain,
     replica: Arc<Mutex<MockReplica>>,
+    tls: Option<watch::Sender<Arc<super::TlsContext>>>,
     _directory: tempfile::TempDir,
 }
 
@@ -193,6 +212,17 @@ async fn wait_until(mut condition: impl FnMut() -> bool) {
         }
     };
     tokio::time::timeout(Duration::from_secs(30), poll_condition).await.expect("the condition becomes true");
+}
+
+/// Returns the first reply with `expected_status`.
+async fn call_until_status(server: &TestServer, target: &str, body: &str, expected_status: u16) -> Value {
+    for _ in 0..3000 {
+        match server.call_json(target, body).await {
+            (status, reply) if status == expected_status => return reply,
+            _ => tokio::time::sleep(Duration::from_millis(10)).await,
+        }
+    }
+    panic!("{target} never returned status {expected_status}");
 }
 
 fn create_body(payload: &[u8], nonce: u8, expires_at_ms: u64) -> String {
@@ -218,7 +248,18 @@ impl TestServer {
         let (node, events, driver) = create_handles(create_snapshot(&group, true), None);
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, epochs) = (listener.local_addr().unwrap(), group.epochs.clone());
-        tokio::spawn(async { serve_api(listener, config, node, events, storage.reader).await.unwrap() });
+        let tls = config.tls.as_ref().map(|tls| watch::Sender::new(Arc::new(tls.load_context().unwrap())));
+        let resources = ApiResources {
+            listener,
+            tls: tls.as_ref().map(watch::Sender::subscribe),
+            node,
+            events,
+            reader: storage.reader,
+            latencies: Default::default(),
+        };
+        let config =
+            NodeConfig { api: config, ..NodeConfig::new(epochs.get_group_id(), REPLICA, address, address) };
+        tokio::spawn(async { serve_api(config, resources).await.unwrap() });
         let replica = Arc::new(Mutex::new(MockReplica {
             group,
             driver,
@@ -230,6 +271,9 @@ impl TestServer {
             timestamp_ms: 1000,
             refusal: None,
             is_delivering: true,
+            is_ready: true,
+            is_paused: false,
+            rejection: None,
         }));
         let weak_replica = Arc::downgrade(&replica);
         tokio::spawn(async move {
@@ -238,7 +282,7 @@ impl TestServer {
                 tokio::time::sleep(Duration::from_millis(2)).await;
             }
         });
-        Self { address, epochs, replica, _directory: directory }
+        Self { address, epochs, replica, tls, _directory: directory }
     }
 
     fn lock_replica(&self) -> MutexGuard<'_, MockReplica> {

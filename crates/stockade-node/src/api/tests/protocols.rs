@@ -1,10 +1,6 @@
-use std::path::Path;
-
 use bytes::Bytes;
 use http_body_util::{BodyExt, StreamBody};
-use stockade_client::{
-    ClientError, ClientTlsConfig, ErrorCode, SubmitOptions, TlsCertificate, TlsIdentity, proto,
-};
+use stockade_client::{ClientError, ErrorCode, SubmitOptions, proto};
 use tonic_health::pb::{
     HealthCheckRequest, health_check_response::ServingStatus, health_client::HealthClient,
 };
@@ -15,7 +11,6 @@ use tonic_reflection::pb::v1::{
 use tower::ServiceExt;
 
 use super::*;
-use crate::TlsConfig;
 
 #[tokio::test]
 async fn bad_json_requests_get_the_documented_error() {
@@ -26,6 +21,7 @@ async fn bad_json_requests_get_the_documented_error() {
         ("POST /v1/messages", "{", 400, "invalid", "EOF"),
         ("POST /v1/messages", r#"["aGk="]"#, 400, "invalid", "object"),
         ("POST /v1/messages", r#"{"payload": "?"}"#, 400, "invalid", "payload is not base64"),
+        ("POST /v1/messages", r#"{"payload": "-_8="}"#, 400, "invalid", "URL-safe"),
         ("POST /v1/messages", r#"{"payload": "", "expires_at": 1}"#, 400, "invalid", "`expires_at`"),
         ("POST /v1/messages", r#"{"payload": "", "expires_at_ms": -1}"#, 400, "invalid", "expires_at_ms"),
         ("POST /v1/messages", &long_nonce, 400, "invalid", "nonce of 33 bytes"),
@@ -139,7 +135,7 @@ async fn unary_submission_health_and_reflection_work() {
         .unwrap()
         .into_inner();
     while health.message().await.unwrap().unwrap().status() != ServingStatus::Serving {}
-    server.lock_replica().driver.set_snapshot(create_snapshot(&TestGroup::new(4), false));
+    server.lock_replica().set_ready(false);
     assert_eq!(health.message().await.unwrap().unwrap().status(), ServingStatus::NotServing);
 
     let request = ServerReflectionRequest {
@@ -150,50 +146,4 @@ async fn unary_submission_health_and_reflection_work() {
     let mut responses =
         reflection.server_reflection_info(futures_util::stream::iter([request])).await.unwrap().into_inner();
     assert!(format!("{:?}", responses.message().await).contains("stockade.v1.Stockade"));
-}
-
-/// Returns the PEM of a self-signed certificate and of its key.
-fn create_identity() -> (String, String) {
-    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
-    (identity.cert.pem(), identity.signing_key.serialize_pem())
-}
-
-#[tokio::test]
-async fn tls_admits_only_clients_with_a_trusted_certificate() {
-    let ([own, trusted, untrusted], directory) =
-        ([(); 3].map(|()| create_identity()), tempfile::tempdir().unwrap());
-    let write_file = |name: &str, pem: &str| {
-        std::fs::write(directory.path().join(name), format!("\u{feff}{}", pem.replace('\n', "\r\n")))
-            .unwrap();
-        Path::new(name).to_owned()
-    };
-    let tls = TlsConfig {
-        certificate_file: write_file("server.pem", &own.0),
-        key_file: write_file("server.key", &own.1),
-        client_ca_file: Some(write_file("clients.pem", &trusted.0)),
-    };
-    let mut config = ApiConfig { tls: Some(tls), ..ApiConfig::default() };
-    config.resolve_paths(directory.path());
-    let server = TestServer::start(config.clone());
-    let anonymous =
-        ClientTlsConfig::new().ca_certificate(TlsCertificate::from_pem(&own.0)).domain_name("localhost");
-    let authenticate = |(certificate, key): &(String, String)| {
-        anonymous.clone().identity(TlsIdentity::from_pem(certificate, key))
-    };
-    for (tls, is_admitted) in [
-        (Some(authenticate(&trusted)), true),
-        (Some(authenticate(&untrusted)), false),
-        (Some(anonymous.clone()), false),
-        (None, false),
-    ] {
-        let client =
-            Client::new(server.epochs.clone(), ClientConfig { tls, ..server.create_client_config() });
-        let result =
-            client.submit_message(client.create_message(b"").unwrap(), SubmitOptions::default()).await;
-        assert_eq!(result.is_ok(), is_admitted, "{result:?}");
-    }
-
-    write_file("server.key", &trusted.1);
-    let error = config.tls.unwrap().create_acceptor().err().unwrap();
-    assert!(error.to_string().contains("key_file"), "{error}");
 }

@@ -86,7 +86,10 @@ async fn uncertified_block_is_served_only_after_a_descendant_is_certified() {
     server.lock_replica().deliver_block(false);
     server.lock_replica().deliver_block(false);
     let retry = server.send_request(1, SUBMIT, &body).await;
-    assert_eq!(server.call_json("GET /v1/messages", "").await.1["messages"], json!([]));
+    for target in ["GET /v1/messages", "GET /v1/blocks/1"] {
+        // The API learns of the delivery asynchronously.
+        call_until_status(&server, target, "", 503).await;
+    }
     server.lock_replica().deliver_block(true);
     let replies = [read_response(submission).await.2, read_response(retry).await.2];
     let page = server.call_json("GET /v1/messages?proofs=true", "").await.1;
@@ -115,7 +118,7 @@ async fn replica_that_is_not_ready_answers_only_what_it_can_prove() {
         server.call_json(SUBMIT, r#"{"payload": ""}"#).await.1["message_id"].as_str().unwrap().to_owned();
     {
         let mut replica = server.lock_replica();
-        replica.driver.set_snapshot(create_snapshot(&replica.group, false));
+        replica.set_ready(false);
         replica.refusal = Some(Admission::Unavailable);
     }
     for path in ["/livez", "/v1/status", "/v1/messages", "/v1/blocks/1", &format!("/v1/messages/{id}")] {

@@ -1,0 +1,104 @@
+//! TLS, client roles and requests from web pages.
+
+use std::path::{Path, PathBuf};
+
+use stockade_client::proto::{self, ErrorCode};
+use tonic::transport::{Certificate, ClientTlsConfig, Identity};
+
+use super::*;
+use crate::TlsConfig;
+
+/// The PEM of a self-signed certificate and of its key.
+type Pem = (String, String);
+
+fn create_identity() -> Pem {
+    let identity = rcgen::generate_simple_self_signed(["localhost".into()]).unwrap();
+    (identity.cert.pem(), identity.signing_key.serialize_pem())
+}
+
+fn write_pem(directory: &Path, name: &str, pem: &str) -> PathBuf {
+    std::fs::write(directory.join(name), format!("\u{feff}{}", pem.replace('\n', "\r\n"))).unwrap();
+    name.into()
+}
+
+fn create_tls_stub(server: &TestServer, own: &Pem, client: Option<&Pem>) -> StockadeClient<Channel> {
+    let mut tls =
+        ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&own.0)).domain_name("localhost");
+    if let Some((certificate, key)) = client {
+        tls = tls.identity(Identity::from_pem(certificate, key));
+    }
+    let endpoint = Endpoint::from_shared(format!("https://{}", server.address)).unwrap();
+    StockadeClient::new(endpoint.tls_config(tls).unwrap().connect_lazy())
+}
+
+/// Returns the errors of a status request, a read and a submission.
+async fn probe_access(stub: &mut StockadeClient<Channel>) -> [Option<ErrorCode>; 3] {
+    let errors = [
+        stub.get_status(proto::StatusRequest {}).await.err(),
+        stub.read(proto::ReadRequest::default()).await.err(),
+        stub.submit(proto::Submission::default()).await.err(),
+    ];
+    errors.map(|error| error.as_ref().map(ErrorCode::from_status))
+}
+
+#[tokio::test]
+async fn issuer_of_the_client_certificate_decides_its_role() {
+    let [own, writer, reader, monitor, untrusted] = [(); 5].map(|()| create_identity());
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name, pem: &str| write_pem(directory.path(), name, pem);
+    let tls = TlsConfig {
+        certificate_file: write_file("server.pem", &own.0),
+        key_file: write_file("server.key", &own.1),
+        client_ca_file: Some(write_file("writers.pem", &writer.0)),
+        read_client_ca_file: Some(write_file("readers.pem", &reader.0)),
+        monitor_client_ca_file: Some(write_file("monitors.pem", &monitor.0)),
+    };
+    let mut config = ApiConfig { tls: Some(tls), ..ApiConfig::default() };
+    config.resolve_paths(directory.path());
+    let server = TestServer::start(config.clone());
+    let (forbidden, disconnected) = (Some(ErrorCode::Forbidden), [Some(ErrorCode::Unspecified); 3]);
+    for (client, expected) in [
+        (Some(&writer), [None; 3]),
+        (Some(&reader), [None, None, forbidden]),
+        (Some(&monitor), [None, forbidden, forbidden]),
+        (Some(&untrusted), disconnected),
+        (None, disconnected),
+    ] {
+        assert_eq!(probe_access(&mut create_tls_stub(&server, &own, client)).await, expected);
+    }
+    assert_eq!(probe_access(&mut server.create_stub()).await, disconnected);
+
+    let mut stub = create_tls_stub(&server, &own, Some(&writer));
+    let mut subscription = stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner();
+    write_file("writers.pem", &untrusted.0);
+    server.tls.as_ref().unwrap().send_replace(config.tls.as_ref().unwrap().load_context().unwrap().into());
+    let wait_for_disconnect = async { while subscription.message().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_disconnect).await.unwrap();
+    assert_eq!(probe_access(&mut stub).await, disconnected);
+
+    write_file("server.key", &writer.1);
+    let error = config.check_tls_files().unwrap_err();
+    assert!(error.to_string().contains("key_file"), "{error}");
+}
+
+#[tokio::test]
+async fn web_pages_can_neither_post_nor_read_through_a_rebound_name() {
+    let server = TestServer::start(ApiConfig::default());
+    for (target, header, expected_status) in [
+        ("POST /v1/messages", "origin: https://page.example", 403),
+        ("POST /v1/messages", "origin: null", 403),
+        ("POST /v1/records", "origin: https://page.example", 403),
+        ("GET /v1/messages", "host: page.example:7000", 403),
+        ("GET /v1/messages", "host: LocalHost:7000", 200),
+        ("GET /v1/messages", "host: [::1]:7000", 200),
+        ("POST /v1/messages", "host: 127.0.0.1:7000", 200),
+    ] {
+        let body = r#"{"payload": ""}"#;
+        let head =
+            format!("{target} HTTP/1.1\r\n{header}\r\nconnection: close\r\ncontent-length: {}", body.len());
+        let mut stream = server.connect_from(1).await;
+        stream.write_all(format!("{head}\r\n\r\n{body}").as_bytes()).await.unwrap();
+        assert_eq!(read_response(stream).await.0, expected_status, "{target} with {header}");
+    }
+    assert_eq!(server.lock_replica().indexes.len(), 1);
+}

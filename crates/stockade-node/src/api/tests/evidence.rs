@@ -1,0 +1,62 @@
+//! Negative answers need fresh evidence from a replica that has caught up.
+
+use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+
+use super::*;
+
+const SUBMIT: &str = "POST /v1/messages";
+
+async fn assert_negative_answers_are_withheld(server: &TestServer) {
+    let lookup = format!("/v1/messages/{}", Digest::ZERO);
+    for path in ["/v1/messages?from_index=9", "/v1/blocks/9", &lookup] {
+        let (status, reply) = server.call_json(&format!("GET {path}"), "").await;
+        assert_eq!(status, 503, "{path}: {reply}");
+    }
+    let request = stockade_client::proto::ReadRequest { from_index: 9, limit: 0 };
+    assert_eq!(server.create_stub().read(request).await.unwrap_err().code(), tonic::Code::Unavailable);
+    assert_eq!(server.create_stub().read_ids(request).await.unwrap_err().code(), tonic::Code::Unavailable);
+}
+
+#[tokio::test]
+async fn outdated_snapshot_supports_no_negative_answer_and_no_readiness() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_paused = true;
+    let reply = call_until_status(&server, "GET /readyz", "", 503).await;
+    assert_eq!(reply["error"]["cause"], "unresponsive");
+    assert_negative_answers_are_withheld(&server).await;
+    let status = server.call_json("GET /v1/status", "").await.1;
+    assert_eq!(json!([status["is_ready"], status["problem"]["cause"]]), json!([false, "unresponsive"]));
+    let health =
+        HealthClient::new(server.create_channel()).check(HealthCheckRequest::default()).await.unwrap();
+    assert_eq!(health.metadata().get("stockade-cause").unwrap(), "unresponsive");
+}
+
+#[tokio::test]
+async fn negative_answer_needs_the_height_that_other_members_report() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_paused = true;
+    let mut snapshot = create_snapshot(&TestGroup::new(4), true);
+    snapshot.status.group_height = 1;
+    server.lock_replica().driver.set_snapshot(snapshot);
+    assert_eq!(server.call_json("GET /v1/messages", "").await.0, 503);
+}
+
+#[tokio::test]
+async fn state_dependent_rejections_need_a_replica_that_has_caught_up() {
+    let server = TestServer::start(ApiConfig::default());
+    let (saved, unsaved) = (create_body(b"", 1, LATE_EXPIRY_MS), create_body(b"", 2, LATE_EXPIRY_MS));
+    assert_eq!(server.call_json(SUBMIT, &saved).await.0, 200);
+    server.lock_replica().refusal = Some(Admission::ExpiryTooFar { max_ahead: Duration::from_secs(1) });
+    for rejection in [None, Some("replay".to_owned())] {
+        server.lock_replica().rejection = rejection;
+        for (is_ready, expected_status) in [(false, 503), (true, 400)] {
+            server.lock_replica().set_ready(is_ready);
+            assert_eq!(server.call_json(SUBMIT, &saved).await.0, 200);
+            assert_eq!(server.call_json(SUBMIT, &unsaved).await.0, expected_status);
+            assert_eq!(
+                server.call_json("POST /v1/records", r#"{"record": "AA=="}"#).await.0,
+                expected_status
+            );
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Decides whether the replica can save a message now, and if not, why. No I/O.
+//!
+//! Invariant: replies, probes, the status document, metrics and logs all take readiness from [`Health`], so they
+//! cannot disagree. A condition that persists keeps the time at which it began.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use stockade_accountability::MemberState;
+use stockade_replica::Role;
+use stockade_types::{Instant, Now, ReplicaId};
+
+use crate::NodeSnapshot;
+
+/// An idle group delivers a block every second, and replaces a dead leader within a few more.
+const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
+/// A sync takes milliseconds, and a few hundred on a contended disk.
+const MAX_SYNC_DURATION: Duration = Duration::from_secs(3);
+
+/// Why a replica cannot save a message. If several causes apply, the first one is reported.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// The file system or `max_disk_bytes` is down to its reserve.
+    DiskFull,
+    /// A sync of the log has not returned.
+    SyncStalled,
+    /// The event loop has not run recently, so the rest of the status is outdated.
+    Unresponsive,
+    /// The operator is draining the replica.
+    Draining,
+    /// The replica's clock is too far from the group's for it to vote.
+    WrongClock,
+    /// The replica is not in contact with a quorum of voters.
+    NoQuorum,
+    /// The replica has not confirmed its signing state, or is not a member.
+    NotVoter,
+    /// The replica lacks blocks that the group may have finalized.
+    CatchingUp,
+    /// The attached service is down, fails or lags.
+    ServiceUnavailable,
+    /// The replica's share of `max_live_messages` is in use.
+    DeduplicationFull,
+    /// No block was delivered recently, and no other cause applies.
+    NoProgress,
+}
+
+impl Cause {
+    pub(crate) const ALL: [Self; 11] = [
+        Self::DiskFull,
+        Self::SyncStalled,
+        Self::Unresponsive,
+        Self::Draining,
+        Self::WrongClock,
+        Self::NoQuorum,
+        Self::NotVoter,
+        Self::CatchingUp,
+        Self::ServiceUnavailable,
+        Self::DeduplicationFull,
+        Self::NoProgress,
+    ];
+
+    /// Returns the name that JSON documents and metrics use.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::DiskFull => "disk_full",
+            Self::SyncStalled => "sync_stalled",
+            Self::Unresponsive => "unresponsive",
+            Self::Draining => "draining",
+            Self::WrongClock => "wrong_clock",
+            Self::NoQuorum => "no_quorum",
+            Self::NotVoter => "not_voter",
+            Self::CatchingUp => "catching_up",
+            Self::ServiceUnavailable => "service_unavailable",
+            Self::DeduplicationFull => "deduplication_full",
+            Self::NoProgress => "no_progress",
+        }
+    }
+}
+
+/// The field `problem` of `GET /v1/status`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Problem {
+    /// The kind of the problem.
+    pub cause: Cause,
+    /// A sentence that names the parameters and members concerned.
+    pub message: String,
+    /// When the replica first reported this cause, by its own clock.
+    pub since_unix_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum VerdictState {
+    #[default]
+    Healthy,
+    /// The replica saves messages, and has warnings.
+    Degraded,
+    /// As far as this replica can tell, no member saves messages.
+    Stalled,
+    /// This replica cannot save messages; others may.
+    Unavailable,
+}
+
+/// The first line of the status page.
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Verdict {
+    pub state: VerdictState,
+    pub message: String,
+    pub since_unix_ms: u64,
+}
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub(crate) struct Health {
+    /// `None` if and only if the replica is ready.
+    pub problem: Option<Problem>,
+    /// Conditions that need attention and do not prevent saving.
+    pub warnings: Vec<String>,
+    pub verdict: Verdict,
+}
+
+impl Health {
+    pub fn from_problem(problem: Problem, warnings: Vec<String>) -> Self {
+        let state = match problem.cause {
+            Cause::NoQuorum | Cause::NoProgress => VerdictState::Stalled,
+            _ => VerdictState::Unavailable,
+        };
+        let verdict =
+            Verdict { state, message: problem.message.clone(), since_unix_ms: problem.since_unix_ms };
+        Self { problem: Some(problem), warnings, verdict }
+    }
+
+    pub fn get_cause(&self) -> Option<Cause> {
+        self.problem.as_ref().map(|problem| problem.cause)
+    }
+}
+
+/// Combines the replica's status with what only the event loop observes.
+#[derive(Default)]
+pub(crate) struct HealthMonitor {
+    /// When the outstanding sync was requested.
+    pub sync_started_at: Option<Instant>,
+    /// The delivered height, and when it last changed or the replica last was not caught up.
+    progress: (u64, Instant),
+    previous: Health,
+}
+
+fn list_members(members: impl Iterator<Item = ReplicaId>) -> String {
+    let ids: Vec<_> = members.map(|member| member.to_string()).collect();
+    format!("{} {}", if ids.len() == 1 { "member" } else { "members" }, ids.join(", "))
+}
+
+/// Returns `None` if every member's votes arrive.
+fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
+    let missing = || snapshot.status.peers.iter().filter(|peer| !peer.is_voting()).map(|peer| peer.replica);
+    let thresholds = snapshot.epochs.get_newest().thresholds;
+    missing().next().map(|_| {
+        format!(
+            "no votes from {}: {} of {} members vote, and a quorum is {}",
+            list_members(missing()),
+            snapshot.status.list_voters().count(),
+            thresholds.member_count,
+            thresholds.quorum
+        )
+    })
+}
+
+fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
+    let mut warnings = Vec::from_iter(describe_missing_votes(snapshot));
+    let members = snapshot.governance.get_member_states();
+    for (state, name) in [(MemberState::Demoted, "demoted"), (MemberState::Disconnected, "disconnected")] {
+        let sanctioned =
+            || members.iter().filter(|member| member.state == state).map(|member| member.replica);
+        warnings.extend(
+            sanctioned().next().map(|_| format!("the group has {name} {}", list_members(sanctioned()))),
+        );
+    }
+    if snapshot.damaged_block_count > 0 {
+        warnings.push(format!("{} stored blocks are damaged", snapshot.damaged_block_count));
+    }
+    warnings
+}
+
+/// Returns the cause for which the protocol is not ready.
+fn find_protocol_cause(snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
+    let status = &snapshot.status;
+    let peer_count = status.peers.iter().filter(|peer| peer.is_voter && !peer.is_silent()).count();
+    Some(if status.is_ready {
+        return None;
+    } else if status.is_draining {
+        (Cause::Draining, "the replica is draining".into())
+    } else if peer_count + 1 < snapshot.epochs.get_newest().thresholds.quorum {
+        let detail = describe_missing_votes(snapshot).unwrap_or("the members do not answer".into());
+        (Cause::NoQuorum, format!("the replica has no quorum; {detail}"))
+    } else if status.role != Role::Voter {
+        (Cause::NotVoter, "the replica is not a voter: it is recovering, rejoining or not a member".into())
+    } else {
+        let (height, group_height) = (status.height, status.group_height);
+        (
+            Cause::CatchingUp,
+            format!("the replica is catching up, at height {height} of at least {group_height}"),
+        )
+    })
+}
+
+impl HealthMonitor {
+    pub fn is_sync_stalled(&self, now: Now) -> bool {
+        self.sync_started_at.is_some_and(|started_at| now.instant - started_at > MAX_SYNC_DURATION)
+    }
+
+    fn find_cause(&self, now: Now, snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
+        let (status, block_gap) = (&snapshot.status, now.instant - self.progress.1);
+        Some(if snapshot.is_space_low {
+            (Cause::DiskFull, "the disk is full or max_disk_bytes is reached".into())
+        } else if let Some(started_at) = self.sync_started_at.filter(|_| self.is_sync_stalled(now)) {
+            let duration_s = (now.instant - started_at).as_secs();
+            (Cause::SyncStalled, format!("a sync of the data directory has not returned for {duration_s} s"))
+        } else if let Some(cause) = find_protocol_cause(snapshot) {
+            cause
+        } else if snapshot.service.is_service_current == Some(false) {
+            let (applied_height, height) =
+                (snapshot.service.service_applied_height.unwrap_or(0), status.height);
+            let message =
+                format!("the service is down or lags: it has applied height {applied_height} of {height}");
+            (Cause::ServiceUnavailable, message)
+        } else if block_gap > MAX_BLOCK_GAP {
+            let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
+            let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(snapshot)];
+            (Cause::NoProgress, details.into_iter().flatten().collect::<Vec<_>>().join("; "))
+        } else {
+            return None;
+        })
+    }
+
+    /// Ignores `snapshot.health`.
+    pub fn assess_health(&mut self, now: Now, snapshot: &NodeSnapshot) -> Health {
+        if self.progress.0 != snapshot.status.height || !snapshot.status.is_ready {
+            self.progress = (snapshot.status.height, now.instant);
+        }
+        let warnings = list_warnings(snapshot);
+        let mut health = match self.find_cause(now, snapshot) {
+            Some((cause, message)) => {
+                let previous = self.previous.problem.as_ref().filter(|previous| previous.cause == cause);
+                let since_unix_ms = previous.map_or(now.unix_ms, |previous| previous.since_unix_ms);
+                Health::from_problem(Problem { cause, message, since_unix_ms }, warnings)
+            }
+            None => {
+                let (state, message) = match warnings.is_empty() {
+                    true => {
+                        (VerdictState::Healthy, "all members vote, and this replica saves messages".into())
+                    }
+                    false => (VerdictState::Degraded, warnings.join("; ")),
+                };
+                Health {
+                    problem: None,
+                    warnings,
+                    verdict: Verdict { state, message, since_unix_ms: now.unix_ms },
+                }
+            }
+        };
+        if self.previous.verdict.state == health.verdict.state && self.previous.verdict.since_unix_ms > 0 {
+            health.verdict.since_unix_ms = self.previous.verdict.since_unix_ms;
+        }
+        self.previous = health.clone();
+        health
+    }
+}

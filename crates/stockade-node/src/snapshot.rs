@@ -1,0 +1,107 @@
+//! The state that the event loop publishes for other threads.
+//!
+//! Invariant: a snapshot supports a claim about the present only for [`MAX_SNAPSHOT_AGE`] after the protocol last
+//! ran, so a replica that was paused, or whose event loop is blocked, is neither ready nor caught up.
+
+use std::{
+    borrow::Cow,
+    sync::Arc,
+    time::{Duration, Instant, SystemTime},
+};
+
+use stockade_accountability::Governance;
+use stockade_replica::ReplicaStatus;
+use stockade_transport::PeerStats;
+use stockade_types::{EpochChain, ReplicaId};
+
+use crate::{
+    ServiceStatus,
+    health::{Cause, Health, Problem},
+};
+
+/// Five times the interval between snapshots.
+const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(1);
+
+/// A reading of both clocks. The monotonic one stops while the machine is suspended, and the wall clock can be set
+/// back, so an age is the larger of their differences.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timestamp {
+    pub instant: Instant,
+    pub unix_ms: u64,
+}
+
+pub(crate) fn get_unix_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+impl Timestamp {
+    pub fn now() -> Self {
+        Self { instant: Instant::now(), unix_ms: get_unix_ms() }
+    }
+
+    fn get_age(self) -> Duration {
+        self.instant.elapsed().max(Duration::from_millis(get_unix_ms().saturating_sub(self.unix_ms)))
+    }
+}
+
+/// It is replaced a few times per second, so the newest delivered block may be ahead of it.
+#[derive(Clone, Debug)]
+pub(crate) struct NodeSnapshot {
+    /// `status.is_ready` covers only the protocol. [`Self::get_health`] has the node's readiness.
+    pub status: ReplicaStatus,
+    /// When the protocol last ran its timers.
+    pub observed_at: Timestamp,
+    pub health: Health,
+    /// The epochs of the delivered log. Replaced before the delivery of each closing block.
+    pub epochs: EpochChain,
+    /// Sanctions and tallies at the delivered height.
+    pub governance: Arc<Governance>,
+    /// Transport counters of each peer.
+    pub links: Vec<(ReplicaId, PeerStats)>,
+    pub is_space_low: bool,
+    pub damaged_block_count: usize,
+    pub service: ServiceStatus,
+}
+
+impl NodeSnapshot {
+    /// Returns the snapshot of a replica whose event loop has not started.
+    pub fn new(status: ReplicaStatus, epochs: EpochChain, governance: Arc<Governance>) -> Self {
+        let observed_at = Timestamp::now();
+        let message = "the replica is starting".into();
+        let problem = Problem { cause: Cause::CatchingUp, message, since_unix_ms: observed_at.unix_ms };
+        Self {
+            status,
+            observed_at,
+            health: Health::from_problem(problem, Vec::new()),
+            epochs,
+            governance,
+            links: Vec::new(),
+            is_space_low: false,
+            damaged_block_count: 0,
+            service: ServiceStatus::default(),
+        }
+    }
+
+    pub fn is_fresh(&self) -> bool {
+        self.observed_at.get_age() <= MAX_SNAPSHOT_AGE
+    }
+
+    pub fn get_health(&self) -> Cow<'_, Health> {
+        // The event loop suspends the protocol while it waits for the disk.
+        if self.is_fresh() || matches!(self.health.get_cause(), Some(Cause::DiskFull | Cause::SyncStalled)) {
+            return Cow::Borrowed(&self.health);
+        }
+        let age_s = self.observed_at.get_age().as_secs();
+        let message =
+            format!("the replica has not processed input for {age_s} s: it was paused or is overloaded");
+        let problem =
+            Problem { cause: Cause::Unresponsive, message, since_unix_ms: self.observed_at.unix_ms };
+        Cow::Owned(Health::from_problem(problem, self.health.warnings.clone()))
+    }
+
+    /// Returns a height up to which the log holds everything that the group had saved when the snapshot was taken,
+    /// or `None` without fresh evidence. A negative answer needs this height to be readable.
+    pub fn get_complete_height(&self) -> Option<u64> {
+        (self.status.is_ready && self.is_fresh()).then(|| self.status.group_height.max(self.status.height))
+    }
+}
