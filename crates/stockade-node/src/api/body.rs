@@ -5,7 +5,7 @@
 
 use std::{
     pin::Pin,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, atomic::Ordering::Relaxed},
     task::{Context, Poll, ready},
     time::Duration,
 };
@@ -21,18 +21,21 @@ use super::{
     error::ApiError,
     lock,
     quota::{Charge, ClientQuota},
+    submit::WAITER_PERCENT,
 };
 
 /// Charged per request, for its headers, task and decoder buffer.
-const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
+pub(super) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 
 struct Unconsumed {
+    /// Covers `received_bytes`, or the declared length of what is being received if that is larger.
     charge: Charge,
+    received_bytes: usize,
     /// When the bytes being received must be complete.
     deadline: Option<Instant>,
 }
 
-/// The handler's view of what its request body has buffered.
+/// The handler's view of what its request body has buffered. The charge ends with the last clone.
 #[derive(Clone)]
 pub(super) struct BodyMeter(Arc<Mutex<Unconsumed>>);
 
@@ -41,7 +44,14 @@ impl BodyMeter {
     pub fn release_received(&self) {
         let mut unconsumed = lock(&self.0);
         unconsumed.charge.release_all();
+        unconsumed.received_bytes = 0;
         unconsumed.deadline = None;
+    }
+
+    /// Charges a declared length before its bytes arrive. Uploads that shared the limit as they arrived would all
+    /// be refused halfway.
+    pub fn reserve_bytes(&self, byte_count: usize, percent: usize) -> Result<(), ApiError> {
+        lock(&self.0).charge.try_raise_to(byte_count, percent)
     }
 
     /// Charges the received bytes that follow a consumed message, and restarts their timeout.
@@ -50,15 +60,23 @@ impl BodyMeter {
         if byte_count == 0 {
             return Ok(());
         }
-        let mut unconsumed = lock(&self.0);
-        unconsumed.deadline = Some(Instant::now() + timeout);
-        unconsumed.charge.try_increase(byte_count)
+        lock(&self.0).add_received(byte_count, timeout)
+    }
+}
+
+impl Unconsumed {
+    fn add_received(&mut self, byte_count: usize, timeout: Duration) -> Result<(), ApiError> {
+        self.deadline.get_or_insert_with(|| Instant::now() + timeout);
+        self.received_bytes += byte_count;
+        self.charge.try_raise_to(self.received_bytes, 100)
     }
 }
 
 pub(super) struct RequestBody {
     pub inner: Incoming,
     pub meter: BodyMeter,
+    /// Whether the next frame starts with the length of the whole body.
+    pub is_unary_grpc: bool,
     timeout: Duration,
     timer: Option<Pin<Box<Sleep>>>,
 }
@@ -66,8 +84,14 @@ pub(super) struct RequestBody {
 impl RequestBody {
     pub fn new(inner: Incoming, client: &ClientQuota, timeout: Duration) -> Self {
         let charge = client.in_flight_bytes.force_charge(0);
-        let unconsumed = Unconsumed { charge, deadline: Some(Instant::now() + timeout) };
-        Self { inner, meter: BodyMeter(Arc::new(Mutex::new(unconsumed))), timeout, timer: None }
+        let unconsumed = Unconsumed { charge, received_bytes: 0, deadline: Some(Instant::now() + timeout) };
+        Self {
+            inner,
+            meter: BodyMeter(Arc::new(Mutex::new(unconsumed))),
+            is_unary_grpc: false,
+            timeout,
+            timer: None,
+        }
     }
 }
 
@@ -84,8 +108,14 @@ impl Body for RequestBody {
         let error = match Pin::new(&mut this.inner).poll_frame(context) {
             Poll::Ready(None) => return Poll::Ready(None),
             Poll::Ready(Some(Ok(frame))) => {
-                unconsumed.deadline.get_or_insert_with(|| Instant::now() + this.timeout);
-                match unconsumed.charge.try_increase(frame.data_ref().map_or(0, Bytes::len)) {
+                let data = frame.data_ref().map_or(&[][..], |data| data);
+                // The gRPC library reports a length that is invalid.
+                let declared_bytes = match std::mem::take(&mut this.is_unary_grpc) {
+                    true => read_framed_length(data).unwrap_or(0),
+                    false => 0,
+                };
+                let reservation = unconsumed.charge.try_raise_to(declared_bytes, WAITER_PERCENT);
+                match reservation.and_then(|()| unconsumed.add_received(data.len(), this.timeout)) {
                     Ok(()) => return Poll::Ready(Some(Ok(frame))),
                     Err(error) => error,
                 }
@@ -154,6 +184,8 @@ impl MessageReader {
             } else if self.partial.len() == length {
                 break std::mem::take(&mut self.partial).into();
             } else if !self.unread.is_empty() {
+                self.body.meter.reserve_bytes(length, 100)?;
+                self.partial.reserve_exact(length - self.partial.len());
                 let copied_count = self.unread.len().min(length - self.partial.len());
                 self.partial.extend_from_slice(&self.unread.split_to(copied_count));
                 continue;
@@ -171,20 +203,30 @@ impl MessageReader {
     }
 }
 
-/// Marks a request as active, from its headers to the end of its response.
+/// Marks a request as active, from its headers until the HTTP library has written its response.
 pub(super) struct ActiveRequest {
     connection: Arc<Connection>,
-    _charge: Charge,
+    /// Whether the response streams while the request does. Its bytes then count as in flight, so that a client
+    /// that takes no results cannot send more.
+    is_bidirectional: bool,
+    /// `None` for a refused request, which [`super::metered_stream`] accounts for.
+    _charge: Option<Charge>,
 }
 
 impl ActiveRequest {
-    /// Also returns whether the request was within its client's limit.
-    pub fn start_request(connection: Arc<Connection>) -> (Self, Result<(), ApiError>) {
-        let budget = &connection.client.in_flight_bytes;
-        let admission = budget.check_room(REQUEST_OVERHEAD_BYTES, 100);
-        let charge = budget.force_charge(REQUEST_OVERHEAD_BYTES);
+    pub fn start_request(
+        connection: Arc<Connection>,
+        charge: Option<Charge>,
+        is_bidirectional: bool,
+    ) -> Arc<Self> {
         connection.update_activity(|activity| activity.request_count += 1);
-        (Self { connection, _charge: charge }, admission)
+        Arc::new(Self { connection, is_bidirectional, _charge: charge })
+    }
+
+    fn charge_response(&self, size_bytes: usize) -> Charge {
+        let client = &self.connection.client;
+        if self.is_bidirectional { &client.in_flight_bytes } else { &client.unsent_bytes }
+            .force_charge(size_bytes)
     }
 }
 
@@ -196,7 +238,7 @@ impl Drop for ActiveRequest {
 
 struct UnsentChunk {
     bytes: Bytes,
-    connection: Arc<Connection>,
+    request: Arc<ActiveRequest>,
     _charge: Charge,
 }
 
@@ -208,22 +250,38 @@ impl AsRef<[u8]> for UnsentChunk {
 
 impl Drop for UnsentChunk {
     fn drop(&mut self) {
-        self.connection.update_activity(|activity| activity.unsent_chunk_count -= 1);
+        self.request.connection.update_activity(|activity| activity.unsent_chunk_count -= 1);
     }
 }
 
 pub(super) struct ResponseBody {
     inner: tonic::body::Body,
-    request: ActiveRequest,
+    request: Arc<ActiveRequest>,
     /// Covers a complete body that the HTTP library has not asked for yet.
     unpolled_charge: Charge,
+    /// Whether this is a bidirectional stream whose last chunk is waiting, so that its request is not being read.
+    is_request_unread: bool,
 }
 
 impl ResponseBody {
-    pub fn new(inner: tonic::body::Body, request: ActiveRequest) -> Self {
-        let unpolled_charge =
-            request.connection.client.unsent_bytes.force_charge(inner.size_hint().lower() as usize);
-        Self { inner, request, unpolled_charge }
+    pub fn new(inner: tonic::body::Body, request: Arc<ActiveRequest>) -> Self {
+        let unpolled_charge = request.charge_response(inner.size_hint().lower() as usize);
+        Self { inner, request, unpolled_charge, is_request_unread: false }
+    }
+
+    fn set_request_unread(&mut self, is_unread: bool) {
+        let count = &self.request.connection.unread_body_count;
+        match (std::mem::replace(&mut self.is_request_unread, is_unread), is_unread) {
+            (false, true) => _ = count.fetch_add(1, Relaxed),
+            (true, false) => _ = count.fetch_sub(1, Relaxed),
+            _ => {}
+        }
+    }
+}
+
+impl Drop for ResponseBody {
+    fn drop(&mut self) {
+        self.set_request_unread(false);
     }
 }
 
@@ -232,16 +290,19 @@ impl Body for ResponseBody {
     type Error = Status;
 
     fn poll_frame(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
     ) -> Poll<Option<Result<Frame<Bytes>, Status>>> {
-        let frame = ready!(Pin::new(&mut self.inner).poll_frame(context));
-        self.unpolled_charge.release_all();
+        let this = self.get_mut();
+        let frame = Pin::new(&mut this.inner).poll_frame(context);
+        this.set_request_unread(this.request.is_bidirectional && frame.is_ready());
+        let frame = ready!(frame);
+        this.unpolled_charge.release_all();
         let charge_chunk = |bytes: Bytes| {
-            let connection = self.request.connection.clone();
-            connection.update_activity(|activity| activity.unsent_chunk_count += 1);
-            let charge = connection.client.unsent_bytes.force_charge(bytes.len());
-            Bytes::from_owner(UnsentChunk { bytes, connection, _charge: charge })
+            let request = this.request.clone();
+            request.connection.update_activity(|activity| activity.unsent_chunk_count += 1);
+            let charge = request.charge_response(bytes.len());
+            Bytes::from_owner(UnsentChunk { bytes, request, _charge: charge })
         };
         Poll::Ready(frame.map(|frame| Ok(frame?.map_data(charge_chunk))))
     }

@@ -19,7 +19,8 @@ pub struct ApiConfig {
     /// Lowered at start if the limit on file descriptors would otherwise leave too few for storage and peers.
     pub max_connections: usize,
     pub client_max_connections: usize,
-    /// Request bodies being received, and messages waiting for a receipt.
+    /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for streams has
+    /// a separate budget of the same size.
     pub max_in_flight_bytes: usize,
     pub client_max_in_flight_bytes: usize,
     /// Response bytes that clients have not taken yet. At the limit no read starts.
@@ -128,6 +129,6 @@ impl ApiConfig {
     pub fn get_memory_bound_bytes(&self) -> u64 {
         let connection_bytes = self.max_connections * super::connection::CONNECTION_BYTES;
         let window_bytes = super::connection::LARGE_WINDOW_POOL_BYTES;
-        (self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + window_bytes) as u64
+        (2 * self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + window_bytes) as u64
     }
 }

@@ -5,12 +5,25 @@
 //! Memory: [`CONNECTION_BYTES`] per connection and [`LARGE_WINDOW_POOL_BYTES`], besides what is charged to the client.
 
 use std::{
+    collections::VecDeque,
     convert::Infallible,
-    sync::{Arc, Mutex},
+    future::{poll_fn, ready},
+    pin::pin,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
-use hyper::{HeaderMap, Request, Response, body::Incoming, header::CONTENT_TYPE, service::service_fn};
+use futures_util::{FutureExt, future::Either};
+use hyper::{
+    HeaderMap, Request, Response, Version,
+    body::Incoming,
+    header::{CONTENT_TYPE, EXPECT, HeaderName, HeaderValue},
+    http::request::Parts,
+    service::service_fn,
+};
 use hyper_util::{
     rt::{TokioExecutor, TokioIo, TokioTimer},
     server::conn::auto,
@@ -20,17 +33,19 @@ use stockade_types::Digest;
 use tokio::{
     io::{AsyncRead, AsyncWrite},
     net::{TcpListener, TcpStream},
+    task::AbortHandle,
     time::{Instant, sleep, sleep_until, timeout},
 };
 
 use super::{
     Api,
     access::ClientRole,
-    body::{ActiveRequest, RequestBody, ResponseBody},
+    body::{ActiveRequest, REQUEST_OVERHEAD_BYTES, RequestBody, ResponseBody},
     error::ApiError,
     grpc::{self, GrpcRouter},
     json, lock,
-    quota::{Budget, ClientKey, ClientQuota},
+    metered_stream::{MeteredStream, STREAM_BYTES, UNCHARGED_STREAM_COUNT},
+    quota::{ClientKey, ClientQuota},
 };
 
 /// The HTTP/2 receive window of a connection, which only a client that stops reading results can fill.
@@ -42,12 +57,19 @@ pub(super) const CLIENT_MAX_LARGE_WINDOWS: usize = 8;
 pub(super) const LARGE_WINDOW_POOL_BYTES: usize = MAX_LARGE_WINDOWS * LARGE_WINDOW_BYTES as usize;
 /// Bounds HTTP/1 headers and the read buffer, and each HTTP/2 frame.
 const BUFFER_BYTES: u32 = 16 << 10;
-pub(super) const CONNECTION_BYTES: usize = (RECEIVE_WINDOW_BYTES + 2 * BUFFER_BYTES) as usize;
+pub(super) const CONNECTION_BYTES: usize =
+    (RECEIVE_WINDOW_BYTES + 2 * BUFFER_BYTES) as usize + UNCHARGED_STREAM_COUNT * STREAM_BYTES;
+/// Compressed headers expand about a hundredfold, and the library decodes all that it can read before it passes on
+/// the first request.
+const READ_BYTES_PER_POLL: usize = 128 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
-/// Connections beyond a limit that are kept briefly to get a busy reply. Further ones are closed at once.
+/// Connections beyond a limit that are kept briefly to get a busy reply.
 pub(crate) const MAX_REFUSED_CONNECTIONS: usize = 64;
 const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
+/// While all slots are taken. Refused connections that send nothing then cannot hold the accept rate below
+/// `MAX_REFUSED_CONNECTIONS` per this time.
+const MIN_REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_millis(100);
 /// Pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(5);
@@ -66,6 +88,10 @@ pub(super) struct Connection {
     /// The reply to every request, if the connection is beyond a limit.
     refusal: Option<ApiError>,
     activity: Mutex<Activity>,
+    /// What remains of [`READ_BYTES_PER_POLL`].
+    pub read_allowance_bytes: AtomicUsize,
+    /// Streams whose request body waits in the HTTP library until the client takes their responses.
+    pub unread_body_count: AtomicUsize,
 }
 
 impl Connection {
@@ -91,6 +117,49 @@ impl Connection {
     }
 }
 
+/// Returns the part of a request head that handlers read, and its size. The original can pin many read buffers.
+fn copy_head(head: &Parts) -> (Parts, usize) {
+    let (mut copy, ()) = Request::new(()).into_parts();
+    let target = head.uri.path_and_query().map_or("/", |target| target.as_str());
+    copy.method = head.method.clone();
+    copy.version = head.version;
+    copy.uri = target.parse().unwrap_or_default();
+    let mut size_bytes = target.len() + head.method.as_str().len();
+    for name in [EXPECT, HeaderName::from_static("grpc-encoding")] {
+        if let Some(value) =
+            head.headers.get(&name).and_then(|value| HeaderValue::from_bytes(value.as_bytes()).ok())
+        {
+            size_bytes += value.len();
+            copy.headers.insert(name, value);
+        }
+    }
+    (copy, size_bytes)
+}
+
+/// The connections beyond a limit that wait for their busy reply, oldest first.
+#[derive(Default)]
+struct RefusedConnections(VecDeque<(Instant, AbortHandle)>);
+
+impl RefusedConnections {
+    /// Closes the oldest ones if none finishes in time. New connections wait in the listen queue meanwhile.
+    async fn make_room(&mut self) {
+        loop {
+            self.0.retain(|(_, task)| !task.is_finished());
+            if self.0.len() < MAX_REFUSED_CONNECTIONS {
+                return;
+            }
+            let is_old =
+                |(accepted_at, _): &&(Instant, _)| accepted_at.elapsed() >= MIN_REFUSED_CONNECTION_LIFETIME;
+            self.0
+                .iter()
+                .take_while(is_old)
+                .take(MAX_REFUSED_CONNECTIONS / 4)
+                .for_each(|(_, task)| task.abort());
+            sleep(Duration::from_millis(1)).await;
+        }
+    }
+}
+
 pub(super) struct Server {
     pub api: Arc<Api>,
     pub grpc: GrpcRouter,
@@ -98,7 +167,7 @@ pub(super) struct Server {
 
 impl Server {
     pub async fn accept_connections(self: Arc<Self>, listener: TcpListener) -> Infallible {
-        let refused_connections = Budget::new("refused_connections", MAX_REFUSED_CONNECTIONS, None);
+        let mut refused_connections = RefusedConnections::default();
         // Dropping the set closes every connection.
         let mut connections = tokio::task::JoinSet::new();
         let mut next_warning_at = Instant::now();
@@ -116,20 +185,20 @@ impl Server {
             };
             while connections.try_join_next().is_some() {}
             let client = self.api.quotas.get_client(ClientKey::from_address(address.ip()));
-            let admission = (client.connections.try_charge(1))
-                .and_then(|charge| Ok(vec![charge, self.api.quotas.connections.try_charge(1)?]));
-            let (charges, refusal) = match admission {
-                Ok(charges) => (charges, None),
-                Err(error) => match refused_connections.try_charge(1) {
-                    Ok(charge) => (vec![charge], Some(error)),
-                    Err(_) => continue,
-                },
-            };
-            let server = self.clone();
-            connections.spawn(async move {
-                server.serve_socket(socket, client, refusal).await;
-                drop(charges);
-            });
+            match client.connections.try_charge(1) {
+                Ok(charge) => {
+                    let server = self.clone();
+                    connections.spawn(async move {
+                        server.serve_socket(socket, client, None).await;
+                        drop(charge);
+                    });
+                }
+                Err(error) => {
+                    refused_connections.make_room().await;
+                    let task = connections.spawn(self.clone().serve_socket(socket, client, Some(error)));
+                    refused_connections.0.push_back((Instant::now(), task));
+                }
+            }
         }
     }
 
@@ -185,46 +254,92 @@ impl Server {
             .initial_connection_window_size(window_bytes)
             .initial_stream_window_size(window_bytes)
             .max_frame_size(BUFFER_BYTES)
+            // A response is polled only once its previous chunk is written, so a stream queues at most two.
+            .max_send_buf_size(1)
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS);
-        let connection = Arc::new(Connection { client, role, refusal, activity: Mutex::default() });
+        let connection = Arc::new(Connection {
+            client,
+            role,
+            refusal,
+            activity: Mutex::default(),
+            read_allowance_bytes: AtomicUsize::default(),
+            unread_body_count: AtomicUsize::default(),
+        });
         let service = service_fn(|request: Request<Incoming>| {
             // The first request reveals the protocol, and HTTP/1 has no window.
-            if request.version() != hyper::Version::HTTP_2 {
+            if request.version() != Version::HTTP_2 {
                 lock(&large_window).take();
             }
-            self.clone().handle_request(connection.clone(), request)
+            self.handle_request(&connection, request).map(Ok::<_, Infallible>)
+        });
+        let stream = TokioIo::new(MeteredStream::new(stream, connection.clone()));
+        let mut serving = pin!(builder.serve_connection(stream, service));
+        let serving = poll_fn(|context| {
+            connection.read_allowance_bytes.store(READ_BYTES_PER_POLL, Relaxed);
+            serving.as_mut().poll(context)
         });
         tokio::select! {
-            result = builder.serve_connection(TokioIo::new(stream), service) => if let Err(error) = result {
+            result = serving => if let Err(error) = result {
                 tracing::debug!(%error, "API connection failed");
             },
             () = connection.wait_until_stalled(request_timeout, idle_timeout) => {}
         }
     }
 
-    async fn handle_request(
-        self: Arc<Self>,
-        connection: Arc<Connection>,
+    /// Admits or refuses the request before it returns, so that a refused request holds only its response.
+    fn handle_request(
+        self: &Arc<Self>,
+        connection: &Arc<Connection>,
         request: Request<Incoming>,
-    ) -> Result<Response<ResponseBody>, Infallible> {
+    ) -> impl Future<Output = Response<ResponseBody>> + use<> {
+        let (head, body) = request.into_parts();
+        let content_type = head.headers.get(CONTENT_TYPE);
+        let is_grpc = content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"));
         let (client, role) = (connection.client.clone(), connection.role);
-        let refusal = connection.refusal.clone();
-        let (active_request, admission) = ActiveRequest::start_request(connection);
-        let admission =
-            refusal.map_or(admission, Err).and_then(|()| self.check_group_header(request.headers()));
+        let admission = (connection.refusal.clone().map_or(Ok(()), Err))
+            .and_then(|()| self.check_group_header(&head.headers))
+            .and_then(|()| match is_grpc {
+                true => role.check_role(grpc::get_required_role(head.uri.path())),
+                false => self.api.check_browser_request(&head),
+            })
+            .and_then(|()| {
+                let (copy, copied_bytes) = copy_head(&head);
+                Ok((copy, client.in_flight_bytes.try_charge(REQUEST_OVERHEAD_BYTES + copied_bytes)?))
+            });
         let timeout = Duration::from_millis(self.api.config.request_timeout_ms);
-        let request = request.map(|body| RequestBody::new(body, &client, timeout));
-        let content_type = request.headers().get(CONTENT_TYPE);
-        let response = if content_type.is_some_and(|value| value.as_bytes().starts_with(b"application/grpc"))
-        {
-            match admission.and_then(|()| role.check_role(grpc::get_required_role(request.uri().path()))) {
-                Ok(()) => self.grpc.handle_request(client, request).await,
-                Err(error) => tonic::Status::from(error).into_http(),
+        let (head, charge) = match admission {
+            Ok(admitted) => admitted,
+            Err(error) => {
+                let response = match is_grpc {
+                    true => tonic::Status::from(error).into_http(),
+                    false => json::refuse_request(&self.api, &head, error),
+                };
+                let request = ActiveRequest::start_request(connection.clone(), None, false);
+                let response = response.map(|body| ResponseBody::new(body, request));
+                if head.version == Version::HTTP_2 {
+                    return Either::Left(ready(response));
+                }
+                return Either::Right(
+                    async move {
+                        json::discard_body(&head, body).await;
+                        response
+                    }
+                    .boxed(),
+                );
             }
-        } else {
-            json::handle_request(&self.api, &client, role, request, admission).await
         };
-        Ok(response.map(|body| ResponseBody::new(body, active_request)))
+        let is_bidirectional = is_grpc && grpc::is_bidirectional(head.uri.path());
+        let active_request = ActiveRequest::start_request(connection.clone(), Some(charge), is_bidirectional);
+        let (server, request) =
+            (self.clone(), Request::from_parts(head, RequestBody::new(body, &client, timeout)));
+        let handle_request = async move {
+            let response = match is_grpc {
+                true => server.grpc.handle_request(client, request).await,
+                false => json::handle_request(&server.api, &client, role, request).await,
+            };
+            response.map(|body| ResponseBody::new(body, active_request))
+        };
+        Either::Right(handle_request.boxed())
     }
 
     fn check_group_header(&self, headers: &HeaderMap) -> Result<(), ApiError> {

@@ -73,6 +73,10 @@ pub(super) fn get_required_role(path: &str) -> ClientRole {
     }
 }
 
+pub(super) fn is_bidirectional(path: &str) -> bool {
+    path == SUBMIT_STREAM_PATH || path.starts_with("/grpc.reflection.")
+}
+
 impl GrpcRouter {
     pub fn new(api: Arc<Api>) -> Self {
         let configure_reflection = || {
@@ -110,11 +114,12 @@ impl GrpcRouter {
         };
         let meter = request.body().meter.clone();
         request.extensions_mut().insert(Caller { client, meter });
-        let (mut head, body) = request.into_parts();
+        let (mut head, mut body) = request.into_parts();
         let body = if uri.path() == SUBMIT_STREAM_PATH {
             head.extensions.insert(StreamInput::new(Mutex::new(MessageReader::new(body))));
             Body::empty()
         } else {
+            body.is_unary_grpc = true;
             Body::new(body)
         };
         let request = hyper::Request::from_parts(head, body);
@@ -162,12 +167,10 @@ pub(super) struct Caller {
     meter: BodyMeter,
 }
 
-/// Also releases the charge and the timeout of what the request has received.
+/// The request stays charged until the caller is dropped.
 pub(super) fn split_request<T>(request: Request<T>) -> (Caller, T) {
     let (_, mut extensions, message) = request.into_parts();
-    let caller: Caller = extensions.remove().expect("the router inserts the caller");
-    caller.meter.release_received();
-    (caller, message)
+    (extensions.remove().expect("the router inserts the caller"), message)
 }
 
 struct GrpcService(Arc<Api>);
@@ -179,6 +182,7 @@ impl Stockade for GrpcService {
 
     async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
         let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
+        caller.meter.release_received();
         // The copy lets the request's buffer be freed while the call waits.
         let nonce = nonce.map(Vec::from);
         let SavedMessage { receipt, nonce, expires_at_ms } =
@@ -264,7 +268,8 @@ impl Stockade for GrpcService {
         ))
     }
 
-    async fn get_status(&self, _: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
+    async fn get_status(&self, request: Request<proto::StatusRequest>) -> GrpcResult<proto::StatusResponse> {
+        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
         let document = self.0.build_status();
         let status = &document.status;
         Ok(Response::new(proto::StatusResponse {
@@ -310,8 +315,9 @@ impl Stockade for GrpcService {
 
     async fn get_proposals(
         &self,
-        _: Request<proto::ProposalsRequest>,
+        request: Request<proto::ProposalsRequest>,
     ) -> GrpcResult<proto::ProposalsResponse> {
+        split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
         Ok(Response::new(proto::ProposalsResponse { json: encode_json(&self.0.build_proposals()) }))
     }
 

@@ -12,9 +12,10 @@ use base64::{
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
 use hyper::{
-    Method, Request, Response, StatusCode,
-    body::Body as _,
+    Method, Request, Response, StatusCode, Version,
+    body::{Body as _, Incoming},
     header::{self, HeaderValue},
+    http::request::Parts,
 };
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -31,12 +32,12 @@ use super::{
     monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT},
     queries::Lookup,
     quota::ClientQuota,
-    submit::SavedMessage,
+    submit::{SavedMessage, WAITER_PERCENT},
 };
 
 /// The base64 of the largest payload, with room for escapes.
 const MAX_BODY_BYTES: usize = 3 << 20;
-/// A client that is still sending cannot read a refusal, so the rest of its body is discarded for this long.
+/// The rest of a refused body is discarded for this long.
 const DISCARD_TIMEOUT: Duration = Duration::from_secs(2);
 const DEFAULT_LIMIT: usize = 1000;
 
@@ -204,34 +205,58 @@ fn create_error_response(error: &ApiError) -> Response<Body> {
     response
 }
 
-/// `admission` is the verdict of the limits and of the group header. Probes are answered regardless.
+fn find_route(head: &Parts) -> Option<Route<'_>> {
+    let [get_route, post_route] = find_routes(head.uri.path());
+    match head.method {
+        Method::GET | Method::HEAD => get_route,
+        Method::POST => post_route,
+        _ => None,
+    }
+}
+
+fn answer_probe(api: &Api, route: Route<'_>) -> Result<String, ApiError> {
+    let status =
+        if matches!(route, Route::Readiness) { api.check_ready().map(|()| "ready")? } else { "alive" };
+    Ok(json!({ "status": status }).to_string())
+}
+
+/// Returns the response to a request that was not admitted. Probes are answered regardless.
+pub(super) fn refuse_request(api: &Api, head: &Parts, error: ApiError) -> Response<Body> {
+    let result = match find_route(head) {
+        Some(route @ (Route::Liveness | Route::Readiness)) => answer_probe(api, route),
+        _ => Err(error),
+    };
+    result.map_or_else(|error| create_error_response(&error), |json| create_response(StatusCode::OK, json))
+}
+
+/// An HTTP/1 client that is still sending cannot read a refusal.
+pub(super) async fn discard_body(head: &Parts, mut body: Incoming) {
+    if head.version != Version::HTTP_2 && !head.headers.contains_key(header::EXPECT) {
+        let read_frames = async { while let Some(Ok(_)) = body.frame().await {} };
+        let _ = tokio::time::timeout(DISCARD_TIMEOUT, read_frames).await;
+    }
+}
+
 pub(super) async fn handle_request(
     api: &Api,
     client: &Arc<ClientQuota>,
     role: ClientRole,
     request: Request<RequestBody>,
-    admission: Result<(), ApiError>,
 ) -> Response<Body> {
-    let (head, mut body) = request.into_parts();
+    let (head, body) = request.into_parts();
     let (method, path) = (&head.method, head.uri.path());
-    let routes = find_routes(path);
-    let route = match *method {
-        Method::GET | Method::HEAD => routes[0],
-        Method::POST => routes[1],
-        _ => None,
-    };
-    let admission = admission
-        .and_then(|()| api.check_browser_request(&head))
-        .and_then(|()| route.map_or(Ok(()), |route| role.check_role(route.get_required_role())));
-    let result = match (route, admission) {
-        (Some(route @ (Route::Liveness | Route::Readiness)), _) | (Some(route), Ok(())) => {
-            handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await
-        }
-        (Some(_), Err(error)) => Err(error),
-        (None, _) if routes.iter().all(Option::is_none) => {
+    let (routes, route) = (find_routes(path), find_route(&head));
+    // A body that no handler reads would stay in the HTTP library.
+    let mut body = (method == Method::POST).then_some(body);
+    let result = match route {
+        Some(route) => match role.check_role(route.get_required_role()) {
+            Ok(()) => handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await,
+            Err(error) => Err(error),
+        },
+        None if routes.iter().all(Option::is_none) => {
             Err(ApiError::new(ErrorCode::NotFound, format!("no route for path {path:?}")))
         }
-        (None, _) => {
+        None => {
             let allowed = match routes {
                 [Some(_), Some(_)] => "GET, HEAD, POST",
                 [Some(_), None] => "GET, HEAD",
@@ -247,17 +272,17 @@ pub(super) async fn handle_request(
     match result {
         Ok(text) => create_route_response(route, text),
         Err(error) => {
-            body.meter.release_received();
-            if !head.headers.contains_key(header::EXPECT) {
-                let discard_body = async { while let Some(Ok(_)) = body.inner.frame().await {} };
-                let _ = tokio::time::timeout(DISCARD_TIMEOUT, discard_body).await;
+            if let Some(body) = body {
+                body.meter.release_received();
+                discard_body(&head, body.inner).await;
             }
             create_error_response(&error)
         }
     }
 }
 
-async fn read_body(body: &mut RequestBody) -> Result<Vec<u8>, ApiError> {
+async fn read_body(body: &mut Option<RequestBody>) -> Result<Vec<u8>, ApiError> {
+    let Some(body) = body else { return Ok(Vec::new()) };
     let mut bytes = Vec::new();
     loop {
         let size_bytes = body.inner.size_hint().lower().saturating_add(bytes.len() as u64);
@@ -268,6 +293,8 @@ async fn read_body(body: &mut RequestBody) -> Result<Vec<u8>, ApiError> {
             );
             return Err(ApiError::new(ErrorCode::TooLarge, message));
         }
+        body.meter.reserve_bytes(size_bytes as usize, WAITER_PERCENT)?;
+        bytes.reserve(size_bytes as usize - bytes.len());
         let Some(frame) = body.frame().await else { return Ok(bytes) };
         let frame = frame.map_err(|status| ApiError::from_decoder_status(&status))?;
         bytes.extend_from_slice(frame.data_ref().map_or(&[], |data| data));
@@ -314,7 +341,7 @@ async fn handle_route(
     client: &Arc<ClientQuota>,
     route: Route<'_>,
     query: &str,
-    body: &mut RequestBody,
+    body: &mut Option<RequestBody>,
 ) -> Result<String, ApiError> {
     let accepted_names: &[&str] = match route {
         Route::Read => &["from_index", "limit", "proofs"],
@@ -323,9 +350,12 @@ async fn handle_route(
         _ => &[],
     };
     let query = Query::parse_query(query, accepted_names)?;
+    if !matches!(route, Route::Liveness | Route::Readiness | Route::Submit | Route::Lookup(_) | Route::Record)
+    {
+        client.unsent_bytes.check_room(0, 100)?;
+    }
     let document = match route {
-        Route::Liveness => json!({"status": "alive"}),
-        Route::Readiness => api.check_ready().map(|()| json!({"status": "ready"}))?,
+        Route::Liveness | Route::Readiness => return answer_probe(api, route),
         Route::Submit => submit_message(api, client, body).await?,
         Route::Read => return read_messages(api, client, &query).await,
         Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,
@@ -342,7 +372,6 @@ async fn handle_route(
             })
         }
         Route::Epochs => {
-            client.unsent_bytes.check_room(0, 100)?;
             let proofs = api.list_epoch_proofs(query.get_value("from_epoch")?.unwrap_or(0));
             let epochs = &api.node.get_snapshot().epochs;
             json!({
@@ -354,7 +383,7 @@ async fn handle_route(
         }
         Route::Status => return Ok(encode_json(&api.build_status())),
         Route::Metrics => return Ok(api.encode_metrics()),
-        Route::Samples => return client.unsent_bytes.check_room(0, 100).map(|()| api.encode_samples()),
+        Route::Samples => return Ok(api.encode_samples()),
         Route::Page => return Ok(STATUS_PAGE.into()),
         Route::Script => return Ok(STATUS_SCRIPT.into()),
         Route::Evidence => return api.encode_evidence(client).await,
@@ -371,7 +400,7 @@ async fn handle_route(
 async fn submit_message(
     api: &Api,
     client: &Arc<ClientQuota>,
-    body: &mut RequestBody,
+    body: &mut Option<RequestBody>,
 ) -> Result<Value, ApiError> {
     let (payload, nonce, expires_at_ms) = {
         let bytes = read_body(body).await?;
@@ -379,7 +408,8 @@ async fn submit_message(
         let nonce = nonce.map(|nonce| decode_base64("nonce", &nonce)).transpose()?;
         (decode_base64("payload", &payload)?, nonce, expires_at_ms)
     };
-    body.meter.release_received();
+    // Dropping the body releases its charge for the message to take.
+    *body = None;
     let SavedMessage { receipt, nonce, expires_at_ms } =
         api.save_message(client, payload, nonce.as_deref(), expires_at_ms).await?;
     let mut document = describe_receipt(&receipt);

@@ -12,6 +12,8 @@ mod grpc;
 mod grpc_health;
 mod history;
 mod json;
+mod live_counts;
+mod metered_stream;
 mod monitoring;
 mod queries;
 mod quota;

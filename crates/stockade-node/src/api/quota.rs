@@ -1,7 +1,8 @@
 //! Per-client and replica-wide limits.
 //!
 //! Invariant: buffered bytes are charged to their client and to the replica for as long as they exist, and a
-//! client's quota outlives its connections, so reconnecting resets nothing.
+//! client's quota outlives its connections, so reconnecting resets nothing. A quarter of each replica-wide limit is
+//! reserved for clients that use at most 1/64 of it, so exhausting a limit takes more than 16 clients.
 //! Memory: one quota per client that has a connection or a charge.
 
 use std::{
@@ -23,6 +24,9 @@ use super::{
     lock,
     monitoring::RefusalCounts,
 };
+
+const RESERVE_DIVISOR: usize = 4;
+const BASIC_SHARE_DIVISOR: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ClientKey {
@@ -61,14 +65,25 @@ impl Budget {
         self.used.load(Relaxed)
     }
 
-    /// Fails unless `amount` more fits within `percent` of each limit. Concurrent callers may overshoot by one
-    /// charge per thread.
+    /// Fails unless `amount` more fits within `percent` of the limit, and of the part of the parent's limit that is
+    /// open to this client. Concurrent callers may overshoot by one charge per thread.
     pub fn check_room(&self, amount: usize, percent: usize) -> Result<(), ApiError> {
-        let is_exceeded =
-            |level: &&Self| level.get_used() + amount > level.limit.saturating_mul(percent) / 100;
-        self.list_levels()
-            .find(is_exceeded)
-            .map_or(Ok(()), |level| Err(ApiError::at_limit(level.name, level.limit)))
+        let (used, apply_percent) =
+            (self.get_used() + amount, |limit: usize| limit.saturating_mul(percent) / 100);
+        if used > apply_percent(self.limit) {
+            return Err(ApiError::at_limit(self.name, self.limit));
+        }
+        let Some(parent) = &self.parent else { return Ok(()) };
+        let open_limit = if used <= parent.limit.div_ceil(BASIC_SHARE_DIVISOR) {
+            parent.limit
+        } else {
+            // A configuration that gives one client more than the unreserved part takes precedence.
+            apply_percent((parent.limit - parent.limit / RESERVE_DIVISOR).max(self.limit).min(parent.limit))
+        };
+        if parent.get_used() + amount > open_limit {
+            return Err(ApiError::at_limit(parent.name, parent.limit));
+        }
+        Ok(())
     }
 
     pub fn try_charge(self: &Arc<Self>, amount: usize) -> Result<Charge, ApiError> {
@@ -90,13 +105,26 @@ pub(super) struct Charge {
 
 impl Charge {
     pub fn try_increase(&mut self, amount: usize) -> Result<(), ApiError> {
-        self.amount += std::mem::take(&mut self.budget.try_charge(amount)?.amount);
+        self.try_raise_to(self.amount + amount, 100)
+    }
+
+    /// Makes the charge at least `amount`, within `percent` of the limits.
+    pub fn try_raise_to(&mut self, amount: usize, percent: usize) -> Result<(), ApiError> {
+        if amount > self.amount {
+            self.budget.check_room(amount - self.amount, percent)?;
+            self.budget
+                .list_levels()
+                .for_each(|level| _ = level.used.fetch_add(amount - self.amount, Relaxed));
+            self.amount = amount;
+        }
         Ok(())
     }
 
     pub fn release_all(&mut self) {
         let amount = std::mem::take(&mut self.amount);
-        self.budget.list_levels().for_each(|level| _ = level.used.fetch_sub(amount, Relaxed));
+        if amount > 0 {
+            self.budget.list_levels().for_each(|level| _ = level.used.fetch_sub(amount, Relaxed));
+        }
     }
 }
 
@@ -115,6 +143,7 @@ pub(super) struct ClientQuota {
     pub unsent_bytes: Arc<Budget>,
     pub subscriptions: Arc<Budget>,
     pub large_windows: Arc<Budget>,
+    pub http2_bytes: Arc<Budget>,
     pub reads: Arc<Semaphore>,
     /// Shared by all clients.
     pub refusals: Arc<RefusalCounts>,
@@ -129,6 +158,7 @@ pub(super) struct Quotas {
     subscriptions: Arc<Budget>,
     pub refusals: Arc<RefusalCounts>,
     large_windows: Arc<Budget>,
+    http2_bytes: Arc<Budget>,
     clients: Mutex<HashMap<ClientKey, Weak<ClientQuota>>>,
 }
 
@@ -143,6 +173,7 @@ impl Quotas {
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
             refusals: Arc::default(),
             large_windows: Budget::new("large_windows", MAX_LARGE_WINDOWS, None),
+            http2_bytes: Budget::new("http2_bytes", config.max_in_flight_bytes, None),
             clients: Mutex::default(),
         }
     }
@@ -163,7 +194,16 @@ impl Quotas {
                 CLIENT_MAX_LARGE_WINDOWS,
                 Some(&self.large_windows),
             ),
-            connections: Budget::new("client_max_connections", config.client_max_connections, None),
+            connections: Budget::new(
+                "client_max_connections",
+                config.client_max_connections,
+                Some(&self.connections),
+            ),
+            http2_bytes: Budget::new(
+                "client_http2_bytes",
+                config.client_max_in_flight_bytes,
+                Some(&self.http2_bytes),
+            ),
             in_flight_bytes: Budget::new(
                 "client_max_in_flight_bytes",
                 config.client_max_in_flight_bytes,

@@ -20,7 +20,7 @@ use super::{
     Api,
     body::MessageReader,
     error::ApiError,
-    quota::ClientQuota,
+    quota::{Charge, ClientQuota},
     waiters::{Refusals, Reply, Session},
 };
 
@@ -32,7 +32,7 @@ pub(super) struct ResultStream {
     api: Arc<Api>,
     /// `None` once the request has ended. The replies then end with the last waiter.
     input: Option<(MessageReader, Arc<Session>)>,
-    replies: mpsc::UnboundedReceiver<Reply>,
+    replies: mpsc::UnboundedReceiver<(Reply, Charge)>,
     /// Why the request ended early; reported after the results of the earlier batches.
     failure: Option<ApiError>,
 }
@@ -73,9 +73,9 @@ impl ResultStream {
     fn collect_results(&mut self, first: Reply) -> proto::ResultBatch {
         let (mut batch, mut size_bytes, mut next) = (proto::ResultBatch::default(), 0, Some(first));
         while let Some(reply) = next {
+            size_bytes += reply.get_size_bytes();
             match reply {
                 Reply::Saved { proof, leaves } => {
-                    size_bytes += proof.encoding.len() + 16 * leaves.tags.len() + 32 * leaves.siblings.len();
                     batch.saved.push(proto::SavedGroup {
                         height: proof.proof.summaries[0].height,
                         block_proof: proof.encoding.clone(),
@@ -85,7 +85,6 @@ impl ResultStream {
                     });
                 }
                 Reply::Refused { tags, error } => {
-                    size_bytes += error.message.len() + 16 * tags.len();
                     let (code, retry_after_ms) = (error.code.into(), error.get_retry_after_ms());
                     batch.refusals.push(proto::Refusal {
                         tags,
@@ -95,7 +94,11 @@ impl ResultStream {
                     });
                 }
             }
-            next = if size_bytes < MAX_RESULT_BATCH_BYTES { self.replies.try_recv().ok() } else { None };
+            next = if size_bytes < MAX_RESULT_BATCH_BYTES {
+                self.replies.try_recv().ok().map(|(reply, _)| reply)
+            } else {
+                None
+            };
         }
         batch
     }
@@ -108,7 +111,7 @@ impl Stream for ResultStream {
         let this = self.get_mut();
         loop {
             match this.replies.poll_recv(context) {
-                Poll::Ready(Some(reply)) => return Poll::Ready(Some(Ok(this.collect_results(reply)))),
+                Poll::Ready(Some((reply, _))) => return Poll::Ready(Some(Ok(this.collect_results(reply)))),
                 Poll::Ready(None) => return Poll::Ready(this.failure.take().map(|error| Err(error.into()))),
                 Poll::Pending => {}
             }

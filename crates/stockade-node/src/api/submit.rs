@@ -29,7 +29,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_millis(500);
 /// Charged per waiter in addition to its message.
 const WAITER_OVERHEAD_BYTES: usize = 192;
 /// Waiters get this share of the in-flight limits, so that a stream can still be read and told `busy`.
-const WAITER_PERCENT: usize = 75;
+pub(super) const WAITER_PERCENT: usize = 75;
 /// Once this share of the lane's window is in use, a client beyond its equal share gets `busy`.
 const CONTENDED_WINDOW_PERCENT: usize = 75;
 /// Waiters per storage job, which bounds how long one client occupies a read thread.
@@ -43,13 +43,18 @@ impl Api {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
         let snapshot = self.node.get_snapshot();
         let was_caught_up = snapshot.get_complete_height().is_some();
-        let window_bytes = snapshot.epochs.get_newest().epoch.parameters.lane_window_bytes as usize;
+        let parameters = &snapshot.epochs.get_newest().epoch.parameters;
+        let window_bytes = parameters.lane_window_bytes as usize;
         // The lock is held across the submission, so the events find the waiters registered.
         let mut waiters = lock(&self.waiters);
         let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
         let (mut new_waiters, mut admitted) =
             (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
-        let mut refusal = None;
+        let live_count = snapshot.status.live_message_count;
+        let mut refusal = waiters
+            .live_counts
+            .check_share(client.key, client_count, live_count, parameters.max_live_messages)
+            .err();
         for (tag, message) in messages {
             let size_bytes = message.get_encoding().len() + WAITER_OVERHEAD_BYTES;
             let is_inline = message.get_encoding().len() <= MAX_INLINE_MESSAGE_BYTES;
@@ -128,7 +133,7 @@ impl Api {
         let message_id = message.get_id();
         let (session, mut replies) = Session::new(client.clone());
         self.submit_messages(&session, vec![(0, message)]);
-        let mut error = match replies.recv().await {
+        let mut error = match replies.recv().await.map(|(reply, _)| reply) {
             Some(Reply::Saved { proof, leaves }) => {
                 let index = proof.proof.summaries[0].first_index + u64::from(leaves.leaf_indexes[0]);
                 // The multiproof of one leaf is its path.

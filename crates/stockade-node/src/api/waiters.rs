@@ -17,6 +17,7 @@ use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     error::ApiError,
+    live_counts::LiveCounts,
     monitoring::LatencyRecorder,
     quota::{Charge, ClientKey, ClientQuota},
 };
@@ -33,12 +34,12 @@ const ACTIVE_CLIENT_LIFETIME: Duration = Duration::from_secs(2);
 /// One unary call or submission stream. Its channel closes once no waiter refers to it.
 pub(super) struct Session {
     pub client: Arc<ClientQuota>,
-    /// Bounded by the session's waiters: a stream reads no submission while replies are queued.
-    replies: mpsc::UnboundedSender<Reply>,
+    /// Bounded by the charges: a client whose replies fill its in-flight limit can send nothing.
+    replies: mpsc::UnboundedSender<(Reply, Charge)>,
 }
 
 impl Session {
-    pub fn new(client: Arc<ClientQuota>) -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
+    pub fn new(client: Arc<ClientQuota>) -> (Arc<Self>, mpsc::UnboundedReceiver<(Reply, Charge)>) {
         let (replies, receiver) = mpsc::unbounded_channel();
         (Arc::new(Self { client, replies }), receiver)
     }
@@ -47,8 +48,9 @@ impl Session {
         if let Reply::Refused { tags, error } = &reply {
             self.client.refusals.add_refusals(error.code, tags.len());
         }
+        let charge = self.client.in_flight_bytes.force_charge(size_of::<Reply>() + reply.get_size_bytes());
         // A client that has disconnected needs no reply.
-        let _ = self.replies.send(reply);
+        let _ = self.replies.send((reply, charge));
     }
 }
 
@@ -83,6 +85,18 @@ impl SessionLeaves {
 pub(super) enum Reply {
     Saved { proof: Arc<EncodedProof>, leaves: SessionLeaves },
     Refused { tags: Vec<u64>, error: ApiError },
+}
+
+impl Reply {
+    /// Returns an upper bound of the encoding's size, and about that of the allocations.
+    pub fn get_size_bytes(&self) -> usize {
+        match self {
+            Self::Saved { proof, leaves } => {
+                proof.encoding.len() + 16 * leaves.tags.len() + 32 * leaves.siblings.len()
+            }
+            Self::Refused { tags, error } => error.message.len() + 16 * tags.len(),
+        }
+    }
 }
 
 pub(super) struct Waiter {
@@ -165,6 +179,7 @@ pub(super) struct Waiters {
     /// From the oldest block that has a reply waiting for a certificate.
     uncertified: Vec<UncertifiedBlock>,
     active_clients: HashMap<ClientKey, Instant>,
+    pub live_counts: LiveCounts,
     pub next_serial: u64,
     pub latencies: LatencyRecorder,
     /// Of the newest delivered block.
@@ -259,7 +274,7 @@ impl Waiters {
     pub fn handle_delivery(&mut self, now: Instant, delivered: &DeliveredBlock, latencies: &StageLatencies) {
         let summary = delivered.block.summary;
         self.summary = Some(summary);
-        let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>)>::default();
+        let mut sessions = HashMap::<usize, (Arc<Session>, Vec<(u32, u64)>, u64)>::default();
         for (leaf_index, message) in (0..).zip(&delivered.block.messages) {
             if self.by_id.is_empty() {
                 break;
@@ -270,15 +285,15 @@ impl Waiters {
                 if let Some(admitted_at) = admitted_at {
                     latencies.record_latency(Stage::Ordering, now - admitted_at);
                 }
-                sessions
-                    .entry(Arc::as_ptr(&session).addr())
-                    .or_insert((session, Vec::new()))
-                    .1
-                    .push((leaf_index, tag));
+                let (_, leaves, latest_expiry_ms) =
+                    sessions.entry(Arc::as_ptr(&session).addr()).or_insert((session, Vec::new(), 0));
+                leaves.push((leaf_index, tag));
+                *latest_expiry_ms = message.expires_at_ms.max(*latest_expiry_ms);
             }
         }
         let mut replies = Vec::new();
-        for (session, leaves) in sessions.into_values() {
+        for (session, leaves, latest_expiry_ms) in sessions.into_values() {
+            self.live_counts.add_messages(session.client.key, latest_expiry_ms, leaves.len() as u64);
             replies.extend(
                 SessionLeaves::prove_leaves(&delivered.tree, &leaves).map(|leaves| (session.clone(), leaves)),
             );
@@ -313,6 +328,7 @@ impl Waiters {
             session.send_reply(Reply::Refused { tags: leaves.tags, error: timeout_error.clone() });
         }
         let timestamp_ms = self.summary.map_or(0, |summary| summary.timestamp_ms);
+        self.live_counts.remove_expired(timestamp_ms);
         let is_overdue =
             |waiter: &Waiter| waiter.arrived_at + timeout <= now || waiter.expires_at_ms < timestamp_ms;
         let affected: Vec<_> = self

@@ -80,6 +80,8 @@ fn create_genesis(run: &Run, placement: &GroupPlacement) -> Epoch {
 }
 
 fn apply_config_overrides(scenario: &Scenario, mut config: NodeConfig) -> anyhow::Result<NodeConfig> {
+    // The replicas of an inventory listen on all interfaces of their test hosts.
+    config.api.allow_plaintext = true;
     for key in [
         "group_id",
         "replica",

@@ -1,5 +1,6 @@
 //! Tests of the `stockade` binary with real processes, sockets and files on loopback.
 
+mod api_limits;
 mod bad_input;
 mod dev;
 mod faults;

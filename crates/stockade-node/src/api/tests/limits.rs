@@ -26,21 +26,79 @@ async fn incomplete_headers_and_bodies_time_out() {
     assert_eq!((status, reply.to_string().contains("request_timeout_ms = 500")), (400, true));
 }
 
+/// Sends the head of an upload, and returns its connection if the server asks for the body.
+async fn start_upload(server: &TestServer, host: u8, size_bytes: usize) -> Option<TcpStream> {
+    let mut upload = server.connect_from(host).await;
+    let headers = format!("connection: close\r\nexpect: 100-continue\r\ncontent-length: {size_bytes}");
+    upload.write_all(format!("{SUBMIT} HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes()).await.unwrap();
+    let mut start = [0; b"HTTP/1.1 100 Continue\r\n\r\n".len()];
+    upload.read_exact(&mut start).await.unwrap();
+    assert!(matches!(&start[9..12], b"100" | b"429"), "{start:?}");
+    (&start[9..12] == b"100").then_some(upload)
+}
+
 #[tokio::test]
-async fn unfinished_uploads_exhaust_only_their_own_client() {
-    let server = TestServer::start(ApiConfig { client_max_in_flight_bytes: 4 << 20, ..ApiConfig::default() });
+async fn upload_is_refused_at_its_start_or_not_at_all() {
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 600_000, ..ApiConfig::default() });
+    let body = create_body(&vec![0; MAX_PAYLOAD_BYTES], 0, LATE_EXPIRY_MS);
     let mut uploads = Vec::new();
-    for _ in 0..2 {
-        let mut upload = server.connect_from(1).await;
-        upload.write_all(b"POST /v1/messages HTTP/1.1\r\ncontent-length: 3000000\r\n\r\n").await.unwrap();
-        upload.write_all(&vec![b' '; 1_900_000]).await.unwrap();
-        uploads.push(upload);
+    for _ in 0..20 {
+        uploads.extend(start_upload(&server, 1, body.len()).await);
     }
-    let reply = call_until_status(&server, SUBMIT, r#"{"payload": ""}"#, 429).await;
-    assert!(reply.to_string().contains("client_max_in_flight_bytes"), "{reply}");
-    assert_eq!(read_response(server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await).await.0, 200);
-    drop(uploads);
-    call_until_status(&server, SUBMIT, r#"{"payload": ""}"#, 200).await;
+    assert_eq!(uploads.len(), 4);
+    for mut upload in uploads {
+        upload.write_all(body.as_bytes()).await.unwrap();
+        assert_eq!(read_response(upload).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn few_clients_cannot_exhaust_a_limit_of_the_replica() {
+    let config = ApiConfig {
+        max_connections: 128,
+        client_max_connections: 64,
+        request_timeout_ms: 600_000,
+        ..ApiConfig::default()
+    };
+    let (server, mut connections) = (TestServer::start(config), Vec::new());
+    for host in 2..6 {
+        for size_bytes in [3 << 20, 1 << 20, 100_000, 10_000] {
+            while let Some(upload) = start_upload(&server, host, size_bytes).await {
+                connections.push(upload);
+            }
+        }
+        for _ in 0..64 {
+            connections.push(server.connect_from(host).await);
+        }
+    }
+    assert_eq!(server.call_json(SUBMIT, &create_body(&[0; 100_000], 0, LATE_EXPIRY_MS)).await.0, 200);
+}
+
+#[tokio::test]
+async fn every_connection_beyond_the_limit_gets_a_reply() {
+    let config = ApiConfig { client_max_connections: 1, request_timeout_ms: 600_000, ..ApiConfig::default() };
+    let server = TestServer::start(config);
+    let _admitted = server.connect_from(1).await;
+    let mut _idle_connections = Vec::new();
+    for _ in 0..70 {
+        _idle_connections.push(server.connect_from(1).await);
+    }
+    let calls = (0..200).map(async |_| server.call_json("GET /v1/status", "").await.0);
+    assert_eq!(futures_util::future::join_all(calls).await, [429; 200]);
+}
+
+#[tokio::test]
+async fn client_that_fills_the_deduplication_table_leaves_room_for_others() {
+    let server = TestServer::start(ApiConfig::default());
+    for (host, nonce) in [(2, 0), (2, 1), (2, 2), (2, 3), (2, 4), (1, 5)] {
+        let request = server.send_request(host, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
+        assert_eq!(read_response(request).await.0, 200);
+    }
+    server.lock_replica().live_message_count = Parameters::default().max_live_messages / 10 * 9;
+    server.lock_replica().set_ready(true);
+    assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
+    let (status, _, reply) = read_response(server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await).await;
+    assert_eq!((status, &reply["error"]["cause"]), (429, &json!("deduplication_full")));
 }
 
 #[tokio::test]

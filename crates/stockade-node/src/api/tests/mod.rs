@@ -50,6 +50,7 @@ struct MockReplica {
     /// Whether admitted messages are delivered without a call of `deliver_block`.
     is_delivering: bool,
     is_ready: bool,
+    live_message_count: u64,
     /// A paused replica publishes no snapshot.
     is_paused: bool,
     /// Makes the service reject every message for this reason.
@@ -98,7 +99,9 @@ impl MockReplica {
 
     fn set_ready(&mut self, is_ready: bool) {
         self.is_ready = is_ready;
-        self.driver.set_snapshot(create_snapshot(&self.group, is_ready));
+        let mut snapshot = create_snapshot(&self.group, is_ready);
+        snapshot.status.live_message_count = self.live_message_count;
+        self.driver.set_snapshot(snapshot);
     }
 
     fn handle_submissions(&mut self) {
@@ -272,6 +275,7 @@ impl TestServer {
             refusal: None,
             is_delivering: true,
             is_ready: true,
+            live_message_count: 0,
             is_paused: false,
             rejection: None,
         }));

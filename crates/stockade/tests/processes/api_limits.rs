@@ -1,0 +1,193 @@
+//! API clients that misbehave below gRPC and JSON, against a replica process.
+
+use std::{
+    fs,
+    io::Write,
+    net::TcpStream,
+    process::{Child, Command, Stdio},
+    time::{Duration, Instant},
+};
+
+use crate::harness::{Group, create_request, get_binary_path, wait_until};
+
+const DATA: u8 = 0;
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const WINDOW_UPDATE: u8 = 8;
+/// A receiver ignores frames of an unknown type.
+const UNKNOWN: u8 = 0x77;
+const END_STREAM: u8 = 1;
+const END_HEADERS: u8 = 4;
+const MAX_WINDOW_BYTES: u32 = (1 << 31) - 1;
+const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
+
+/// Replica 0, which is killed when this is dropped.
+struct ReplicaProcess(Child);
+
+impl ReplicaProcess {
+    fn start(group: &Group, open_file_limit: u32) -> Self {
+        let script =
+            format!(r#"ulimit -n {open_file_limit} && exec "$0" run --config replica-0/config.toml"#);
+        let mut command = Command::new("sh");
+        command.args(["-c", &script]).arg(get_binary_path()).current_dir(group.get_path());
+        let process = Self(command.stderr(Stdio::null()).spawn().unwrap());
+        wait_until("the replica serves its API", || group.get(0, "/livez").0 == 200);
+        process
+    }
+
+    fn read_peak_rss_mib(&self) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.0.id())).unwrap();
+        let line = status.lines().find(|line| line.starts_with("VmHWM:")).unwrap();
+        line.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() >> 10
+    }
+}
+
+impl Drop for ReplicaProcess {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
+
+fn encode_frame(kind: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload].concat()
+}
+
+/// Returns the preface of a client that grants `window_bytes` to each stream.
+fn encode_preface(window_bytes: u32) -> Vec<u8> {
+    let settings = encode_frame(SETTINGS, 0, 0, &[&[0, 4], &window_bytes.to_be_bytes()[..]].concat());
+    let update = encode_frame(WINDOW_UPDATE, 0, 0, &(MAX_WINDOW_BYTES - 65_535).to_be_bytes());
+    [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &settings, &update].concat()
+}
+
+/// Returns the HPACK block of a GET, or of a gRPC call if `path` names a service.
+fn encode_head(path: &str) -> Vec<u8> {
+    let is_grpc = path.starts_with("/stockade.");
+    let content_type: &[u8] = if is_grpc { b"\x0f\x10\x10application/grpc" } else { b"" };
+    [&[0x82 + u8::from(is_grpc), 0x86, 4, path.len() as u8], path.as_bytes(), content_type].concat()
+}
+
+fn encode_grpc_message(message: &[u8]) -> Vec<u8> {
+    [&[0], &(message.len() as u32).to_be_bytes()[..], message].concat()
+}
+
+/// Returns the ids of 1,024 streams, which no other round uses.
+fn list_stream_ids(round: u32) -> impl Iterator<Item = u32> {
+    (0..1024).map(move |index| 2 * (1024 * round + index) + 1)
+}
+
+fn encode_requests(round: u32, block: &[u8]) -> Vec<u8> {
+    list_stream_ids(round).flat_map(|id| encode_frame(HEADERS, END_HEADERS | END_STREAM, id, block)).collect()
+}
+
+/// The name, the window that the client grants, and what it sends in each round. It never reads.
+type Attack = (&'static str, u32, fn(u32) -> Vec<u8>);
+
+const ATTACKS: [Attack; 6] = [
+    ("large responses without a window", 0, |round| encode_requests(round, &encode_head("/metrics"))),
+    ("responses that fill the socket", MAX_WINDOW_BYTES, |round| {
+        encode_requests(round, &encode_head("/metrics"))
+    }),
+    ("requests that are reset in the next round", MAX_WINDOW_BYTES, |round| {
+        let previous_ids = round.checked_sub(1).into_iter().flat_map(list_stream_ids);
+        let resets = previous_ids.flat_map(|id| encode_frame(RST_STREAM, 0, id, &[0, 0, 0, 8]));
+        resets.chain(encode_requests(round, &encode_head("/status.js"))).collect()
+    }),
+    ("headers that expand when they are decoded", 0, |round| {
+        // Each byte is the static table's entry `accept-encoding: gzip, deflate`.
+        encode_requests(round, &[encode_head("/v1/messages"), vec![0x90; 250]].concat())
+    }),
+    ("streams whose refusals are larger than their submissions", 0, |round| {
+        let batch = encode_grpc_message(&[0x0a, 0].repeat(4096));
+        let open_stream = |id| {
+            [
+                encode_frame(HEADERS, END_HEADERS, id, &encode_head(SUBMIT_STREAM_PATH)),
+                encode_frame(DATA, 0, id, &batch),
+            ]
+        };
+        list_stream_ids(round).take(6).flat_map(open_stream).flatten().collect()
+    }),
+    ("unread frames that each pin a read buffer", 0, |round| {
+        let mut bytes = Vec::new();
+        if round == 0 {
+            bytes.extend(encode_frame(HEADERS, END_HEADERS, 1, &encode_head(SUBMIT_STREAM_PATH)));
+            bytes.extend(encode_frame(DATA, 0, 1, &encode_grpc_message(&[0x0a, 0])));
+        }
+        let frames =
+            [encode_frame(DATA, 0, 1, &[0; 260]), encode_frame(UNKNOWN, 0, 0, &[0; 16_000])].concat();
+        bytes.extend(frames.repeat(if round == 0 { 0 } else { 40 }));
+        bytes
+    }),
+];
+
+/// Returns by how many MiB the attack raises the replica's peak RSS.
+fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usize, round_count: u32) -> u64 {
+    let group = Group::initialize("");
+    let replica = ReplicaProcess::start(&group, 1024);
+    let initial_mib = replica.read_peak_rss_mib();
+    // Each connection keeps the bytes that its socket has not taken, and its next round.
+    let connect = || {
+        let stream = TcpStream::connect(("127.0.0.1", group.base_port)).unwrap();
+        stream.set_nonblocking(true).unwrap();
+        (stream, encode_preface(window_bytes), 0)
+    };
+    let mut connections: Vec<_> = (0..connection_count).map(|_| connect()).collect();
+    let mut rounds = Vec::new();
+    for round in 0..round_count {
+        rounds.push(encode_round(round));
+        for connection in &mut connections {
+            let (stream, unsent, next_round) = connection;
+            if unsent.is_empty() || *next_round == 0 {
+                unsent.extend_from_slice(&rounds[*next_round]);
+                *next_round += 1;
+            }
+            match stream.write(unsent) {
+                Ok(written_count) => drop(unsent.drain(..written_count)),
+                Err(error) if error.kind() == std::io::ErrorKind::WouldBlock => {}
+                Err(_) => *connection = connect(),
+            }
+        }
+        // The API has one thread, so this request waits for those that arrived before it.
+        let start = Instant::now();
+        wait_until("the replica answers a probe", || group.get(0, "/livez").0 == 200);
+        std::thread::sleep(Duration::from_millis(100).saturating_sub(start.elapsed()));
+    }
+    let growth_mib = replica.read_peak_rss_mib() - initial_mib;
+    eprintln!("{name}: {growth_mib} MiB");
+    growth_mib
+}
+
+#[test]
+fn unread_responses_do_not_grow_the_replica() {
+    let growth_mib = run_attack(ATTACKS[0], 100, 2);
+    assert!(growth_mib < 128, "growth_mib is {growth_mib}");
+}
+
+#[test]
+#[ignore = "takes several minutes; run it with --release"]
+fn no_http2_attack_grows_the_replica() {
+    let growths_mib = ATTACKS.map(|attack| run_attack(attack, 500, 200));
+    assert!(growths_mib.iter().all(|&growth_mib| growth_mib < 192), "growths_mib are {growths_mib:?}");
+}
+
+#[test]
+fn idle_connections_leave_descriptors_for_the_log() {
+    let mut group = Group::initialize("");
+    let config_path = group.get_path().join("replica-0/config.toml");
+    let tables = "\n[snapshots]\nsegment_bytes = 1048576\n[api]\nrequest_timeout_ms = 600000\n";
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap() + tables).unwrap();
+    let mut replica = ReplicaProcess::start(&group, 256);
+    (1..4).for_each(|replica| group.start_replica(replica));
+    group.wait_until_ready();
+    let connections: Vec<_> =
+        (0..300).map(|_| TcpStream::connect(("127.0.0.1", group.base_port)).unwrap()).collect();
+    // Replica 0 is now in every quorum.
+    group.stop_replica(3, nix::sys::signal::Signal::SIGKILL);
+    for index in 0..8 {
+        wait_until("the message is saved", || {
+            assert!(replica.0.try_wait().unwrap().is_none(), "the replica has exited");
+            group.post_message(1, &create_request(&vec![index; 500_000])).0 == 200
+        });
+    }
+    drop(connections);
+}
