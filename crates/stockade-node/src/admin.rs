@@ -73,9 +73,9 @@ impl DrainReport {
     }
 
     fn from_snapshot(snapshot: &NodeSnapshot) -> Self {
-        let status = &snapshot.status;
+        let (status, is_fresh) = (&snapshot.status, snapshot.is_fresh());
         let (counted, uncounted): (Vec<_>, Vec<_>) =
-            status.peers.iter().partition(|peer| Self::is_counted(peer));
+            status.peers.iter().partition(|peer| is_fresh && Self::is_counted(peer));
         Self {
             replica: status.replica,
             is_draining: status.is_draining,

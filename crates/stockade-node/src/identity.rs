@@ -9,12 +9,12 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_types::{Digest, EpochChain, GroupFile, GroupFileError, PublicKey, ReplicaId, SecretKey};
+use stockade_types::{
+    Digest, EpochChain, GroupFile, GroupFileError, PublicKey, ReplicaId, SECRET_KEY_PREFIX, SecretKey,
+};
 
 use crate::NodeConfig;
 
-/// A key file is this prefix and the Ed25519 seed in hex.
-const KEY_PREFIX: &str = "stockade-secret-key-v1:";
 const MAX_KEY_FILE_BYTES: u64 = 1024;
 
 #[derive(Debug, thiserror::Error)]
@@ -24,7 +24,7 @@ pub enum IdentityError {
     #[error("key file {path} has mode {mode:o}, so other users can access it; run `chmod 600 {path}`")]
     KeyPermissions { path: PathBuf, mode: u32 },
     #[error(
-        "key file {path} is not `{KEY_PREFIX}` followed by 64 hex digits, as `stockade keygen` writes it"
+        "key file {path} is not `{SECRET_KEY_PREFIX}` followed by 64 hex digits, as `stockade keygen` writes it"
     )]
     MalformedKey { path: PathBuf },
     #[error(transparent)]
@@ -48,7 +48,7 @@ pub fn generate_seed() -> [u8; 32] {
 }
 
 pub(crate) fn encode_key(key: &SecretKey) -> String {
-    format!("{KEY_PREFIX}{}\n", hex::encode(key.to_seed()))
+    format!("{SECRET_KEY_PREFIX}{}\n", hex::encode(key.to_seed()))
 }
 
 /// Reads a key file that only its owner can access.
@@ -57,7 +57,7 @@ pub fn read_key_file(path: &Path) -> Result<SecretKey, IdentityError> {
     let (file, mut text) = (File::open(path).map_err(to_error)?, String::new());
     let mode = file.metadata().map_err(to_error)?.permissions().mode() & 0o777;
     file.take(MAX_KEY_FILE_BYTES).read_to_string(&mut text).map_err(to_error)?;
-    let digits = text.trim_start_matches('\u{feff}').trim().strip_prefix(KEY_PREFIX);
+    let digits = text.trim_start_matches('\u{feff}').trim().strip_prefix(SECRET_KEY_PREFIX);
     let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
     let key = SecretKey::from_seed(seed.ok_or(IdentityError::MalformedKey { path: path.into() })?);
     if mode & 0o077 != 0 {

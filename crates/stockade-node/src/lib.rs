@@ -83,8 +83,8 @@ pub use memory::MemoryBudget;
 pub use node::{NodeError, run_node, run_service, run_wrapped_service};
 pub use service::*;
 pub use setup::{
-    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, initialize_replica, write_group_file,
-    write_key_file,
+    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_replica,
+    write_group_file, write_key_file,
 };
 pub(crate) use snapshot::NodeSnapshot;
 

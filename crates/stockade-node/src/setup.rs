@@ -110,7 +110,8 @@ impl GroupSpec {
     }
 }
 
-fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError> {
+/// Writes and syncs a file that must not exist yet.
+pub fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError> {
     let write_file = || {
         // A directory that is created for a private file is private too.
         let directory_mode = if mode & 0o077 == 0 { 0o700 } else { 0o755 };

@@ -131,6 +131,7 @@ pub fn check_config(config: &NodeConfig) -> anyhow::Result<Arc<Membership>> {
             membership.epoch.number
         );
     }
+    config.api.check_tls_files()?;
     Ok(membership)
 }
 

@@ -25,6 +25,14 @@ pub fn replace_file(path: &Path, mode: u32, text: &str) -> anyhow::Result<()> {
     write_file().with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// Writes a public file unless it already has the content `text`, and returns whether it did.
+pub fn update_file(path: &Path, text: &str) -> anyhow::Result<bool> {
+    if fs::read(path).is_ok_and(|bytes| bytes == text.as_bytes()) {
+        return Ok(false);
+    }
+    replace_file(path, 0o644, text).map(|()| true)
+}
+
 /// Runs `create`. If it fails, deletes those of `paths` that it has created, and their new, empty parents.
 pub fn create_all_or_none<T>(
     paths: &[PathBuf],

@@ -150,6 +150,9 @@ pub fn format_report(report: &LoadReport) -> String {
         "Offered {offered_count} messages in {duration_s:.1} s: {saved_count} saved, {busy_count} busy, {failed_count} failed\n\
          {saved_per_s:.0} saved/s, p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, max {max_ms:.1} ms"
     );
+    if *busy_count > 0 {
+        text += &format!("\nTime until busy: p99 {:.1} ms", report.busy_p99_ms);
+    }
     if saved_count < offered_count {
         text += &format!("\nSaved messages alone: p50 {saved_p50_ms:.1} ms, p99 {saved_p99_ms:.1} ms");
     }

@@ -6,6 +6,7 @@ mod dev;
 mod diagnosis;
 mod drain;
 mod files;
+mod fleet;
 mod group_update;
 mod load;
 mod logging;
@@ -33,7 +34,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A messaging layer for Byzantine replica groups.
 #[derive(Parser)]
-#[command(version, after_help = "Example:\n  stockade dev --replicas 13 --rate 4000")]
+#[command(version = stockade_node::VERSION, after_help = "Example:\n  stockade dev --replicas 13 --rate 4000")]
 struct CommandLine {
     #[command(subcommand)]
     command: Command,
@@ -52,7 +53,7 @@ enum Command {
     },
     Init(setup::InitArguments),
     Keygen(setup::KeygenArguments),
-    /// Create, check, show or update a group file
+    /// Create, check, show or update a group file, or suggest a leader order
     #[command(subcommand, after_help = "Example:\n  stockade group update --group group.toml")]
     Group(GroupCommand),
     /// Set up a replica on its own host
@@ -64,6 +65,7 @@ enum Command {
         after_help = "Example:\n  stockade config check --config local/replica-0/config.toml"
     )]
     Config(ConfigCommand),
+    Fleet(fleet::FleetArguments),
     Run(run::RunArguments),
     Submit(messages::SubmitArguments),
     Subscribe(messages::SubscribeArguments),
@@ -81,6 +83,7 @@ enum GroupCommand {
     Create(setup::GroupCreateArguments),
     Check(check::GroupCheckArguments),
     Show(parameters::GroupShowArguments),
+    SuggestLeaders(diagnosis::SuggestLeadersArguments),
     Update(group_update::GroupUpdateArguments),
 }
 
@@ -102,6 +105,7 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Group(GroupCommand::Check(arguments)) => check::run_group_check(arguments),
         Command::Config(ConfigCommand::Check(arguments)) => check::run_config_check(arguments),
         Command::Run(arguments) => return run::run_replica(arguments),
+        Command::Fleet(arguments) => fleet::run_fleet(arguments),
         Command::Init(arguments) => setup::run_init(arguments),
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),
@@ -112,6 +116,9 @@ fn run_command() -> anyhow::Result<ExitCode> {
             block_on(group_update::run_group_update(arguments))
         }
         Command::Group(GroupCommand::Show(arguments)) => block_on(parameters::run_group_show(arguments)),
+        Command::Group(GroupCommand::SuggestLeaders(arguments)) => {
+            block_on(diagnosis::run_suggest_leaders(arguments))
+        }
         Command::Submit(arguments) => block_on(messages::run_submit(arguments)),
         Command::Subscribe(arguments) => block_on(messages::run_subscribe(arguments)),
         Command::Status(arguments) => block_on(status::run_status(arguments)),

@@ -15,11 +15,12 @@ use stockade_types::{MAX_PAYLOAD_BYTES, Message, ReplicaId, encode};
 use crate::{
     client::{ClientOptions, check_member, parse_seconds},
     options::{parse_replica_id, read_input},
-    output::OutputFormat,
+    output::{OutputFormat, print_progress},
 };
 
 /// The text output of `subscribe` shows this much of a payload.
 const PREVIEW_BYTES: usize = 80;
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Save one message and verify its receipt
 #[derive(clap::Args)]
@@ -113,8 +114,20 @@ pub async fn run_subscribe(arguments: SubscribeArguments) -> anyhow::Result<()> 
         subscription = subscription.with_preferred_replica(replica);
     }
     let mut remaining_count = arguments.count.unwrap_or(u64::MAX);
+    let mut has_reported_outage = false;
     while remaining_count > 0 {
-        let mut messages = subscription.receive_messages().await?;
+        let result = tokio::time::timeout(OUTAGE_POLL_INTERVAL, subscription.receive_messages()).await;
+        let outage = subscription.get_outage();
+        match (outage, has_reported_outage) {
+            (Some(error), false) => {
+                print_progress(format_args!("note: no replica serves the log; retrying: {error}"))
+            }
+            (None, true) => print_progress("note: a replica serves the log again"),
+            _ => {}
+        }
+        has_reported_outage = outage.is_some();
+        let Ok(messages) = result else { continue };
+        let mut messages = messages?;
         messages.truncate(remaining_count.try_into().unwrap_or(usize::MAX));
         remaining_count -= messages.len() as u64;
         match print_messages(&messages, arguments.format) {

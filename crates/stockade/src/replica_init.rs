@@ -63,11 +63,15 @@ pub struct ReplicaInitArguments {
     client: ClientOptions,
 }
 
+pub fn parse_port(advertised: &str) -> anyhow::Result<u16> {
+    let port = advertised.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
+    port.with_context(|| format!("advertised address {advertised:?} has no port"))
+}
+
 /// Returns the port of `advertised`, with whichever of the two IP addresses has its address family.
 fn derive_listen_address(advertised: &str, ipv4: Ipv4Addr, ipv6: Ipv6Addr) -> anyhow::Result<SocketAddr> {
-    let port = advertised.rsplit_once(':').and_then(|(_, port)| port.parse().ok());
     let ip = if advertised.starts_with('[') { IpAddr::from(ipv6) } else { ipv4.into() };
-    Ok(SocketAddr::new(ip, port.with_context(|| format!("advertised address {advertised:?} has no port"))?))
+    Ok(SocketAddr::new(ip, parse_port(advertised)?))
 }
 
 /// Returns a relative `path` as seen from `directory`, so that the files can be moved together. An absolute one stays.

@@ -6,14 +6,16 @@
 use std::{fmt::Write, path::PathBuf, time::Duration};
 
 use anyhow::ensure;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use stockade_client::{Client, ClientConfig};
+use stockade_node::Problem;
 use stockade_types::{Digest, Member, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::{
     client::{TlsOptions, parse_seconds, query_groups},
+    diagnosis::{Causes, Verdict, escape_text},
     options::GroupsOption,
     output::OutputFormat,
 };
@@ -42,6 +44,8 @@ pub struct StatusArguments {
 struct GroupStatus {
     group_file: String,
     name: String,
+    verdict: Verdict,
+    causes: Causes,
     group_id: Digest,
     epoch: u64,
     member_count: usize,
@@ -60,6 +64,12 @@ pub struct MemberStatus {
     /// The member's reply to `GET /v1/status`; null if there is an `error`.
     pub status: Value,
     pub error: Option<String>,
+}
+
+impl MemberStatus {
+    fn get_problem(&self) -> Option<Problem> {
+        Problem::deserialize(&self.status["problem"]).ok()
+    }
 }
 
 async fn query_members(client: &Client) -> Vec<MemberStatus> {
@@ -93,14 +103,25 @@ async fn query_group(group_file: PathBuf, client: Client) -> GroupStatus {
         values.sort_unstable();
         values.into_iter().nth_back(membership.thresholds.max_faulty)
     };
+    let mut causes = Causes::default();
+    for member in &replicas {
+        match member.error {
+            Some(_) => causes.record_missing_answer(member.replica),
+            None => causes.record_problem(member.replica, member.get_problem().as_ref()),
+        }
+    }
+    let answer_count = replicas.iter().filter(|member| member.error.is_none()).count();
+    let ready_count = replicas.iter().filter(|member| member.status["is_ready"] == true).count();
     GroupStatus {
+        verdict: Verdict::from_counts(membership.thresholds, answer_count, ready_count),
+        causes,
         group_file: group_file.display().to_string(),
         name: membership.epoch.name.clone(),
         group_id: membership.group_id,
         epoch: membership.epoch.number,
         member_count: membership.thresholds.member_count,
         quorum: membership.thresholds.quorum,
-        ready_count: replicas.iter().filter(|member| member.status["is_ready"] == true).count(),
+        ready_count,
         height: get_attested("height"),
         message_count: get_attested("message_count"),
         replicas,
@@ -132,6 +153,7 @@ fn format_groups(groups: &[GroupStatus]) -> String {
     let to_row = |group: &GroupStatus| {
         vec![
             group.name.escape_debug().to_string(),
+            group.verdict.to_string(),
             group.group_id.to_string()[..12].to_owned(),
             group.epoch.to_string(),
             format!("{}/{}", group.ready_count, group.member_count),
@@ -142,7 +164,7 @@ fn format_groups(groups: &[GroupStatus]) -> String {
         ]
     };
     format_table(
-        &["GROUP", "ID", "EPOCH", "READY", "QUORUM", "HEIGHT", "MESSAGES", "FILE"],
+        &["GROUP", "VERDICT", "ID", "EPOCH", "READY", "QUORUM", "HEIGHT", "MESSAGES", "FILE"],
         groups.iter().map(to_row),
     )
 }
@@ -179,8 +201,13 @@ impl GroupStatus {
                 )
             })
         };
-        let notes =
-            self.replicas.iter().filter_map(|member| member.error.clone().or(describe_catch_up(member)));
+        let describe_problem = |member: &MemberStatus| {
+            let problem = member.get_problem()?;
+            Some(format!("replica {} is not ready: {}", member.replica, escape_text(&problem.message)))
+        };
+        let notes = (self.replicas.iter()).filter_map(|member| {
+            member.error.clone().or(describe_catch_up(member)).or(describe_problem(member))
+        });
         notes.fold(format_table(&header, self.replicas.iter().map(to_row)), |text, note| text + "\n" + &note)
     }
 }
@@ -188,7 +215,16 @@ impl GroupStatus {
 pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let config = ClientConfig { request_timeout: arguments.timeout_s, ..arguments.tls.to_client_config()? };
     let groups = query_groups(&arguments.groups.groups, &config, query_group).await?;
-    let mut text = format_groups(&groups);
+    let mut text = String::new();
+    for GroupStatus { name, verdict, causes, .. } in
+        groups.iter().filter(|group| group.verdict != Verdict::Healthy)
+    {
+        writeln!(text, "{}: {verdict}, {causes}", name.escape_debug())?;
+    }
+    if text.is_empty() {
+        text = "HEALTHY, every member is ready\n".into();
+    }
+    write!(text, "\n{}", format_groups(&groups))?;
     if let [group] = &groups[..] {
         write!(text, "\n\n{}", group.format_members())?;
     }

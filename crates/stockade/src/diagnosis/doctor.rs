@@ -3,20 +3,24 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    time::Duration,
+    path::PathBuf,
+    time::{Duration, Instant},
 };
 
 use anyhow::ensure;
 use serde::Serialize;
 use stockade_accountability::MemberState;
+use stockade_client::{Client, ClientConfig};
 use stockade_replica::{PeerStatus, Role};
 use stockade_types::{Class, Membership, ReplicaId};
 
 use super::{
-    REQUEST_TIMEOUT, View, Views, collect_views, escape_text, format_ids, select_agreed, select_attested,
+    Causes, REQUEST_TIMEOUT, Verdict, View, Views, collect_views, escape_text, format_ids, select_agreed,
+    select_attested,
 };
 use crate::{
-    client::{ClientOptions, parse_seconds},
+    client::{TlsOptions, parse_seconds, query_groups},
+    options::GroupsOption,
     output::OutputFormat,
 };
 
@@ -25,20 +29,26 @@ const MIN_FLOOD_FRAMES: u64 = 20;
 /// Fewer stalled requests in one interval occur on a lossy link.
 const MIN_STALLS: u64 = 2;
 
+/// An idle group makes one block per second, so a shorter observation does not show a stall.
+const MIN_STALL_DURATION: Duration = Duration::from_secs(3);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
 /// Report what blocks progress, how many votes are spare, and which members are likely attackers
 ///
 /// Asks every member twice and compares their views. A finding about a member is confirmed only if f + 1 other members
-/// report it. Exits with status 1 if the group makes no progress or lacks a quorum.
+/// report it. Exits with status 1 if a group cannot save messages.
 #[derive(clap::Args)]
-#[command(after_help = "Example:\n  stockade doctor --group group.toml")]
+#[command(after_help = "Example:\n  stockade doctor --group groups/*.toml")]
 pub struct DoctorArguments {
-    /// Time between the two rounds; an idle group makes one block per second
+    #[command(flatten)]
+    groups: GroupsOption,
+    /// Time between the two rounds; without a new block, the second is repeated until 3 s have passed
     #[arg(long, value_name = "S", default_value = "3", value_parser = parse_seconds)]
     interval_s: Duration,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
-    client: ClientOptions,
+    tls: TlsOptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -121,6 +131,9 @@ pub(super) struct Dispute {
 #[derive(Debug, Serialize)]
 pub(super) struct Diagnosis {
     name: String,
+    pub verdict: Verdict,
+    /// Why members say that they cannot save a message.
+    causes: Causes,
     epoch: u64,
     member_count: usize,
     quorum: usize,
@@ -192,13 +205,14 @@ fn list_disputes(membership: &Membership, views: &Views) -> Vec<Dispute> {
 fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
     let status = &view.status;
     let notes = [
+        view.problem.as_ref().map(|problem| {
+            format!("is not ready ({}): {}", problem.cause.get_name(), escape_text(&problem.message))
+        }),
         (status.role == Role::Recovering).then(|| "waits for a quorum to confirm its signing state".into()),
         (status.role == Role::Observer).then(|| "follows the log without voting".into()),
         (!status.is_ready && status.height < group_height)
             .then(|| format!("is {} blocks behind", group_height - status.height)),
-        status.is_draining.then(|| "is draining".into()),
-        view.is_space_low.then(|| "is low on disk space".into()),
-        (view.damaged_block_count > 0).then(|| format!("has {} damaged blocks", view.damaged_block_count)),
+        (!view.warnings.is_empty()).then(|| format!("warns: {}", escape_text(&view.warnings.join("; ")))),
         status
             .suspicion
             .as_ref()
@@ -254,6 +268,19 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
             .push(format!("members {} are low on disk space and refuse messages", format_ids(&low_on_space)));
     }
 
+    let mut causes = Causes::default();
+    for replica in membership.members.iter() {
+        match after.get(&replica) {
+            Some(view) => causes.record_problem(replica, view.problem.as_ref()),
+            None => causes.record_missing_answer(replica),
+        }
+    }
+    let ready_count = after.values().filter(|view| view.status.is_ready).count();
+    let own_verdict = Verdict::from_counts(thresholds, after.len(), ready_count);
+    if own_verdict == Verdict::Stalled && blockers.is_empty() {
+        blockers.push(format!("only {ready_count} members accept messages"));
+    }
+
     // A crash or a slow machine also causes the other symptoms, and an honest relay of a withheld lane stalls too.
     let misbehaving = (findings.iter())
         .filter(|finding| {
@@ -266,7 +293,18 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         .map(|sanction| sanction.replica);
     let notes =
         after.iter().filter_map(|(&id, view)| Some((id, describe_own_state(view, height.unwrap_or(0))?)));
+    let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
+    let is_degraded = !absent.is_empty()
+        || !sanctions.is_empty()
+        || findings.iter().any(|finding| finding.is_confirmed)
+        || after.values().any(has_warning);
     Diagnosis {
+        verdict: match own_verdict {
+            Verdict::Healthy | Verdict::Degraded if !blockers.is_empty() => Verdict::Stalled,
+            Verdict::Healthy if is_degraded => Verdict::Degraded,
+            verdict => verdict,
+        },
+        causes,
         name: membership.epoch.name.clone(),
         epoch: membership.epoch.number,
         member_count: thresholds.member_count,
@@ -290,12 +328,27 @@ fn format_known(value: Option<impl ToString>) -> String {
     value.map_or_else(|| "unknown".into(), |value| value.to_string())
 }
 
+impl Diagnosis {
+    fn format_headline(&self) -> String {
+        let mut reasons = self.blockers.clone();
+        reasons.extend((!self.causes.is_empty()).then(|| self.causes.to_string()));
+        if !self.likely_attackers.is_empty() {
+            reasons.push(format!("likely attackers {}", format_ids(&self.likely_attackers)));
+        }
+        if reasons.is_empty() {
+            let (voter_count, member_count) = (self.voters.len(), self.member_count);
+            let hint = if self.verdict == Verdict::Healthy { "" } else { "; see the findings and notes" };
+            reasons.push(format!("{voter_count} of {member_count} members vote{hint}"));
+        }
+        format!("{}: {}, {}", self.name.escape_debug(), self.verdict, reasons.join("; "))
+    }
+}
+
 impl fmt::Display for Diagnosis {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { epoch, member_count, quorum, complaint_threshold, .. } = self;
-        let (name, height, leader) =
-            (self.name.escape_debug(), format_known(self.height), format_known(self.leader));
-        writeln!(formatter, "{name}: epoch {epoch}, height {height}, leader {leader}")?;
+        let (height, leader) = (format_known(self.height), format_known(self.leader));
+        writeln!(formatter, "{}\nepoch {epoch}, height {height}, leader {leader}", self.format_headline())?;
         match self.blockers.is_empty() {
             true => writeln!(formatter, "progress: yes")?,
             false => writeln!(formatter, "progress: NO, {}", self.blockers.join("; "))?,
@@ -339,14 +392,39 @@ impl fmt::Display for Diagnosis {
     }
 }
 
-pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<()> {
-    let client = arguments.client.create_client(|config| config.request_timeout = REQUEST_TIMEOUT)?;
+async fn examine_group(client: Client, interval: Duration) -> Diagnosis {
     let (before, _) = collect_views(&client).await;
-    tokio::time::sleep(arguments.interval_s).await;
-    let (after, errors) = collect_views(&client).await;
-    let mut diagnosis = diagnose_group(client.get_epochs().get_newest(), &before, &after);
-    diagnosis.notes.extend(errors.into_iter().map(|(id, error)| (id, format!("gave no answer ({error})"))));
-    arguments.format.print_result(&diagnosis, &diagnosis)?;
-    ensure!(diagnosis.blockers.is_empty(), "the group makes no progress: {}", diagnosis.blockers.join("; "));
+    let started_at = Instant::now();
+    tokio::time::sleep(interval).await;
+    loop {
+        let is_last_round = started_at.elapsed() >= MIN_STALL_DURATION;
+        let (after, errors) = collect_views(&client).await;
+        let mut diagnosis = diagnose_group(client.get_epochs().get_newest(), &before, &after);
+        if diagnosis.is_progressing || is_last_round {
+            diagnosis
+                .notes
+                .extend(errors.into_iter().map(|(id, error)| (id, format!("gave no answer ({error})"))));
+            return diagnosis;
+        }
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+    }
+}
+
+pub async fn run_doctor(arguments: DoctorArguments) -> anyhow::Result<()> {
+    let config = ClientConfig { request_timeout: REQUEST_TIMEOUT, ..arguments.tls.to_client_config()? };
+    let examine = |_: PathBuf, client| examine_group(client, arguments.interval_s);
+    let diagnoses = query_groups(&arguments.groups.groups, &config, examine).await?;
+    for diagnosis in &diagnoses {
+        // In a list of groups, only those that need attention get more than a line.
+        let text = match (diagnoses.len(), diagnosis.verdict) {
+            (1, _) => diagnosis.to_string(),
+            (_, Verdict::Healthy) => diagnosis.format_headline(),
+            _ => diagnosis.to_string().replace("\n\n", "\n").replace('\n', "\n  "),
+        };
+        arguments.format.print_result(diagnosis, text)?;
+    }
+    let blocked = diagnoses.iter().filter(|diagnosis| !diagnosis.blockers.is_empty());
+    let headlines: Vec<_> = blocked.map(Diagnosis::format_headline).collect();
+    ensure!(headlines.is_empty(), "{}", headlines.join("\n"));
     Ok(())
 }

@@ -1,26 +1,31 @@
-//! `peers` and `doctor`: what the members of a group observe about each other.
+//! `peers`, `doctor` and `group suggest-leaders`: what the members of a group observe about each other.
 //!
 //! Invariant: each member is one witness, whatever its reply contains, and a conclusion about another member needs
 //! `f + 1` witnesses, so at least one is honest. Text from a member is escaped before it reaches the terminal.
 
 mod doctor;
+mod leader_order;
 mod peers;
 #[cfg(test)]
 mod tests;
+mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};
 
 pub use doctor::{DoctorArguments, run_doctor};
+pub use leader_order::{SuggestLeadersArguments, run_suggest_leaders};
 pub use peers::{PeersArguments, run_peers};
 use serde::Deserialize;
 use stockade_accountability::{ComplaintTally, MemberState, MemberStatus, SanctionSummary};
 use stockade_client::Client;
+use stockade_node::Problem;
 use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::ReplicaId;
+pub use verdict::{Causes, Verdict};
 
 use crate::status::query_current_members;
 
-const MAX_TEXT_CHARACTERS: usize = 80;
+const MAX_TEXT_CHARACTERS: usize = 240;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// One member's reply to `GET /v1/status`. Every field is that member's claim.
@@ -34,6 +39,9 @@ struct View {
     sanctions: Vec<SanctionSummary>,
     is_space_low: bool,
     damaged_block_count: u64,
+    problem: Option<Problem>,
+    #[serde(default)]
+    warnings: Vec<String>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]
@@ -90,7 +98,7 @@ fn select_agreed<T: PartialEq + Clone>(values: impl Iterator<Item = T>, witness_
     values.iter().max_by_key(count_equal).filter(|value| count_equal(value) >= witness_count).cloned()
 }
 
-fn escape_text(text: &str) -> String {
+pub fn escape_text(text: &str) -> String {
     let escape_character = |character: char| match character {
         ' '..='~' => character.to_string(),
         _ => character.escape_default().to_string(),

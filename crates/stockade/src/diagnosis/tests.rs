@@ -4,8 +4,9 @@ use serde_json::{Value, json};
 use stockade_types::{ReplicaId, testing::TestGroup};
 
 use super::{
-    Views,
+    Verdict, Views,
     doctor::{Diagnosis, Symptom, diagnose_group},
+    leader_order::{LeaderEstimate, rank_leaders},
     peers::build_row,
 };
 
@@ -126,4 +127,66 @@ fn full_disks_block_progress_once_more_than_f_members_report_them() {
         });
         assert_eq!(diagnose_views(&views).blockers.len(), expected_blocker_count);
     }
+}
+
+#[test]
+fn names_an_outage_that_leaves_blocks_flowing() {
+    for (unready_count, expected) in [(0, Verdict::Healthy), (2, Verdict::Degraded), (5, Verdict::Stalled)] {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            if observer < unready_count {
+                view["is_ready"] = json!(false);
+                view["problem"] =
+                    json!({"cause": "deduplication_full", "message": "\u{1b}[2J", "since_unix_ms": 1});
+            }
+        });
+        let diagnosis = diagnose_views(&views);
+        let text = diagnosis.to_string();
+        assert_eq!(
+            (diagnosis.verdict, diagnosis.blockers.is_empty()),
+            (expected, unready_count < 5),
+            "{text}"
+        );
+        assert_eq!(
+            text.lines().next().unwrap().contains("deduplication_full at 0, 1"),
+            unready_count > 0,
+            "{text}"
+        );
+        assert!(!text.contains('\u{1b}'));
+    }
+}
+
+/// Ranks members that are on a line, 20 ms of round trip apart. Members 0 and 6 report `claimed_ms` if it is set.
+fn rank_members_on_line(claimed_ms: Option<f64>, excluded: &[usize]) -> Vec<LeaderEstimate> {
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        for peer in 0..MEMBER_COUNT {
+            let claim = claimed_ms.filter(|_| [0, 6].contains(&observer));
+            view["peers"][peer]["round_trip_ms"] =
+                json!(claim.unwrap_or(20.0 * observer.abs_diff(peer) as f64));
+        }
+    });
+    rank_leaders(
+        TestGroup::new(MEMBER_COUNT).epochs.get_newest(),
+        &views,
+        &excluded.iter().copied().map(ReplicaId::from_index).collect::<Vec<_>>(),
+    )
+}
+
+#[test]
+fn central_members_lead_first_and_distant_members_cannot_claim_to_be_near() {
+    let get_order = |claimed_ms, excluded| -> Vec<_> {
+        rank_members_on_line(claimed_ms, excluded)
+            .iter()
+            .map(|estimate| estimate.replica.to_index())
+            .collect()
+    };
+    for (claimed_ms, excluded) in
+        [(None, &[][..]), (Some(0.0), &[]), (Some(-1e9), &[]), (Some(1e300), &[0, 6])]
+    {
+        let order = get_order(claimed_ms, excluded);
+        assert!((2..=4).contains(&order[0]) && order[5..] == [0, 6], "claimed_ms {claimed_ms:?}: {order:?}");
+    }
+    // Under leader 3, members 0 to 4 have a prepare quorum after 50, 40, 50, 40 and 50 ms, so member 0 has their
+    // commit votes after 90 ms. Its batch needs 30 ms to the leader.
+    let estimates = rank_members_on_line(None, &[]);
+    assert_eq!(estimates.iter().find(|estimate| estimate.replica.to_index() == 3).unwrap().worst_ms, 120.0);
 }

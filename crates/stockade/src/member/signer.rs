@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_accountability::{PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport};
+use stockade_accountability::{PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport, apply_changes};
 use stockade_client::Client;
 use stockade_node::{NodeConfig, load_identity};
 use stockade_types::{
@@ -129,6 +129,55 @@ impl Signer {
             }
         }
         self.submit_approval(proposal, report).await
+    }
+
+    /// Approves every open proposal of exactly `changes`, after making one if there is none. If several members propose
+    /// at once, each then sees the proposal that the log ordered first, so that one collects all approvals.
+    pub async fn approve_changes(&self, changes: Vec<Change>) -> anyhow::Result<Preview> {
+        let current = self.epochs.get_newest();
+        let mut outcome: Option<Preview> = None;
+        let mut approved_ids = Vec::new();
+        let result = loop {
+            let report = self.wait_for_report(|report| report.epoch >= current.epoch.number).await?;
+            let next_id = (report.proposals.iter())
+                .filter(|open| open.proposal.changes == changes)
+                .map(|open| open.proposal.compute_digest())
+                .find(|id| !approved_ids.contains(id));
+            let is_outdated = report.last_adopted.is_some_and(|adopted| adopted.epoch > current.epoch.number);
+            let result = match (next_id, outcome) {
+                _ if is_outdated => Err(anyhow::anyhow!("the group has adopted another proposal meanwhile")),
+                (Some(id), _) => self.approve_proposal(id).await,
+                (None, None) => self.propose_changes(changes.clone()).await,
+                (None, Some(preview)) => break Ok(preview),
+            };
+            match result {
+                Ok(preview) if preview.json["state"] == "pending" => {
+                    approved_ids.push(serde_json::from_value::<Digest>(preview.json["id"].clone())?);
+                    outcome = Some(preview);
+                }
+                result => break result,
+            }
+        };
+        match result {
+            Err(error) => self.find_equal_adoption(&changes).await.ok_or(error),
+            result => result,
+        }
+    }
+
+    /// Returns the outcome if another member's proposal has had the effect of `changes` meanwhile.
+    async fn find_equal_adoption(&self, changes: &[Change]) -> Option<Preview> {
+        let current = self.epochs.get_newest();
+        let expected = apply_changes(&self.epochs, current, changes).ok()?;
+        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        while Instant::now() < deadline {
+            if let Some(next) = self.client.refresh_epochs().await.ok()?.get_membership(expected.number) {
+                let json = json!({"state": "adopted", "epoch": expected.number});
+                let text = format!("The changes were adopted in epoch {}", expected.number);
+                return (next.epoch == expected).then_some(Preview { json, text });
+            }
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        None
     }
 
     pub async fn approve_proposal(&self, id: Digest) -> anyhow::Result<Preview> {

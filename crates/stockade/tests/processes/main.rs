@@ -2,8 +2,11 @@
 
 mod api_limits;
 mod bad_input;
+mod delay;
 mod dev;
+mod diagnosis;
 mod faults;
+mod fleet;
 mod harness;
 mod logging;
 mod membership;

@@ -1,54 +1,17 @@
 //! No operation leaves the group without a quorum, or a member without the group's settings, unless it is forced.
 
-use std::{
-    fs,
-    net::{SocketAddr, UdpSocket},
-    process::Stdio,
-    sync::{Arc, mpsc},
-    thread,
-    time::{Duration, Instant},
-};
+use std::{fs, net::UdpSocket, process::Stdio};
 
 use nix::sys::signal::Signal;
 use stockade_node::NodeConfig;
 
 use crate::harness::{
-    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_command,
-    run_json_command, wait_until,
+    Group, assert_command_fails, create_command, create_request, run_command, run_json_command, wait_until,
 };
-
-const LINK_DELAY: Duration = Duration::from_millis(150);
-
-/// Starts a group whose peer traffic passes through relays that delay it by [`LINK_DELAY`].
-fn start_delayed_group() -> Group {
-    let relays: Arc<[_]> = (0..REPLICA_COUNT).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
-    let addresses: Vec<_> = relays.iter().map(|relay| relay.local_addr().unwrap().to_string()).collect();
-    let mut group = Group::initialize(&format!("--advertised-peer-addresses {}", addresses.join(",")));
-    let first_port = group.base_port + REPLICA_COUNT as u16;
-    for receiver in 0..REPLICA_COUNT {
-        let (sender, datagrams) = mpsc::channel::<(Instant, SocketAddr, Vec<u8>)>();
-        let (receiving_relays, sending_relays) = (relays.clone(), relays.clone());
-        thread::spawn(move || {
-            let mut buffer = [0; 1 << 16];
-            while let Ok((length, source)) = receiving_relays[receiver].recv_from(&mut buffer) {
-                sender.send((Instant::now() + LINK_DELAY, source, buffer[..length].into())).unwrap();
-            }
-        });
-        thread::spawn(move || {
-            for (due_at, source, datagram) in datagrams {
-                thread::sleep(due_at.saturating_duration_since(Instant::now()));
-                let relay = &sending_relays[usize::from(source.port() - first_port)];
-                relay.send_to(&datagram, ("127.0.0.1", first_port + receiver as u16)).unwrap();
-            }
-        });
-    }
-    group.start_all();
-    group
-}
 
 #[test]
 fn at_most_one_of_two_concurrent_drains_is_safe() {
-    let group = start_delayed_group();
+    let group = Group::start_with_delay(|_, _| 150);
     let path = group.get_path();
     let leader = group.get(0, "/v1/status").1["leader"].as_u64().unwrap() as usize;
     let drains = [1, 2].map(|offset| format!("drain --config replica-{}/config.toml", (leader + offset) % 4));

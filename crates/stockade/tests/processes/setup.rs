@@ -1,6 +1,6 @@
 //! The production set-up, in which only public keys are exchanged.
 
-use std::fs;
+use std::{fs, os::unix::fs::PermissionsExt};
 
 use stockade_types::GroupFile;
 
@@ -86,6 +86,8 @@ fn errors_never_quote_a_key_file() {
         format!("group create --members-file {key}"),
         format!("status --group group.toml --profile {key}"),
         format!("verify --group group.toml {key}"),
+        format!("run --config {key}"),
+        format!("fleet create --manifest {key}"),
     ] {
         let output = create_command(group.get_path(), &arguments).output().unwrap();
         let message = String::from_utf8_lossy(&output.stderr);
@@ -151,4 +153,28 @@ fn options_override_the_environment_which_overrides_the_profile() {
     assert_eq!(get_name("", &variables[..1]), "profile");
     assert_eq!(get_name("", &variables), "environment");
     assert_eq!(get_name("--group option/group.toml", &variables), "option");
+}
+
+#[test]
+fn plaintext_api_beyond_loopback_is_an_explicit_choice() {
+    let group = Group::initialize("");
+    let (path, options) = (group.get_path(), "--output-directory public --api-listen-address 0.0.0.0:7000");
+    let command = format!("replica init --group group.toml --key-file replica-0/replica.key {options}");
+    assert_command_fails(path, &command, "allow_plaintext");
+    assert!(!path.join("public").exists());
+    run_command(path, &format!("{command} --set api.allow_plaintext=true"));
+    assert_eq!(fs::metadata(path.join("public")).unwrap().permissions().mode() & 0o777, 0o700);
+}
+
+#[test]
+fn config_check_loads_the_tls_files() {
+    let group = Group::initialize("--set api.tls.certificate_file=api.pem --set api.tls.key_file=api.key");
+    let (path, check) = (group.get_path(), "config check --config replica-0/config.toml");
+    assert_command_fails(path, check, "api.pem");
+    let [first, second] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["localhost".into()]).unwrap());
+    fs::write(path.join("replica-0/api.pem"), first.cert.pem()).unwrap();
+    fs::write(path.join("replica-0/api.key"), second.signing_key.serialize_pem()).unwrap();
+    assert_command_fails(path, check, "api.key");
+    fs::write(path.join("replica-0/api.key"), first.signing_key.serialize_pem()).unwrap();
+    assert_eq!(run_json_command(path, check)["verdict"], "passed");
 }

@@ -1,0 +1,215 @@
+//! `fleet apply`: a host's configurations, certificates and systemd units.
+//!
+//! Invariant: it can be repeated. It never deletes data, never restarts a replica, and creates a voting data directory
+//! only for a key that has never had one.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    process::{Command, Stdio},
+};
+
+use anyhow::{Context, ensure};
+use serde_json::{Value, json};
+use stockade_client::Client;
+use stockade_node::{NodeConfig, initialize_replica, read_key_file};
+use stockade_types::{EpochChain, GroupFile, PublicKey};
+
+use super::{
+    HostOptions,
+    certificates::{ROLES, get_authority_path, get_certificate_path, read_pem},
+    manifest::{Instance, Manifest, TlsMode},
+    state_directory::{StateDirectory, TLS_DIRECTORY, UNUSED_KEY_MARKER, create_tls_options},
+    units::{TARGET_NAME, create_host_units, create_instance_units},
+};
+use crate::{
+    client::TlsOptions,
+    files::{create_all_or_none, update_file},
+    output::OutputFormat,
+    profile::Profile,
+    replica_init::parse_port,
+    resources::{DiskEstimate, ExpectedLoad, check_host_limits},
+};
+
+/// Write this host's configurations, data directories, certificates and systemd units
+///
+/// It never restarts a replica; it names those whose files changed.
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade fleet apply --manifest fleet/fleet.toml --host host0 --start")]
+pub struct ApplyArguments {
+    #[command(flatten)]
+    host: HostOptions,
+    /// Receives the systemd units
+    #[arg(long, value_name = "DIR", default_value = "/etc/systemd/system")]
+    unit_directory: PathBuf,
+    /// Also enable the units and start the replicas that do not run
+    #[arg(long)]
+    start: bool,
+    #[command(flatten)]
+    load: ExpectedLoad,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten)]
+    tls: TlsOptions,
+}
+
+struct Installer<'a> {
+    manifest: &'a Manifest,
+    state: StateDirectory,
+    tls: TlsOptions,
+    unit_directory: &'a Path,
+}
+
+impl Installer<'_> {
+    /// Also writes the profile for commands on this host.
+    fn install_certificates(&self, host_name: &str) -> anyhow::Result<()> {
+        let (manifest, directory) = (self.manifest, self.state.get_tls_path());
+        let authorities = ROLES.map(|role| (get_authority_path(manifest, role), format!("{role}-ca.pem")));
+        let certificates = ["server", "client"]
+            .map(|usage| (get_certificate_path(manifest, host_name, usage), format!("{usage}.pem")));
+        for (source, name) in certificates.into_iter().chain(authorities) {
+            let text = read_pem(&source).context("`stockade fleet create` issues the certificates")?;
+            self.state.update_file(&directory.join(name), &text)?;
+        }
+        let TlsOptions { tls_ca_file, tls_certificate_file, tls_key_file } =
+            create_tls_options(manifest.tls, Path::new(TLS_DIRECTORY));
+        let profile = Profile { group: None, tls_ca_file, tls_certificate_file, tls_key_file };
+        self.state.update_file(&self.state.path.join("profile.toml"), &toml::to_string(&profile)?).map(drop)
+    }
+
+    /// Returns the longer chain of the fleet's and the instance's group files. If it lacks `public_key`, the members
+    /// are asked for newer epochs.
+    async fn load_epochs(
+        &self,
+        instance: &Instance<'_>,
+        own_path: &Path,
+        public_key: PublicKey,
+    ) -> anyhow::Result<EpochChain> {
+        let fleet_path = self.manifest.get_group_path(instance.group_name);
+        let mut epochs = GroupFile::read_from(&fleet_path)?.epochs;
+        if own_path.exists() {
+            let own_epochs = GroupFile::read_from(own_path)?.epochs;
+            ensure!(
+                own_epochs.get_group_id() == epochs.get_group_id(),
+                "{} describes another group than {}; restore the fleet's file from this one",
+                fleet_path.display(),
+                own_path.display()
+            );
+            own_epochs.get_proofs().iter().try_for_each(|proof| epochs.append_proof(proof.clone()))?;
+        }
+        if epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key) {
+            return Ok(epochs);
+        }
+        let client = Client::new(epochs, self.tls.to_client_config()?);
+        client
+            .refresh_epochs()
+            .await
+            .context("the group file lacks this replica's key, and no newer epoch is available")
+    }
+
+    /// Returns the configuration with resolved paths, and what has happened to the instance.
+    async fn install_instance(&self, instance: &Instance<'_>) -> anyhow::Result<(NodeConfig, &'static str)> {
+        let directory = self.state.get_instance_path(instance);
+        let [config_path, group_path, data_path, marker_path] =
+            ["config.toml", "group.toml", "data", UNUSED_KEY_MARKER].map(|name| directory.join(name));
+        let key = read_key_file(&directory.join("replica.key"))
+            .context("`stockade fleet keygen` generates the keys")?;
+        let epochs = self.load_epochs(instance, &group_path, key.get_public_key()).await?;
+        let membership = epochs.get_newest().clone();
+        let member = (membership.epoch.members.iter().find(|member| member.public_key == key.get_public_key()))
+            .with_context(|| {
+                let number = membership.epoch.number;
+                format!("its key is no member's in epoch {number}; run `stockade fleet approve` on the members' hosts first")
+            })?;
+        let ports = [parse_port(&member.peer_address)?, parse_port(&member.api_address)?];
+        let config = self.manifest.create_config(instance, membership.group_id, member.replica, ports)?;
+        let resolved = config.clone().resolve_paths(&config_path);
+        check_host_limits(&resolved, &membership)?;
+        resolved.api.check_tls_files()?;
+
+        self.state.update_file(&group_path, &GroupFile { epochs }.to_toml())?;
+        let is_new = !config_path.exists();
+        if is_new && marker_path.exists() {
+            create_all_or_none(&[config_path.clone(), data_path.clone()], || {
+                initialize_replica(&config_path, &config)?;
+                self.state.assign_tree_owner(&data_path)
+            })?;
+        }
+        if marker_path.exists() {
+            fs::remove_file(&marker_path)?;
+            fs::File::open(&directory)?.sync_all()?;
+        }
+        let mut is_changed = self.state.update_file(&config_path, &config.to_toml()?)?;
+        for (name, text) in create_instance_units(&self.manifest.user, instance, &directory, &config)? {
+            is_changed |= update_file(&self.unit_directory.join(name), &text)?;
+        }
+        let state = match (is_new, is_changed) {
+            (true, _) => "created",
+            (false, true) => "changed",
+            (false, false) => "unchanged",
+        };
+        Ok((resolved, state))
+    }
+}
+
+fn run_systemctl(arguments: &[&str]) -> anyhow::Result<()> {
+    let status = Command::new("systemctl")
+        .args(arguments)
+        .stdout(Stdio::null())
+        .status()
+        .context("cannot run systemctl")?;
+    ensure!(status.success(), "`systemctl {}` ended with {status}", arguments.join(" "));
+    Ok(())
+}
+
+pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
+    let (manifest, host_name) =
+        (&Manifest::read_from(&arguments.host.manifest.manifest)?, &arguments.host.host);
+    let (state, instances) =
+        (StateDirectory::open(manifest, host_name)?, manifest.list_instances(host_name)?);
+    let tls = state.select_tls_options(manifest.tls, arguments.tls);
+    let installer = Installer { manifest, state, tls, unit_directory: &arguments.unit_directory };
+    if manifest.tls != TlsMode::Manual && !instances.is_empty() {
+        installer.install_certificates(host_name)?;
+    }
+    let (mut results, mut lines, mut errors) = (Vec::<Value>::new(), Vec::new(), Vec::new());
+    for instance in &instances {
+        let name = &instance.name;
+        match installer.install_instance(instance).await {
+            Ok((config, state)) => {
+                let (replica, port) = (config.replica, config.api_listen_address.port());
+                let disk = DiskEstimate::measure(&config, arguments.load, instances.len())?;
+                let advice = if state == "changed" { "; drain and restart it" } else { "" };
+                lines.push(format!("{name}: replica {replica} on port {port}, {state}{advice}\n  {disk}"));
+                results.push(
+                    json!({"instance": name, "state": state, "replica": replica, "port": port, "disk": disk}),
+                );
+            }
+            Err(error) => {
+                errors.push(format!("{name}: {error:#}"));
+                results.push(json!({"instance": name, "state": "failed", "error": format!("{error:#}")}));
+            }
+        }
+    }
+    // An instance that failed now keeps its earlier configuration, and must still start after a reboot.
+    let configured = instances
+        .iter()
+        .filter(|instance| installer.state.get_instance_path(instance).join("config.toml").exists());
+    for (name, text) in
+        create_host_units(&configured.map(|instance| instance.name.as_str()).collect::<Vec<_>>())
+    {
+        update_file(&arguments.unit_directory.join(name), &text)?;
+    }
+    lines.push(format!(
+        "Wrote {} and the units in {}",
+        installer.state.path.display(),
+        arguments.unit_directory.display()
+    ));
+    arguments.format.print_result(&json!({"instances": results}), lines.join("\n"))?;
+    if arguments.start {
+        run_systemctl(&["daemon-reload"])?;
+        run_systemctl(&["enable", "--now", TARGET_NAME])?;
+    }
+    ensure!(errors.is_empty(), "{}", errors.join("\n"));
+    Ok(())
+}

@@ -1,0 +1,216 @@
+//! The fleet's certificate authorities, and `fleet issue-client`.
+//!
+//! Each role has its own authority, so no client certificate is valid for a server or a higher role. A server
+//! certificate names only the host's address in the manifest, so no host can impersonate another.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SerialNumber, SignatureAlgorithm,
+};
+use serde_json::json;
+use stockade_node::{create_file, generate_seed};
+use stockade_types::read_text_file;
+use time::{Duration, OffsetDateTime};
+
+use super::{
+    ManifestOption,
+    manifest::{Manifest, TlsMode, check_name},
+};
+use crate::{
+    files::{create_all_or_none, update_file},
+    output::OutputFormat,
+    profile::Profile,
+};
+
+const CERTIFICATE_LIFETIME: Duration = Duration::days(365);
+const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
+/// A certificate is valid this long before it is issued, for hosts whose clocks are behind.
+const CLOCK_TOLERANCE: Duration = Duration::days(1);
+const MAX_PEM_BYTES: u64 = 64 << 10;
+const P256_POINT_BYTES: usize = 65;
+pub const ROLES: [&str; 4] = ["server", "write", "read", "monitor"];
+
+struct HostPublicKey(Vec<u8>);
+
+impl PublicKeyData for HostPublicKey {
+    fn der_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    fn algorithm(&self) -> &'static SignatureAlgorithm {
+        &PKCS_ECDSA_P256_SHA256
+    }
+}
+
+pub fn read_pem(path: &Path) -> anyhow::Result<String> {
+    read_text_file(path, MAX_PEM_BYTES).with_context(|| format!("cannot read {}", path.display()))
+}
+
+pub fn read_or_generate_key(path: &Path) -> anyhow::Result<KeyPair> {
+    if !path.exists() {
+        create_file(path, 0o600, &KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?.serialize_pem())?;
+    }
+    KeyPair::from_pem_and_sign_algo(&read_pem(path)?, &PKCS_ECDSA_P256_SHA256)
+        .map_err(|_| anyhow::anyhow!("{} is not a P-256 private key in PKCS #8 PEM", path.display()))
+}
+
+fn create_parameters(
+    common_name: &str,
+    addresses: Vec<String>,
+    lifetime: Duration,
+) -> anyhow::Result<CertificateParams> {
+    let (mut parameters, now) = (CertificateParams::new(addresses)?, OffsetDateTime::now_utc());
+    parameters.distinguished_name.push(DnType::CommonName, common_name);
+    parameters.serial_number = Some(SerialNumber::from_slice(&generate_seed()[..16]));
+    parameters.not_before = now - CLOCK_TOLERANCE;
+    parameters.not_after = now + lifetime;
+    Ok(parameters)
+}
+
+pub fn get_authority_path(manifest: &Manifest, role: &str) -> PathBuf {
+    manifest.directory.join(format!("certificates/{role}-ca.pem"))
+}
+
+/// `usage` is `server` or `client`.
+pub fn get_certificate_path(manifest: &Manifest, host_name: &str, usage: &str) -> PathBuf {
+    manifest.directory.join(format!("certificates/{host_name}.{usage}.pem"))
+}
+
+struct Authority(Issuer<'static, KeyPair>);
+
+impl Authority {
+    /// Opens the authority of `role` in `directory`. A fleet that has none yet gets a new one.
+    fn open(manifest: &Manifest, directory: &Path, role: &str) -> anyhow::Result<Self> {
+        manifest.check_private_directory("--authority-directory", directory)?;
+        let (key_path, certificate_path) =
+            (directory.join(format!("{role}.key")), directory.join(format!("{role}.pem")));
+        let published_path = get_authority_path(manifest, role);
+        if published_path.exists() {
+            let published = read_pem(&published_path)?;
+            ensure!(
+                key_path.exists()
+                    && read_pem(&certificate_path).is_ok_and(|own| own.lines().eq(published.lines())),
+                "--authority-directory {} does not hold the authority of {}",
+                directory.display(),
+                published_path.display()
+            );
+        }
+        let key = read_or_generate_key(&key_path)?;
+        let mut parameters =
+            create_parameters(&format!("Stockade {role} authority"), Vec::new(), AUTHORITY_LIFETIME)?;
+        parameters.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        parameters.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        if !certificate_path.exists() {
+            create_file(&certificate_path, 0o644, &parameters.self_signed(&key)?.pem())?;
+        }
+        update_file(&published_path, &read_pem(&certificate_path)?)?;
+        Ok(Self(Issuer::new(parameters, key)))
+    }
+
+    /// Returns a server certificate if there is an `address`, and otherwise a client certificate.
+    fn issue_certificate(
+        &self,
+        name: &str,
+        address: Option<&str>,
+        key: &impl PublicKeyData,
+    ) -> anyhow::Result<String> {
+        let mut parameters =
+            create_parameters(name, Vec::from_iter(address.map(Into::into)), CERTIFICATE_LIFETIME)?;
+        parameters.use_authority_key_identifier_extension = true;
+        parameters.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        parameters.extended_key_usages = vec![match address {
+            Some(_) => ExtendedKeyUsagePurpose::ServerAuth,
+            None => ExtendedKeyUsagePurpose::ClientAuth,
+        }];
+        Ok(parameters.signed_by(key, &self.0)?.pem())
+    }
+}
+
+/// Issues or renews the certificates of `host_names`. A host's own commands submit approvals, so they have the write role.
+pub fn issue_host_certificates(
+    manifest: &Manifest,
+    directory: &Path,
+    host_names: &[&str],
+) -> anyhow::Result<()> {
+    let [server, write, read, monitor] = ROLES.map(|role| Authority::open(manifest, directory, role));
+    let (server, write, ..) = (server?, write?, read?, monitor?);
+    for &name in host_names {
+        let key = HostPublicKey(manifest.read_host_file(name)?.tls_public_key);
+        ensure!(key.0.len() == P256_POINT_BYTES, "tls_public_key in hosts/{name}.toml is not a P-256 point");
+        let certificate = server.issue_certificate(name, Some(&manifest.get_host(name)?.address), &key)?;
+        update_file(&get_certificate_path(manifest, name, "server"), &certificate)?;
+        update_file(
+            &get_certificate_path(manifest, name, "client"),
+            &write.issue_certificate(name, None, &key)?,
+        )?;
+    }
+    Ok(())
+}
+
+/// Write a client's key, certificate and profile
+#[derive(clap::Args)]
+#[command(after_help = "Example:
+  stockade fleet issue-client --manifest fleet/fleet.toml --authority-directory private \\
+    --name alice --role write --output-directory alice
+  stockade status --profile alice/profile.toml --group fleet/groups/*.toml")]
+pub struct IssueClientArguments {
+    #[command(flatten)]
+    manifest: ManifestOption,
+    /// The directory that `fleet create` used
+    #[arg(long, value_name = "DIR")]
+    authority_directory: PathBuf,
+    /// The certificate's common name
+    #[arg(long)]
+    name: String,
+    /// monitor reads status and metrics, read also reads messages, and write also submits them
+    #[arg(long, value_parser = ["monitor", "read", "write"])]
+    role: String,
+    /// Receives client.key, client.pem, server-ca.pem and profile.toml
+    #[arg(long, value_name = "DIR")]
+    output_directory: PathBuf,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+pub fn run_issue_client(arguments: IssueClientArguments) -> anyhow::Result<()> {
+    let IssueClientArguments { name, role, output_directory, .. } = &arguments;
+    let manifest = Manifest::read_from(&arguments.manifest.manifest)?;
+    ensure!(
+        manifest.tls == TlsMode::Mutual,
+        "clients need a certificate only if the manifest has tls = \"mutual\""
+    );
+    check_name(name).context("--name")?;
+    manifest.check_private_directory("--output-directory", output_directory)?;
+    let server_authority =
+        read_pem(&get_authority_path(&manifest, "server")).context("run `stockade fleet create` first")?;
+    let key = KeyPair::generate_for(&PKCS_ECDSA_P256_SHA256)?;
+    let certificate = Authority::open(&manifest, &arguments.authority_directory, role)?
+        .issue_certificate(name, None, &key)?;
+    let profile = Profile {
+        group: None,
+        tls_ca_file: Some("server-ca.pem".into()),
+        tls_certificate_file: Some("client.pem".into()),
+        tls_key_file: Some("client.key".into()),
+    };
+    let files = [
+        ("client.key", 0o600, key.serialize_pem()),
+        ("client.pem", 0o644, certificate),
+        ("server-ca.pem", 0o644, server_authority),
+        ("profile.toml", 0o644, toml::to_string(&profile)?),
+    ];
+    let files = files.map(|(name, mode, text)| (output_directory.join(name), mode, text));
+    create_all_or_none(&files.each_ref().map(|file| file.0.clone()), || {
+        Ok(files.iter().try_for_each(|(path, mode, text)| create_file(path, *mode, text))?)
+    })?;
+    let profile_path = output_directory.join("profile.toml").display().to_string();
+    arguments.format.print_result(
+        &json!({"name": name, "role": role, "profile": profile_path}),
+        format_args!(
+            "Issued a {role} certificate to {name} for {} days; use it with --profile {profile_path}",
+            CERTIFICATE_LIFETIME.whole_days()
+        ),
+    )
+}

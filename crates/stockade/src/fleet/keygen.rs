@@ -1,0 +1,73 @@
+//! `fleet keygen`: a host's keys and ports.
+//!
+//! Invariant: an existing key is never replaced, and an instance keeps its port, so the command can be repeated.
+
+use std::collections::BTreeMap;
+
+use anyhow::Context;
+use serde_json::json;
+use stockade_node::{generate_seed, read_key_file, write_key_file};
+use stockade_types::SecretKey;
+
+use super::{
+    HostOptions,
+    certificates::read_or_generate_key,
+    manifest::{HostFile, InstanceEntry, Manifest},
+    state_directory::{StateDirectory, TLS_KEY_FILE, UNUSED_KEY_MARKER},
+};
+use crate::{files::update_file, output::OutputFormat};
+
+/// Generate this host's missing keys, and write their public parts and ports to hosts/HOST.toml
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  stockade fleet keygen --manifest fleet/fleet.toml --host host0")]
+pub struct KeygenArguments {
+    #[command(flatten)]
+    host: HostOptions,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
+    let (manifest, host_name) =
+        (Manifest::read_from(&arguments.host.manifest.manifest)?, &arguments.host.host);
+    let (state, host_path) = (StateDirectory::open(&manifest, host_name)?, manifest.get_host_path(host_name));
+    let mut entries = match host_path.exists() {
+        true => manifest.read_host_file(host_name)?.instances,
+        false => BTreeMap::new(),
+    };
+    let mut generated = Vec::new();
+    for instance in manifest.list_instances(host_name)? {
+        let directory = state.get_instance_path(&instance);
+        let key_path = directory.join("replica.key");
+        if !key_path.exists() {
+            state.create_subdirectory(&directory)?;
+            state.update_file(&directory.join(UNUSED_KEY_MARKER), "")?;
+            write_key_file(&key_path, &SecretKey::from_seed(generate_seed()))?;
+            state.assign_owner(&key_path)?;
+            generated.push(instance.name.clone());
+        }
+        let find_free_port = || {
+            (manifest.base_port.get()..=u16::MAX)
+                .find(|&port| entries.values().all(|entry| entry.port != port))
+        };
+        let port = (entries.get(&instance.name).map(|entry| entry.port).or_else(find_free_port))
+            .with_context(|| format!("no port from base_port {} on is left", manifest.base_port))?;
+        entries.insert(
+            instance.name,
+            InstanceEntry { public_key: read_key_file(&key_path)?.get_public_key(), port },
+        );
+    }
+    state.create_subdirectory(&state.get_tls_path())?;
+    let tls_key_path = state.get_tls_path().join(TLS_KEY_FILE);
+    let tls_key = read_or_generate_key(&tls_key_path)?;
+    state.assign_owner(&tls_key_path)?;
+
+    let host_file = HostFile::new(tls_key.public_key_raw().into(), entries);
+    let comment = "# Written by `stockade fleet keygen`. It holds no secret.";
+    update_file(&host_path, &format!("{comment}\n{}", toml::to_string(&host_file)?))?;
+    let (state_path, host_path) = (state.path.display(), host_path.display());
+    arguments.format.print_result(
+        &json!({"host_file": host_path.to_string(), "generated": generated, "instances": host_file.instances}),
+        format_args!("Generated {} replica keys in {state_path}\n`stockade fleet create` needs {host_path}", generated.len()),
+    )
+}

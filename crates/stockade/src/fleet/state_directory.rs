@@ -1,0 +1,114 @@
+//! A host's private files: one directory per replica, and the TLS files that they share.
+
+use std::{
+    fs,
+    os::unix::fs::{DirBuilderExt, lchown},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, ensure};
+use nix::unistd::{User, geteuid};
+use stockade_node::TlsConfig;
+
+use super::manifest::{Instance, Manifest, TlsMode};
+use crate::client::TlsOptions;
+
+/// No instance has this name, since a group's name has no dot.
+pub const TLS_DIRECTORY: &str = "tls.d";
+pub const TLS_KEY_FILE: &str = "host.key";
+/// Exists from a key's creation until its data directory is initialized. A key without it may have voted, so it never
+/// gets a new voting data directory.
+pub const UNUSED_KEY_MARKER: &str = "key-is-unused";
+
+pub struct StateDirectory {
+    pub path: PathBuf,
+    owner: User,
+}
+
+/// Returns the `[api.tls]` table of an instance.
+pub fn create_tls_settings(mode: TlsMode) -> Option<TlsConfig> {
+    let get_path = |name: &str| Path::new("..").join(TLS_DIRECTORY).join(name);
+    let get_authority = |name: &str| (mode == TlsMode::Mutual).then(|| get_path(name));
+    (mode != TlsMode::Manual).then(|| TlsConfig {
+        certificate_file: get_path("server.pem"),
+        key_file: get_path(TLS_KEY_FILE),
+        client_ca_file: get_authority("write-ca.pem"),
+        read_client_ca_file: get_authority("read-ca.pem"),
+        monitor_client_ca_file: get_authority("monitor-ca.pem"),
+    })
+}
+
+/// Returns the options with which a host's commands connect, if its TLS files are in `directory`.
+pub fn create_tls_options(mode: TlsMode, directory: &Path) -> TlsOptions {
+    let get_identity_path = |name: &str| (mode == TlsMode::Mutual).then(|| directory.join(name));
+    TlsOptions {
+        tls_ca_file: (mode != TlsMode::Manual).then(|| directory.join("server-ca.pem")),
+        tls_certificate_file: get_identity_path("client.pem"),
+        tls_key_file: get_identity_path(TLS_KEY_FILE),
+    }
+}
+
+impl StateDirectory {
+    /// Creates the directory if it is missing.
+    pub fn open(manifest: &Manifest, host_name: &str) -> anyhow::Result<Self> {
+        manifest.get_host(host_name)?;
+        let (path, user) = (manifest.get_state_directory(host_name), &manifest.user);
+        manifest.check_private_directory("state_directory", &path)?;
+        let owner = User::from_name(user)?.with_context(|| {
+            format!("the manifest's user {user:?} does not exist; create it with `useradd --system`")
+        })?;
+        ensure!(
+            geteuid().is_root() || geteuid() == owner.uid,
+            "run this command as root or as user {user:?}"
+        );
+        let created = fs::DirBuilder::new().recursive(true).mode(0o755).create(&path);
+        let path = created
+            .and_then(|()| path.canonicalize())
+            .with_context(|| format!("state_directory {}", path.display()))?;
+        Ok(Self { path, owner })
+    }
+
+    pub fn get_instance_path(&self, instance: &Instance) -> PathBuf {
+        self.path.join(&instance.name)
+    }
+
+    pub fn get_tls_path(&self) -> PathBuf {
+        self.path.join(TLS_DIRECTORY)
+    }
+
+    /// Returns `options` if the manifest leaves TLS to the operator.
+    pub fn select_tls_options(&self, mode: TlsMode, options: TlsOptions) -> TlsOptions {
+        if mode == TlsMode::Manual { options } else { create_tls_options(mode, &self.get_tls_path()) }
+    }
+
+    /// Creates a subdirectory that only the manifest's user can enter.
+    pub fn create_subdirectory(&self, path: &Path) -> anyhow::Result<()> {
+        let created = fs::DirBuilder::new().recursive(true).mode(0o700).create(path);
+        created.with_context(|| format!("cannot create {}", path.display()))?;
+        self.assign_owner(path)
+    }
+
+    /// Gives a file that this process has written to the manifest's user. It follows no symbolic link.
+    pub fn assign_owner(&self, path: &Path) -> anyhow::Result<()> {
+        if geteuid().is_root() {
+            lchown(path, Some(self.owner.uid.as_raw()), Some(self.owner.gid.as_raw()))
+                .with_context(|| format!("cannot change the owner of {}", path.display()))?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::assign_owner`], for a new directory and its content.
+    pub fn assign_tree_owner(&self, path: &Path) -> anyhow::Result<()> {
+        if path.symlink_metadata()?.is_dir() {
+            fs::read_dir(path)?.try_for_each(|entry| self.assign_tree_owner(&entry?.path()))?;
+        }
+        self.assign_owner(path)
+    }
+
+    /// Writes a file unless it already has this content, and returns whether it did.
+    pub fn update_file(&self, path: &Path, text: &str) -> anyhow::Result<bool> {
+        let is_changed = crate::files::update_file(path, text)?;
+        self.assign_owner(path)?;
+        Ok(is_changed)
+    }
+}

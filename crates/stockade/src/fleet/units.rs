@@ -1,0 +1,149 @@
+//! systemd units for a host's replicas and services.
+//!
+//! Invariant: text from the manifest stays one value of one directive.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, bail, ensure};
+use stockade_node::NodeConfig;
+
+use super::manifest::{Group, Instance};
+
+pub const TARGET_NAME: &str = "stockade.target";
+const REPLICA_TEMPLATE: &str = include_str!("../../stockade@.service");
+const HEADER: &str = "# Written by `stockade fleet apply`. Change the manifest instead of this file.";
+const REPLICA_COMMAND: [&str; 5] = ["stockade", "run", "--log-json", "--config", "config.toml"];
+/// The directives of `systemd.resource-control` and `systemd.exec` that `limits` can set.
+const LIMIT_NAMES: [&str; 12] = [
+    "AllowedCPUs",
+    "CPUQuota",
+    "CPUWeight",
+    "IOWeight",
+    "LimitNOFILE",
+    "MemoryHigh",
+    "MemoryLow",
+    "MemoryMax",
+    "MemoryMin",
+    "MemorySwapMax",
+    "Nice",
+    "TasksMax",
+];
+
+pub fn check_text(text: &str) -> anyhow::Result<()> {
+    ensure!(
+        !text.contains(char::is_control) && !text.ends_with('\\'),
+        "{text:?} has a control character or ends with a backslash"
+    );
+    Ok(())
+}
+
+pub fn check_group(group: &Group) -> anyhow::Result<()> {
+    format_command(&group.command).context("command")?;
+    format_command(&group.service_command).context("service_command")?;
+    format_limits(&group.limits).context("limits")?;
+    format_limits(&group.service_limits).context("service_limits")?;
+    Ok(())
+}
+
+fn quote_word(word: &str) -> anyhow::Result<String> {
+    check_text(word)?;
+    Ok(format!("\"{}\"", word.replace('\\', "\\\\").replace('"', "\\\"").replace('%', "%%")))
+}
+
+fn format_command(words: &[String]) -> anyhow::Result<String> {
+    let words = words.iter().map(|word| quote_word(&word.replace('$', "$$")));
+    Ok(words.collect::<anyhow::Result<Vec<_>>>()?.join(" "))
+}
+
+fn format_limits(limits: &toml::Table) -> anyhow::Result<String> {
+    let format_limit = |(name, value): (&String, &toml::Value)| {
+        ensure!(LIMIT_NAMES.contains(&name.as_str()), "{name:?} is not one of {}", LIMIT_NAMES.join(", "));
+        match value {
+            toml::Value::Integer(number) => Ok(format!("{name}={number}\n")),
+            toml::Value::String(text) => check_text(text).map(|()| format!("{name}={text}\n")),
+            _ => bail!("{name} = {value} is neither an integer nor a string"),
+        }
+    };
+    limits.iter().map(format_limit).collect()
+}
+
+/// Returns the directives that run `command` in `directory`. Those in `limits` come last, so they take precedence.
+fn format_execution(
+    user: &str,
+    directory: &Path,
+    command: &[String],
+    limits: &toml::Table,
+) -> anyhow::Result<String> {
+    let directory = directory.to_str().context("state_directory is not UTF-8")?;
+    Ok(format!(
+        "User={user}\nWorkingDirectory={}\nReadWritePaths={}\nExecStart={}\nCPUWeight=100\nIOWeight=100\nTasksMax=1024\n{}",
+        directory.replace('%', "%%"),
+        quote_word(directory)?,
+        format_command(command)?,
+        format_limits(limits)?
+    ))
+}
+
+/// Returns the path below the unit directory and the content of each file for `instance`.
+pub fn create_instance_units(
+    user: &str,
+    instance: &Instance,
+    directory: &Path,
+    config: &NodeConfig,
+) -> anyhow::Result<Vec<(PathBuf, String)>> {
+    let Instance { name, group, .. } = instance;
+    let default_command = REPLICA_COMMAND.map(String::from);
+    let command = if group.command.is_empty() { &default_command[..] } else { &group.command };
+    // The replica's own cap excludes socket buffers and the allocator's overhead, and knows no embedded service.
+    let memory_limit = match group.command.is_empty() {
+        true => {
+            format!("MemoryMax={}\n", config.max_memory_bytes.saturating_add(config.max_memory_bytes / 4))
+        }
+        false => String::new(),
+    };
+    let (mut units, mut dependencies) = (Vec::new(), format!("PartOf={TARGET_NAME}\n"));
+    if !group.service_command.is_empty() {
+        let unit_name = format!("stockade-service@{name}.service");
+        let text = format!(
+            "{HEADER}\n[Unit]\nDescription=Service of Stockade replica {name}\nPartOf=stockade@{name}.service\n\
+             Before=stockade@{name}.service\nStartLimitIntervalSec=0\n\n\
+             [Service]\nType=exec\nRestart=always\nRestartSec=1\nUMask=0077\nProtectSystem=strict\nPrivateTmp=yes\n\
+             NoNewPrivileges=yes\n{}",
+            format_execution(user, directory, &group.service_command, &group.service_limits)?
+        );
+        dependencies += &format!("Wants={unit_name}\n");
+        units.push((unit_name.into(), text));
+    }
+    // An empty assignment clears the template's value.
+    let text = format!(
+        "{HEADER}\n[Unit]\n{dependencies}\n[Service]\nStateDirectory=\nExecStart=\n{memory_limit}{}",
+        format_execution(user, directory, command, &group.limits)?
+    );
+    units.push((format!("stockade@{name}.service.d/fleet.conf").into(), text));
+    Ok(units)
+}
+
+/// Returns the template of all replicas, and the target that starts those in `instance_names`.
+pub fn create_host_units(instance_names: &[&str]) -> [(PathBuf, String); 2] {
+    let dependencies: String =
+        instance_names.iter().map(|name| format!("Wants=stockade@{name}.service\n")).collect();
+    let target = format!(
+        "{HEADER}\n[Unit]\nDescription=Stockade replicas of this host\n{dependencies}\n[Install]\nWantedBy=multi-user.target\n"
+    );
+    [("stockade@.service".into(), REPLICA_TEMPLATE.into()), (TARGET_NAME.into(), target)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn arguments_stay_text() {
+        let words = ["a b", "$HOME %i", "\";\\x"].map(String::from);
+        assert_eq!(format_command(&words).unwrap(), r#""a b" "$$HOME %%i" "\";\\x""#);
+        assert!(format_command(&["a\nUser=root".into()]).is_err());
+        for limits in ["MemoryMax = \"1G\\nUser=root\"", "User = \"root\"", "MemoryMax = 1.5"] {
+            assert!(format_limits(&limits.parse().unwrap()).is_err(), "{limits}");
+        }
+    }
+}

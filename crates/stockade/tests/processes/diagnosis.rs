@@ -1,0 +1,76 @@
+//! What the commands tell an operator about a healthy group and about an outage.
+
+use std::{
+    fs::{self, File},
+    process::Stdio,
+};
+
+use nix::sys::signal::Signal;
+
+use crate::harness::{
+    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_command,
+    run_json_command, wait_until,
+};
+
+#[test]
+fn doctor_passes_an_idle_group_with_a_short_interval() {
+    let group = Group::start("--name idle");
+    for _ in 0..3 {
+        let report = run_command(group.get_path(), "doctor --group group.toml --interval-s 0.01");
+        assert!(report.starts_with("idle: ") && report.contains("progress: yes"), "{report}");
+    }
+}
+
+#[test]
+fn status_and_doctor_name_a_missing_service() {
+    let mut group = Group::initialize("--set service.socket_path=service.sock");
+    (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
+    let expected = "service_unavailable at 0, 1, 2, 3";
+    wait_until("status names the cause", || {
+        let output = create_command(group.get_path(), "status --group group.toml").output().unwrap();
+        let headline = format!("stockade: STALLED, {expected}");
+        !output.status.success() && output.stdout.starts_with(headline.as_bytes())
+    });
+    assert_command_fails(group.get_path(), "doctor --group group.toml --interval-s 0.1", expected);
+}
+
+#[test]
+fn subscribe_reports_an_outage_and_its_end() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"first"));
+    let mut command = create_command(&path, "subscribe --group group.toml --count 2");
+    let output = File::create(path.join("output")).unwrap();
+    let mut subscriber =
+        command.stdin(Stdio::null()).stdout(output.try_clone().unwrap()).stderr(output).spawn().unwrap();
+    let wait_for_text =
+        |text: &str| wait_until(text, || fs::read_to_string(path.join("output")).unwrap().contains(text));
+    let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+        wait_for_text("first");
+        (0..REPLICA_COUNT).for_each(|replica| _ = group.stop_replica(replica, Signal::SIGKILL));
+        wait_for_text("no replica serves the log");
+        group.start_all();
+        group.save_message(0, &create_request(b"second"));
+        wait_for_text("serves the log again");
+        wait_for_text("second");
+    }));
+    // A subscriber waits through any outage, so it would outlive a failed test.
+    subscriber.kill().and_then(|()| subscriber.wait()).unwrap();
+    result.unwrap();
+}
+
+#[test]
+fn suggested_leader_order_moves_a_distant_leader_last_and_can_be_applied() {
+    let group =
+        Group::start_with_delay(|sender, receiver| if sender == 0 || receiver == 0 { 150 } else { 0 });
+    let mut suggestion = serde_json::Value::Null;
+    wait_until("the round trips are measured", || {
+        suggestion = run_json_command(group.get_path(), "group suggest-leaders --group group.toml");
+        suggestion["leader_order"][3] == 0
+    });
+    let command = suggestion["command"].as_str().unwrap();
+    group.adopt_changes(command.strip_prefix("stockade member propose --config config.toml ").unwrap(), 3);
+    wait_until("the first entry leads", || {
+        group.get(1, "/v1/status").1["leader"] == suggestion["leader_order"][0]
+    });
+}

@@ -1,0 +1,258 @@
+//! Three groups from one manifest, with mutual TLS. Each host is a loopback address with its own state directory.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    process::{Child, Stdio},
+};
+
+use nix::unistd::{User, geteuid};
+use serde_json::{Value, json};
+
+use crate::harness::{
+    Group, assert_command_fails, create_command, run_command, run_json_command, wait_until,
+};
+
+const GROUP_NAMES: [&str; 3] = ["orders", "payments", "votes"];
+const MANIFEST: &str = "--manifest fleet/fleet.toml";
+const CREATE: &str = "fleet create --manifest fleet/fleet.toml --authority-directory private";
+
+struct Fleet {
+    /// Owns the directory and the ports.
+    reservation: Group,
+    replicas: BTreeMap<(usize, &'static str), Child>,
+}
+
+impl Fleet {
+    fn new() -> Self {
+        let fleet = Self { reservation: Group::new(), replicas: BTreeMap::new() };
+        let user = User::from_uid(geteuid()).unwrap().unwrap().name;
+        let hosts: String =
+            (0..5).map(|host| format!("host{host}.address = \"127.0.0.{}\"\n", host + 1)).collect();
+        let text = format!(
+            r#"user = "{user}"
+state_directory = "../state/{{host}}"
+base_port = {}
+[hosts]
+{hosts}
+[defaults]
+hosts = ["host0", "host1", "host2", "host3"]
+settings.snapshots.retention_s = 3600
+limits.CPUQuota = "50%"
+[groups.orders]
+[groups.payments]
+settings.max_disk_bytes = 1_000_000_000
+[groups.votes]
+"#,
+            fleet.reservation.base_port
+        );
+        fs::create_dir(fleet.get_path().join("fleet")).unwrap();
+        fs::write(fleet.get_path().join("fleet/fleet.toml"), text).unwrap();
+        fleet
+    }
+
+    /// Runs the three set-up commands for four hosts.
+    fn install() -> Self {
+        let fleet = Self::new();
+        (0..4).for_each(|host| _ = fleet.run_on_host("keygen", host));
+        run_command(fleet.get_path(), CREATE);
+        (0..4).for_each(|host| _ = fleet.apply_manifest(host));
+        fleet
+    }
+
+    fn get_path(&self) -> &Path {
+        self.reservation.get_path()
+    }
+
+    fn read_file(&self, path: &str) -> String {
+        fs::read_to_string(self.get_path().join(path)).unwrap()
+    }
+
+    fn edit_manifest(&self, original: &str, replacement: &str) {
+        let text = self.read_file("fleet/fleet.toml");
+        assert!(text.contains(original), "{original}");
+        fs::write(self.get_path().join("fleet/fleet.toml"), text.replace(original, replacement)).unwrap();
+    }
+
+    #[track_caller]
+    fn run_on_host(&self, command: &str, host: usize) -> Value {
+        run_json_command(self.get_path(), &format!("fleet {command} {MANIFEST} --host host{host}"))
+    }
+
+    /// Returns the state of each instance.
+    #[track_caller]
+    fn apply_manifest(&self, host: usize) -> Vec<Value> {
+        list_states(&self.run_on_host(&format!("apply --unit-directory units/host{host}"), host))
+    }
+
+    /// Starts a host's replicas as their units specify.
+    fn start_host(&mut self, host: usize) {
+        for name in GROUP_NAMES {
+            let unit = self.read_file(&format!("units/host{host}/stockade@{name}.service.d/fleet.conf"));
+            let get_value = |prefix| unit.lines().rev().find_map(|line| line.strip_prefix(prefix)).unwrap();
+            let arguments = get_value("ExecStart=\"stockade\"").replace('"', "") + " --stop-on-stdin-close";
+            let log = File::create(self.get_path().join(format!("{name}-{host}.log"))).unwrap();
+            let mut command = create_command(Path::new(get_value("WorkingDirectory=")), &arguments);
+            self.replicas.insert((host, name), command.stdin(Stdio::piped()).stderr(log).spawn().unwrap());
+        }
+    }
+
+    fn stop_host(&mut self, host: usize) {
+        for (_, mut child) in self.replicas.extract_if(.., |key, _| key.0 == host) {
+            child.kill().and_then(|()| child.wait()).unwrap();
+        }
+    }
+
+    fn wait_until_healthy(&self, epoch: u64) {
+        let arguments = format!("status --json --profile monitor/profile.toml {}", format_group_options());
+        wait_until("all groups are healthy", || {
+            let output = create_command(self.get_path(), &arguments).output().unwrap();
+            let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+            let mut groups = report["groups"].as_array().unwrap().iter();
+            groups.all(|group| group["verdict"] == "healthy" && group["epoch"] == epoch)
+        });
+    }
+}
+
+impl Drop for Fleet {
+    fn drop(&mut self) {
+        (0..5).for_each(|host| self.stop_host(host));
+    }
+}
+
+fn format_group_options() -> String {
+    GROUP_NAMES.map(|name| format!("--group fleet/groups/{name}.toml")).join(" ")
+}
+
+fn list_states(result: &Value) -> Vec<Value> {
+    result["instances"].as_array().unwrap().iter().map(|instance| instance["state"].clone()).collect()
+}
+
+fn list_files(path: PathBuf) -> Vec<PathBuf> {
+    match path.read_dir() {
+        Ok(entries) => entries.flat_map(|entry| list_files(entry.unwrap().path())).collect(),
+        Err(_) => vec![path],
+    }
+}
+
+#[test]
+fn three_groups_come_up_with_tls_and_follow_the_manifest() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    for role in ["monitor", "write"] {
+        let options =
+            format!("--authority-directory private --name {role} --role {role} --output-directory {role}");
+        run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    }
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    let submit = |name: &str| format!("submit hello --timeout-s 60 --group fleet/groups/{name}.toml");
+    assert_command_fails(path, &submit("votes"), "--tls-ca-file");
+    assert_command_fails(path, &format!("{} --profile monitor/profile.toml", submit("votes")), "monitor");
+    for name in GROUP_NAMES {
+        assert_eq!(
+            run_json_command(path, &format!("{} --profile write/profile.toml", submit(name)))["index"],
+            0
+        );
+    }
+
+    // One change of every group replaces a dead host and sets a parameter. The hosts approve it at once.
+    fleet.stop_host(3);
+    fleet.edit_manifest("\"host3\"]", "\"host4\"]\nparameters.block_interval_ms = 50");
+    fleet.run_on_host("keygen", 4);
+    assert_eq!(run_json_command(path, CREATE)["groups"][0]["state"], "needs_approval");
+    let apply = format!("fleet apply {MANIFEST} --host host4 --unit-directory units/host4");
+    assert_command_fails(path, &apply, "run `stockade fleet approve`");
+    assert_eq!(list_states(&fleet.run_on_host("approve --dry-run", 0)), ["not_signed"; 3]);
+    std::thread::scope(|scope| {
+        let fleet = &fleet;
+        (0..3).for_each(|host| drop(scope.spawn(move || fleet.run_on_host("approve", host))));
+    });
+    wait_until("the new host is a member", || {
+        create_command(path, &apply).output().unwrap().status.success()
+    });
+    fleet.start_host(4);
+    fleet.wait_until_healthy(1);
+    assert_eq!(list_states(&fleet.run_on_host("approve", 4)), ["unchanged"; 3]);
+    let read = "subscribe --count 1 --replica 3 --group fleet/groups/payments.toml --profile state/host4/profile.toml";
+    assert!(run_command(path, read).contains("hello"));
+    let doctor = format!("doctor --interval-s 0.1 --profile monitor/profile.toml {}", format_group_options());
+    let report = run_command(path, &doctor);
+    assert!(GROUP_NAMES.iter().all(|name| report.contains(&format!("{name}: "))), "{report}");
+
+    run_command(path, &format!("group update --profile monitor/profile.toml {}", format_group_options()));
+    assert_eq!(run_json_command(path, CREATE)["groups"][0]["state"], "unchanged");
+    let targets: Value = serde_json::from_str(&fleet.read_file("fleet/targets/payments.json")).unwrap();
+    let address = format!("127.0.0.5:{}", fleet.reservation.base_port + 1);
+    assert_eq!(targets[3], json!({"targets": [address], "labels": {"group": "payments", "replica": "3"}}));
+
+    // An outdated manifest must not bring a removed key back.
+    fleet.edit_manifest("\"host4\"]", "\"host3\"]");
+    assert_command_fails(
+        path,
+        &format!("fleet approve {MANIFEST} --host host0"),
+        "was removed from the group",
+    );
+}
+
+#[test]
+fn commands_can_be_repeated_and_never_give_a_used_key_a_voting_disk() {
+    let fleet = Fleet::install();
+    let path = fleet.get_path();
+    for file in list_files(path.join("fleet")) {
+        let text = fs::read_to_string(&file).unwrap();
+        assert!(!text.contains("PRIVATE KEY") && !text.contains("secret-key"), "{}", file.display());
+    }
+    let unit = fleet.read_file("units/host0/stockade@votes.service.d/fleet.conf");
+    assert!(unit.contains("MemoryMax=") && unit.contains("CPUQuota=50%"), "{unit}");
+    let group_file = fleet.read_file("fleet/groups/orders.toml");
+    assert_eq!(fleet.run_on_host("keygen", 0)["generated"], json!([]));
+    assert_eq!(fleet.apply_manifest(0), ["unchanged"; 3]);
+
+    // A new group comes first by name, and takes a new port.
+    fleet.edit_manifest(
+        "[groups.votes]",
+        "[groups.audit]\nservice_command = [\"ledger\"]\n[groups.votes]\nlimits.Nice = 1",
+    );
+    assert_command_fails(path, CREATE, "run `stockade fleet keygen`");
+    (0..4).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    assert_command_fails(path, &CREATE.replace("private", "other"), "does not hold the authority");
+    run_command(path, CREATE);
+    assert_eq!(fleet.read_file("fleet/groups/orders.toml"), group_file);
+    assert_eq!(fleet.apply_manifest(0), ["created", "unchanged", "unchanged", "changed"]);
+    let config = fleet.read_file("state/host0/audit/config.toml");
+    assert!(
+        config.contains("service.sock") && config.contains(&format!(":{}", fleet.reservation.base_port + 3))
+    );
+    assert!(fleet.read_file("units/host0/stockade-service@audit.service").contains("ExecStart=\"ledger\""));
+
+    // The host has lost everything but the key.
+    fs::remove_dir_all(path.join("state/host0/orders/data")).unwrap();
+    fs::remove_file(path.join("state/host0/orders/config.toml")).unwrap();
+    assert_eq!(fleet.apply_manifest(0)[1], "created");
+    assert!(!path.join("state/host0/orders/data").exists());
+}
+
+#[test]
+fn mistakes_in_the_manifest_are_named() {
+    let fleet = Fleet::new();
+    let (path, original) = (fleet.get_path(), fleet.read_file("fleet/fleet.toml"));
+    for (text, replacement, expected) in [
+        ("\"host3\"]", "\"host0\"]", "host \"host0\" has 2 members"),
+        ("\"host3\"]", "\"host9\"]", "host \"host9\" is not in"),
+        (", \"host3\"]", "]", "hosts has 3 entries"),
+        ("127.0.0.2", "127.0.0.1", "have the same address"),
+        ("127.0.0.2", "127.0.0.2:7000", "without a port"),
+        ("groups.votes", "groups.\"../votes\"", "lowercase letters"),
+        ("retention_s", "retention", "unknown field `retention`"),
+        ("max_disk_bytes", "replica", "settings.replica is generated"),
+        ("CPUQuota", "ExecStart", "\"ExecStart\" is not one of"),
+        ("../state", "state", "must hold no private key"),
+        ("base_port", "format_version = 2\nbase_port", "format_version 2"),
+    ] {
+        fs::write(path.join("fleet/fleet.toml"), original.replace(text, replacement)).unwrap();
+        assert_command_fails(path, &format!("fleet keygen {MANIFEST} --host host0"), expected);
+    }
+    assert_eq!(list_files(path.into()).len(), 1);
+}
