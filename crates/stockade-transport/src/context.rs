@@ -14,6 +14,7 @@ use crate::{
 
 pub(crate) struct Context {
     pub local_id: ReplicaId,
+    pub wire_version: u32,
     pub limits: Limits,
     /// Receives from, and sends to, addresses that have no connected socket.
     pub listen_socket: Socket,

@@ -35,6 +35,9 @@ pub enum Event {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PeerStats {
     pub is_connected: bool,
+    /// The wire version that a dial in the member's name last offered, if it differs from the local one and no link
+    /// has started since. Such a dial is not authenticated, so this is for operators only.
+    pub incompatible_wire_version: Option<u32>,
     /// Links started.
     pub link_count: u64,
     /// UDP payload, retransmissions included.

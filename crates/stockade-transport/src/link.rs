@@ -5,12 +5,11 @@
 
 use std::{
     net::SocketAddr,
-    sync::atomic::Ordering::Relaxed,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use quinn_proto::{ConnectionError, ConnectionEvent, Dir, ReadError, StreamEvent, StreamId, VarInt};
+use quinn_proto::{ConnectionError, ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
 use stockade_types::{Channel, ReplicaId};
 
 use crate::{
@@ -19,10 +18,11 @@ use crate::{
     context::{Account, Context},
     datagram::{Content, DatagramPath},
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
-    quic::{Session, get_stream_window_bytes},
+    quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received},
-    stream::{self, FrameQueue, FrameReader, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
+    stream::{self, FrameQueue, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
+    stream_input::StreamInput,
 };
 
 const DATAGRAM_SECRET_LABEL: &[u8] = b"EXPORTER-stockade-datagrams";
@@ -32,8 +32,6 @@ pub(crate) const LINK_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const STREAM_BYTES_PER_FEEDBACK: usize = 16 * 1024;
 /// Header, authentication tag and frame header of a packet, rounded up.
 const PACKET_OVERHEAD_BYTES: usize = 64;
-/// Largest stream chunk between two quota checks: at most 1,024 frames.
-const MAX_CHUNK_BYTES: usize = 4096;
 /// The links from 39 members together fit a downlink of 300 Mbit/s at this rate.
 const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
 
@@ -43,8 +41,8 @@ pub(crate) enum LinkError {
     Connection(#[from] ConnectionError),
     #[error(transparent)]
     OversizedFrame(#[from] OversizedFrame),
-    #[error("incomplete frames hold {size_bytes} bytes, above the limit of {limit_bytes} bytes")]
-    ExcessivePartialFrames { size_bytes: usize, limit_bytes: usize },
+    #[error("the peer caused {count} {resource}, above the limit of {limit}")]
+    LimitExceeded { resource: &'static str, count: usize, limit: usize },
     #[error("the peer closed the stream of channel {0:?}")]
     StreamClosed(Channel),
     #[error("the peer acknowledged nothing for idle_timeout {0:?}")]
@@ -55,12 +53,8 @@ pub(crate) enum LinkError {
     Removed,
 }
 
-/// Returns the most bytes that a link's incomplete stream frames may hold.
-///
-/// A sender starts frames of at most `max_frame_bytes` together on the non-urgent streams. One more window covers
-/// the urgent streams, or the data that overtakes a lost packet.
-pub(crate) fn get_max_partial_bytes(limits: &Limits) -> usize {
-    limits.max_frame_bytes + limits.window_bytes
+pub(crate) fn check_limit(resource: &'static str, count: usize, limit: usize) -> Result<(), LinkError> {
+    if count <= limit { Ok(()) } else { Err(LinkError::LimitExceeded { resource, count, limit }) }
 }
 
 pub(crate) struct Link {
@@ -77,9 +71,7 @@ pub(crate) struct Link {
     quic_lost_packets: u64,
     needs_keep_alive: bool,
     stream_bytes_since_feedback: usize,
-    readers: [FrameReader; STREAM_COUNT],
-    /// Bit `i` is set while stream `i` may have unread data.
-    readable_mask: u8,
+    input: StreamInput,
     /// Wire bytes of new data that QUIC holds. Whatever else it sends is a retransmission or an ACK.
     granted_bytes: usize,
     /// QUIC may have something to send.
@@ -110,8 +102,7 @@ impl Link {
             quic_lost_packets: 0,
             needs_keep_alive: false,
             stream_bytes_since_feedback: 0,
-            readers: Default::default(),
-            readable_mask: 0,
+            input: StreamInput::default(),
             granted_bytes: 0,
             is_dirty: true,
             is_backlogged: false,
@@ -201,7 +192,13 @@ impl Link {
         now: Instant,
     ) -> usize {
         let is_urgent = stream::is_urgent(stream_index);
-        if stream_index >= self.opened_stream_count || (self.is_backlogged && !is_urgent) {
+        // The other half is for retransmissions and acknowledgements, so that a slow peer keeps its link.
+        let has_packet_records =
+            self.session.get_unacknowledged_count() < get_max_unacknowledged_packets(limits) / 2;
+        if stream_index >= self.opened_stream_count
+            || !has_packet_records
+            || (self.is_backlogged && !is_urgent)
+        {
             return 0;
         }
         let quota_bytes = account.send_quota.get_paced_bytes(is_urgent, now) - self.granted_bytes as f64;
@@ -235,7 +232,7 @@ impl Link {
 
     /// Returns when the link next needs a flush, apart from its queued streams.
     pub fn get_timeout(&self, now: Instant) -> Option<Instant> {
-        if self.is_dirty || self.readable_mask != 0 { Some(now) } else { self.timeout }
+        if self.is_dirty || self.input.has_unread_data() { Some(now) } else { self.timeout }
     }
 
     /// Runs QUIC's timers and sends. Retransmissions may use `spare_bytes` of the uplink, or else one packet.
@@ -245,11 +242,11 @@ impl Link {
         account: &mut Account,
         context: &mut Context,
         now: Instant,
-    ) {
+    ) -> Result<(), LinkError> {
         if self.timeout.is_some_and(|timeout| timeout <= now) {
             self.session.connection.handle_timeout(now);
         } else if !self.is_dirty {
-            return;
+            return Ok(());
         }
         self.path.1 = self.session.connection.current_mtu();
         let packet_bytes = usize::from(self.path.1);
@@ -277,6 +274,8 @@ impl Link {
         self.is_dirty = self.is_backlogged;
         self.timeout = self.session.connection.poll_timeout();
         self.quic_lost_packets = self.session.connection.stats().path.lost_packets;
+        let limit = get_max_unacknowledged_packets(&context.limits);
+        check_limit("unacknowledged packets", self.session.get_unacknowledged_count(), limit)
     }
 
     pub fn handle_quic_packet(&mut self, packet: ConnectionEvent) {
@@ -315,13 +314,13 @@ impl Link {
     fn get_totals(&self) -> PathTotals {
         let feedback = &self.datagrams.feedback;
         PathTotals {
-            acknowledged_bytes: self.session.acknowledged_bytes.load(Relaxed) + feedback.delivered_bytes,
+            acknowledged_bytes: self.session.get_acknowledged_bytes() + feedback.delivered_bytes,
             lost_packets: self.quic_lost_packets + feedback.lost_packets,
         }
     }
 
     pub fn has_unread_streams(&self) -> bool {
-        self.readable_mask != 0
+        self.input.has_unread_data()
     }
 
     /// Turns what QUIC has received into events, as far as the read quota allows.
@@ -331,16 +330,13 @@ impl Link {
         context: &mut Context,
         now: Instant,
     ) -> Result<(), LinkError> {
+        self.session.check_received_frames()?;
         while let Some(event) = self.session.connection.poll() {
             match event {
                 quinn_proto::Event::ConnectionLost { reason } => return Err(reason.into()),
-                quinn_proto::Event::Stream(StreamEvent::Opened { .. }) => {
-                    self.readable_mask = (1 << STREAM_COUNT) - 1
-                }
-                quinn_proto::Event::Stream(StreamEvent::Readable { id })
-                    if id.index() < STREAM_COUNT as u64 =>
-                {
-                    self.readable_mask |= 1 << id.index();
+                quinn_proto::Event::Stream(StreamEvent::Opened { .. }) => self.input.set_readable(None),
+                quinn_proto::Event::Stream(StreamEvent::Readable { id }) => {
+                    self.input.set_readable(Some(id.index() as usize % STREAM_COUNT));
                 }
                 quinn_proto::Event::Stream(StreamEvent::Stopped { id, .. }) => {
                     return Err(LinkError::StreamClosed(STREAM_CHANNELS[id.index() as usize % STREAM_COUNT]));
@@ -349,11 +345,10 @@ impl Link {
             }
         }
         self.open_streams();
-        for stream_index in 0..STREAM_COUNT {
-            if self.readable_mask >> stream_index & 1 == 1 {
-                self.read_stream(stream_index, account, context, now)?;
-            }
-        }
+        self.is_dirty |= self.input.has_unread_data();
+        let size_bytes = self.input.read_frames(&mut self.session.connection, account, context, now)?;
+        account.send_quota.refund_acknowledgements(size_bytes);
+        self.stream_bytes_since_feedback += size_bytes;
         Ok(())
     }
 
@@ -365,48 +360,6 @@ impl Link {
             let _ = self.session.connection.send_stream(id).set_priority(-(self.opened_stream_count as i32));
             self.opened_stream_count += 1;
         }
-    }
-
-    fn read_stream(
-        &mut self,
-        stream_index: usize,
-        account: &mut Account,
-        context: &mut Context,
-        now: Instant,
-    ) -> Result<(), LinkError> {
-        let channel = STREAM_CHANNELS[stream_index];
-        let max_frame_bytes = context.limits.get_max_frame_bytes(channel);
-        let connection = &mut self.session.connection;
-        let mut stream =
-            connection.recv_stream(StreamId::new(!connection.side(), Dir::Uni, stream_index as u64));
-        // Dropping `chunks` returns the flow-control credit.
-        let mut chunks = stream.read(true).map_err(|_| LinkError::StreamClosed(channel))?;
-        let reader = &mut self.readers[stream_index];
-        while account.read_quota.admits_frames(now) {
-            let chunk = match chunks.next(MAX_CHUNK_BYTES.max(reader.get_missing_bytes())) {
-                Ok(Some(chunk)) => chunk.bytes,
-                Err(ReadError::Blocked) => {
-                    self.readable_mask &= !(1 << stream_index);
-                    break;
-                }
-                Ok(None) | Err(ReadError::Reset(_)) => return Err(LinkError::StreamClosed(channel)),
-            };
-            self.is_dirty = true;
-            account.read_quota.refund_payload(chunk.len());
-            account.send_quota.refund_acknowledgements(chunk.len());
-            self.stream_bytes_since_feedback += chunk.len();
-            let mut input = &chunk[..];
-            while let Some(bytes) = reader.read_frame(&mut input, max_frame_bytes)? {
-                account.read_quota.charge_frame();
-                context.events.push_back(Event::Frame { peer: account.id, channel, bytes });
-            }
-        }
-        let size_bytes = self.readers.iter().map(FrameReader::get_partial_bytes).sum();
-        let limit_bytes = get_max_partial_bytes(&context.limits);
-        if size_bytes > limit_bytes {
-            return Err(LinkError::ExcessivePartialFrames { size_bytes, limit_bytes });
-        }
-        Ok(())
     }
 
     /// Updates `stats`, keeps the link alive, and fails if the peer has confirmed no packet for `idle_timeout`.

@@ -3,12 +3,20 @@
 use stockade_types::{Channel, MAX_PROTECTED_FRAME_BYTES};
 
 use crate::{
-    Limits, link::get_max_partial_bytes, peer::HANDSHAKE_SLOT_COUNT, quic::CRYPTO_BUFFER_BYTES,
-    shard::MAX_PARTIAL_BYTES, stream::STREAM_CHANNELS,
+    Limits,
+    peer::HANDSHAKE_SLOT_COUNT,
+    quic::get_max_unacknowledged_packets,
+    shard::MAX_PARTIAL_BYTES,
+    stream::{MAX_UNACKNOWLEDGED_FRAMES, STREAM_CHANNELS, STREAM_COUNT},
+    stream_input::{get_max_held_bytes, get_max_partial_bytes, get_max_run_count},
 };
 
-/// Allowance for keys, packet records and other state of one connection.
+/// Allowance for the keys, handshake buffers and other state of one connection.
 const CONNECTION_STATE_BYTES: usize = 64 * 1024;
+/// Allowance for the capacity that one read can add to quinn's event queue and chunk tables.
+const READ_TABLE_BYTES: usize = 768 * 1024;
+/// At least a sent packet's record, an unacknowledged frame's allocations, or the entries of two gaps.
+const ENTRY_BYTES: usize = 256;
 
 /// Worst-case heap memory of a transport, in bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,11 +30,10 @@ pub struct MemoryBound {
 
 impl MemoryBound {
     pub fn from_limits(limits: &Limits) -> Self {
-        // quinn compacts out-of-order stream data when its allocations exceed 2.5 times the data.
-        let reordered_bytes = limits.window_bytes * 5 / 2;
+        let reordered_bytes = get_max_held_bytes(limits) * 9 / 8 + READ_TABLE_BYTES;
+        let entry_count = get_max_run_count(limits) / 2 + get_max_unacknowledged_packets(limits);
         // Parity shards add at most half to the data shards of incomplete frames.
         let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
-        let connection_bytes = CONNECTION_STATE_BYTES + CRYPTO_BUFFER_BYTES;
         let queue_bytes: usize =
             (STREAM_CHANNELS.into_iter().chain([Channel::Protected, Channel::Duplicated]))
                 .map(|channel| limits.get_queue_bytes(channel) + limits.get_max_frame_bytes(channel))
@@ -34,9 +41,12 @@ impl MemoryBound {
         Self {
             receive_bytes_per_peer: get_max_partial_bytes(limits)
                 + reordered_bytes
+                + entry_count * ENTRY_BYTES
                 + shard_bytes
-                + (1 + HANDSHAKE_SLOT_COUNT) * connection_bytes,
-            send_bytes_per_peer: queue_bytes + limits.window_bytes,
+                + (1 + HANDSHAKE_SLOT_COUNT) * CONNECTION_STATE_BYTES,
+            send_bytes_per_peer: queue_bytes
+                + limits.window_bytes
+                + STREAM_COUNT * MAX_UNACKNOWLEDGED_FRAMES * ENTRY_BYTES,
         }
     }
 

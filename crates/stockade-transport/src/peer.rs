@@ -32,6 +32,8 @@ const LOOKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An unanswered dial restarts, which resets QUIC's exponential backoff: packets leave at 0, 0.3 and 0.9 s.
 const DIAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds quinn's packet records. A handshake needs about ten packets.
+const MAX_HANDSHAKE_PACKETS: u64 = 128;
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 const LINK_KEY_LABEL: &[u8] = b"EXPORTER-stockade-link-key";
 
@@ -154,7 +156,7 @@ impl Peer {
             Err(_) if context.packet_buffer.is_empty() => {}
             Err(error) => {
                 self.account.send_setup_packet(source, context);
-                self.log_failure(HANDSHAKE_FAILURE, &error, now);
+                self.log_handshake_failure(&error, context, now);
             }
         }
     }
@@ -186,6 +188,29 @@ impl Peer {
         }
     }
 
+    fn log_handshake_failure(&mut self, cause: &dyn fmt::Display, context: &Context, now: Instant) {
+        if let Some(version) = self.endpoint.take_incompatible_version().filter(|_| self.link.is_none())
+            && self.account.stats.incompatible_wire_version.replace(version).is_none()
+        {
+            self.next_log_at = now;
+        }
+        match self.account.stats.incompatible_wire_version {
+            Some(version) => self.log_failure(
+                "link refused: the wire versions differ; run the same release on both replicas",
+                &format_args!(
+                    "the peer has wire version {version}, and this replica {}",
+                    context.wire_version
+                ),
+                now,
+            ),
+            None => self.log_failure(
+                "handshake failed; check the member key, group id and wire version",
+                cause,
+                now,
+            ),
+        }
+    }
+
     fn handle_quic_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
         match self.endpoint.route_packet(source, packet, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
@@ -210,6 +235,9 @@ impl Peer {
     fn advance_handshake(&mut self, slot: usize, context: &mut Context, now: Instant) {
         let Some(handshake) = &mut self.handshakes[slot] else { return };
         let is_decider = context.local_id < self.account.id;
+        if handshake.session.check_received_frames().is_err() {
+            return self.close_handshake(slot, context, now);
+        }
         self.endpoint.exchange_events(&mut handshake.session);
         let mut is_adopted = false;
         while let Some(event) = handshake.session.connection.poll() {
@@ -218,7 +246,7 @@ impl Peer {
                 quinn_proto::Event::Stream(StreamEvent::Available { .. }) => is_adopted |= !is_decider,
                 quinn_proto::Event::ConnectionLost { reason } => {
                     if is_tls_failure(&reason) {
-                        self.log_failure(HANDSHAKE_FAILURE, &reason, now);
+                        self.log_handshake_failure(&reason, context, now);
                     }
                     return self.close_handshake(slot, context, now);
                 }
@@ -234,7 +262,8 @@ impl Peer {
             let link_key = handshake.session.export_secret(LINK_KEY_LABEL, &[]);
             let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
             // The peer drops datagram packets that arrive before the stream credit.
-            link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
+            let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
+            self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
             context.events.push_back(Event::Connected { peer: self.account.id, link_key });
@@ -276,8 +305,10 @@ impl Peer {
             }
         }
         if let Some(link) = &mut self.link {
-            link.transmit_packets(spare_bytes, &mut self.account, context, now);
-            add_timeout(link.get_timeout(now));
+            match link.transmit_packets(spare_bytes, &mut self.account, context, now) {
+                Ok(()) => add_timeout(link.get_timeout(now)),
+                Err(error) => self.close_link(&error, context, now),
+            }
         }
         add_timeout(self.needs_dial().then_some(self.next_dial_at));
         timeout
@@ -286,7 +317,7 @@ impl Peer {
     fn transmit_handshake(&mut self, slot: usize, context: &mut Context, now: Instant) -> Option<Instant> {
         let handshake = self.handshakes[slot].as_mut()?;
         let expiry = handshake.get_expiry();
-        if now >= expiry {
+        if now >= expiry || handshake.session.connection.stats().path.sent_packets > MAX_HANDSHAKE_PACKETS {
             self.close_handshake(slot, context, now);
             return None;
         }
@@ -340,8 +371,6 @@ impl Peer {
         }
     }
 }
-
-const HANDSHAKE_FAILURE: &str = "handshake failed; check the member key, group id and protocol version";
 
 /// Distinguishes a rejected identity from a duplicate connection that the peer closed.
 fn is_tls_failure(error: &quinn_proto::ConnectionError) -> bool {

@@ -2,7 +2,8 @@
 //!
 //! Invariant: the first byte of a packet's destination connection id is the id of its sender. It selects the
 //! endpoint, and with it the only key that the handshake accepts. QUIC's congestion window never blocks, because
-//! random loss would shrink it; [`crate::pacing`] limits stream writes instead.
+//! random loss would shrink it; [`crate::pacing`] limits stream writes instead. The window was also
+//! quinn's only bound on its records of sent packets, so [`Session`] counts them, and the frames that add other state.
 
 use std::{
     any::Any,
@@ -28,10 +29,16 @@ use stockade_types::ReplicaId;
 use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
-    tls::Identity,
+    link::{LinkError, check_limit},
+    tls::{Identity, OfferedVersion},
 };
 
-pub(crate) const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
+const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
+/// A correct peer sends about ten handshake, token and connection id frames in a connection's life. Each can leave
+/// state that lasts until the peer acknowledges the reply.
+const MAX_SETUP_FRAMES: usize = 256;
+/// Each stream frame of one read queues an event inside quinn, whose queue never shrinks.
+const MAX_STREAM_FRAMES_PER_READ: usize = 1024;
 const CONNECTION_ID_BYTES: usize = 5;
 const INITIAL_CONNECTION_ID_BYTES: usize = 16;
 /// A gap is acknowledged at once, so this delays only the recovery of the last packet before a silence.
@@ -49,15 +56,42 @@ pub(crate) fn get_stream_window_bytes(limits: &Limits) -> u64 {
     limits.window_bytes as u64 / 4 * 3
 }
 
+/// Half of it covers a window of full packets.
+pub(crate) fn get_max_unacknowledged_packets(limits: &Limits) -> usize {
+    1024 + limits.window_bytes / 1024
+}
+
 /// A connection in any state.
 pub(crate) struct Session {
     pub handle: ConnectionHandle,
     pub connection: Connection,
-    /// Size of all packets that the peer acknowledged.
-    pub acknowledged_bytes: Arc<AtomicU64>,
+    counters: Arc<PacketCounters>,
+    checked_stream_frame_count: u64,
 }
 
 impl Session {
+    /// Returns the size of all packets that the peer acknowledged.
+    pub fn get_acknowledged_bytes(&self) -> u64 {
+        self.counters.acknowledged_bytes.load(Relaxed)
+    }
+
+    /// Returns the packets sent after the highest acknowledged one. quinn keeps a record of at most three others.
+    pub fn get_unacknowledged_count(&self) -> usize {
+        let PacketCounters { last_sent_number, last_acknowledged_number, .. } = &*self.counters;
+        last_sent_number.load(Relaxed).saturating_sub(last_acknowledged_number.load(Relaxed)) as usize
+    }
+
+    /// Fails if the peer's frames would grow a table of quinn that has no limit. Call it after each read.
+    pub fn check_received_frames(&mut self) -> Result<(), LinkError> {
+        let frames = self.connection.stats().frame_rx;
+        let setup_count =
+            frames.crypto + frames.new_token + frames.new_connection_id + frames.retire_connection_id;
+        let stream_count =
+            frames.stream - std::mem::replace(&mut self.checked_stream_frame_count, frames.stream);
+        check_limit("handshake and connection id frames", setup_count as usize, MAX_SETUP_FRAMES)?;
+        check_limit("stream frames in one read", stream_count as usize, MAX_STREAM_FRAMES_PER_READ)
+    }
+
     /// Returns a secret of the completed handshake, which both sides derive from `label` and `context`.
     pub fn export_secret<const N: usize>(&self, label: &[u8], context: &[u8]) -> [u8; N] {
         let mut secret = [0; N];
@@ -72,11 +106,17 @@ pub(crate) struct PeerEndpoint {
     local_id: ReplicaId,
     client_tls: Arc<QuicClientConfig>,
     server_tls: Arc<QuicServerConfig>,
+    offered_version: Arc<OfferedVersion>,
 }
 
 impl PeerEndpoint {
     pub fn new(identity: &Identity, local_id: ReplicaId, peer: &PeerConfig) -> Self {
-        let (client_tls, server_tls) = identity.create_tls_configs(&peer.public_key);
+        let offered_version = Arc::<OfferedVersion>::default();
+        let client_tls = identity.create_client_config(&peer.public_key).try_into();
+        let server_tls = identity.create_server_config(&peer.public_key, offered_version.clone()).try_into();
+        let client_tls = Arc::new(client_tls.expect("the provider has QUIC's initial suite"));
+        let server_tls: Arc<QuicServerConfig> =
+            Arc::new(server_tls.expect("the provider has QUIC's initial suite"));
         let sender = peer.id;
         let mut config = EndpointConfig::default();
         config.cid_generator(move || Box::new(SenderIdGenerator(sender)));
@@ -85,7 +125,12 @@ impl PeerEndpoint {
         config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("the size is a valid UDP payload");
         let server_config = Arc::new(ServerConfig::with_crypto(server_tls.clone()));
         let endpoint = Endpoint::new(Arc::new(config), Some(server_config), true, None);
-        Self { endpoint, local_id, client_tls, server_tls }
+        Self { endpoint, local_id, client_tls, server_tls, offered_version }
+    }
+
+    /// Returns the wire version of the last dial that named this group but another version.
+    pub fn take_incompatible_version(&self) -> Option<u32> {
+        self.offered_version.take_version()
     }
 
     pub fn dial_peer(
@@ -95,14 +140,14 @@ impl PeerEndpoint {
         route_payload_bytes: Option<u16>,
         now: Instant,
     ) -> Result<Session, ConnectError> {
-        let (transport, acknowledged_bytes) = create_transport_config(limits, route_payload_bytes);
+        let (transport, counters) = create_transport_config(limits, route_payload_bytes);
         let local_id = self.local_id;
         let mut config = ClientConfig::new(self.client_tls.clone());
         config.transport_config(transport).token_store(Arc::new(NoneTokenStore)).initial_dst_cid_provider(
             Arc::new(move || generate_connection_id(local_id, INITIAL_CONNECTION_ID_BYTES)),
         );
         let (handle, connection) = self.endpoint.connect(now, config, address, "stockade")?;
-        Ok(Session { handle, connection, acknowledged_bytes })
+        Ok(Session { handle, connection, counters, checked_stream_frame_count: 0 })
     }
 
     /// On failure, `response` may hold a packet that tells the dialer the cause.
@@ -114,13 +159,13 @@ impl PeerEndpoint {
         now: Instant,
         response: &mut Vec<u8>,
     ) -> Result<Session, quinn_proto::ConnectionError> {
-        let (transport, acknowledged_bytes) = create_transport_config(limits, route_payload_bytes);
+        let (transport, counters) = create_transport_config(limits, route_payload_bytes);
         let mut config = ServerConfig::with_crypto(self.server_tls.clone());
         config.transport_config(transport).migration(false);
         response.clear();
         let accepted = self.endpoint.accept(incoming, now, response, Some(Arc::new(config)));
         let (handle, connection) = accepted.map_err(|error| error.cause)?;
-        Ok(Session { handle, connection, acknowledged_bytes })
+        Ok(Session { handle, connection, counters, checked_stream_frame_count: 0 })
     }
 
     pub fn ignore_incoming(&mut self, incoming: Incoming) {
@@ -162,7 +207,7 @@ impl PeerEndpoint {
 fn create_transport_config(
     limits: &Limits,
     route_payload_bytes: Option<u16>,
-) -> (Arc<TransportConfig>, Arc<AtomicU64>) {
+) -> (Arc<TransportConfig>, Arc<PacketCounters>) {
     let max_payload_bytes =
         route_payload_bytes.unwrap_or(1452).min(limits.max_udp_payload_bytes).max(MIN_UDP_PAYLOAD_BYTES);
     let mut mtu_discovery = MtuDiscoveryConfig::default();
@@ -176,7 +221,7 @@ fn create_transport_config(
         .ack_eliciting_threshold(VarInt::from_u32(32))
         .max_ack_delay(Some(MAX_ACK_DELAY))
         .reordering_threshold(VarInt::from_u32(1));
-    let acknowledged_bytes = Arc::new(AtomicU64::new(0));
+    let counters = Arc::<PacketCounters>::default();
     let mut config = TransportConfig::default();
     config
         // A connection receives stream credit only when it becomes the link.
@@ -194,8 +239,8 @@ fn create_transport_config(
         .allow_spin(false)
         .mtu_discovery_config(Some(mtu_discovery))
         .ack_frequency_config(Some(ack_frequency))
-        .congestion_controller_factory(Arc::new(AckCounter(acknowledged_bytes.clone())));
-    (Arc::new(config), acknowledged_bytes)
+        .congestion_controller_factory(Arc::new(AckCounter(counters.clone())));
+    (Arc::new(config), counters)
 }
 
 fn generate_connection_id(sender: ReplicaId, size_bytes: usize) -> ConnectionId {
@@ -220,13 +265,28 @@ impl ConnectionIdGenerator for SenderIdGenerator {
     }
 }
 
+#[derive(Default)]
+struct PacketCounters {
+    acknowledged_bytes: AtomicU64,
+    last_sent_number: AtomicU64,
+    last_acknowledged_number: AtomicU64,
+}
+
 /// A congestion controller that only counts. A window above `u32::MAX` also disables quinn's pacer.
 #[derive(Clone)]
-struct AckCounter(Arc<AtomicU64>);
+struct AckCounter(Arc<PacketCounters>);
 
 impl Controller for AckCounter {
     fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _is_idle: bool, _rtt: &RttEstimator) {
-        self.0.fetch_add(bytes, Relaxed);
+        self.0.acknowledged_bytes.fetch_add(bytes, Relaxed);
+    }
+
+    fn on_sent(&mut self, _now: Instant, _bytes: u64, last_packet_number: u64) {
+        self.0.last_sent_number.fetch_max(last_packet_number, Relaxed);
+    }
+
+    fn on_end_acks(&mut self, _now: Instant, _in_flight: u64, _is_idle: bool, largest_number: Option<u64>) {
+        self.0.last_acknowledged_number.fetch_max(largest_number.unwrap_or(0), Relaxed);
     }
 
     fn on_congestion_event(&mut self, _now: Instant, _sent: Instant, _is_persistent: bool, _bytes: u64) {}

@@ -3,7 +3,7 @@
 //! Invariant: a queue holds less than its limit plus one frame, and shares each frame with the caller. A reader
 //! allocates at most twice the bytes that arrived, or [`MIN_ALLOCATION_BYTES`].
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use quinn_proto::{SendStream, WriteError};
@@ -15,6 +15,8 @@ pub(crate) const STREAM_CHANNELS: [Channel; STREAM_COUNT] =
 pub(crate) const STREAM_COUNT: usize = 5;
 const LENGTH_BYTES: usize = 4;
 const MIN_ALLOCATION_BYTES: usize = 64 * 1024;
+/// quinn counts only the bytes of unacknowledged frames, although each also has several allocations.
+pub(crate) const MAX_UNACKNOWLEDGED_FRAMES: usize = 1024;
 /// Charged to a queue for each frame, so that empty frames fill it too.
 pub(crate) const QUEUE_ENTRY_BYTES: usize = 64;
 
@@ -27,8 +29,22 @@ pub(crate) fn is_urgent(stream_index: usize) -> bool {
     STREAM_CHANNELS[stream_index] <= Channel::Batch
 }
 
+/// A frame's length. quinn drops it once the peer has acknowledged it and all earlier data.
+struct LengthPrefix {
+    bytes: [u8; LENGTH_BYTES],
+    _unacknowledged_token: Arc<()>,
+}
+
+impl AsRef<[u8]> for LengthPrefix {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct FrameQueue {
+    /// Each [`LengthPrefix`] inside quinn holds a reference.
+    unacknowledged_token: Arc<()>,
     frames: VecDeque<Bytes>,
     queued_bytes: usize,
     /// Bytes of the first frame, its length included, that were written.
@@ -59,13 +75,19 @@ impl FrameQueue {
     ) -> Result<usize, WriteError> {
         let mut total_bytes = 0;
         while total_bytes < max_bytes
+            && Arc::strong_count(&self.unacknowledged_token) <= MAX_UNACKNOWLEDGED_FRAMES
             && let Some(frame) = self.frames.front()
             && (self.written_bytes > 0 || frame.len() <= max_start_bytes)
         {
-            let length = (frame.len() as u32).to_le_bytes();
             let start = self.written_bytes.saturating_sub(LENGTH_BYTES);
             let end = frame.len().min(start + (max_bytes - total_bytes));
-            let length_chunk = Bytes::copy_from_slice(length.get(self.written_bytes..).unwrap_or_default());
+            let length_chunk = if self.written_bytes < LENGTH_BYTES {
+                let bytes = (frame.len() as u32).to_le_bytes();
+                let prefix = LengthPrefix { bytes, _unacknowledged_token: self.unacknowledged_token.clone() };
+                Bytes::from_owner(prefix).slice(self.written_bytes..)
+            } else {
+                Bytes::new()
+            };
             let mut chunks = [length_chunk, frame.slice(start..end)];
             let first_index = usize::from(chunks[0].is_empty());
             let end_index = if start == end { 1 } else { 2 };

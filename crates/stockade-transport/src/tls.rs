@@ -1,26 +1,23 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250) in both directions.
 //!
 //! Invariant: a handshake succeeds only with the holder of one expected key, in the same group and with the
-//! same protocol version. Resumption is off, so every link proves possession of the key.
+//! same wire version. Resumption is off, so every link proves possession of the key.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, PoisonError};
 
-use quinn_proto::{
-    crypto::rustls::{QuicClientConfig, QuicServerConfig},
-    rustls::{
-        self, CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme,
-        client::{
-            AlwaysResolvesClientRawPublicKeys, Resumption,
-            danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
-        },
-        crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
-        pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
-        server::{
-            AlwaysResolvesServerRawPublicKeys, NoServerSessionStorage,
-            danger::{ClientCertVerified, ClientCertVerifier},
-        },
-        sign::CertifiedKey,
+use quinn_proto::rustls::{
+    self, CertificateError, DigitallySignedStruct, DistinguishedName, SignatureScheme,
+    client::{
+        AlwaysResolvesClientRawPublicKeys, Resumption,
+        danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     },
+    crypto::{CryptoProvider, WebPkiSupportedAlgorithms, ring, verify_tls13_signature_with_raw_key},
+    pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime},
+    server::{
+        ClientHello, NoServerSessionStorage, ResolvesServerCert,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+    sign::CertifiedKey,
 };
 
 use crate::TransportConfig;
@@ -56,37 +53,82 @@ impl Identity {
         }
     }
 
-    /// Returns the configurations that dial and accept only `public_key`.
-    pub fn create_tls_configs(
-        &self,
-        public_key: &[u8; 32],
-    ) -> (Arc<QuicClientConfig>, Arc<QuicServerConfig>) {
-        let verifier = Arc::new(KeyVerifier {
+    fn create_verifier(&self, public_key: &[u8; 32]) -> Arc<KeyVerifier> {
+        Arc::new(KeyVerifier {
             expected_key: [PUBLIC_KEY_PREFIX, public_key].concat(),
             algorithms: self.provider.signature_verification_algorithms,
-        });
+        })
+    }
+
+    /// Returns the configuration that dials only `public_key`.
+    pub fn create_client_config(&self, public_key: &[u8; 32]) -> rustls::ClientConfig {
         let mut client = rustls::ClientConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a TLS 1.3 suite")
             .dangerous()
-            .with_custom_certificate_verifier(verifier.clone())
+            .with_custom_certificate_verifier(self.create_verifier(public_key))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.key.clone())));
         client.alpn_protocols = vec![self.alpn.clone()];
         client.resumption = Resumption::disabled();
         client.enable_sni = false;
+        client
+    }
 
+    /// Returns the configuration that accepts only `public_key`.
+    pub fn create_server_config(
+        &self,
+        public_key: &[u8; 32],
+        offered_version: Arc<OfferedVersion>,
+    ) -> rustls::ServerConfig {
+        let resolver = KeyResolver { key: self.key.clone(), alpn: self.alpn.clone(), offered_version };
         let mut server = rustls::ServerConfig::builder_with_provider(self.provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider has a TLS 1.3 suite")
-            .with_client_cert_verifier(verifier)
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(self.key.clone())));
+            .with_client_cert_verifier(self.create_verifier(public_key))
+            .with_cert_resolver(Arc::new(resolver));
         server.alpn_protocols = vec![self.alpn.clone()];
         server.session_storage = Arc::new(NoServerSessionStorage {});
         server.send_tls13_tickets = 0;
-        (
-            Arc::new(client.try_into().expect("the provider has QUIC's initial suite")),
-            Arc::new(server.try_into().expect("the provider has QUIC's initial suite")),
-        )
+        server
+    }
+}
+
+/// The wire version of a dial that named this group but another version. The dialer is not authenticated.
+#[derive(Debug, Default)]
+pub(crate) struct OfferedVersion(Mutex<Option<u32>>);
+
+impl OfferedVersion {
+    pub fn take_version(&self) -> Option<u32> {
+        self.0.lock().unwrap_or_else(PoisonError::into_inner).take()
+    }
+}
+
+/// Presents the member key. rustls shows it the dialer's ALPN, which the error of a mismatch does not contain.
+#[derive(Debug)]
+struct KeyResolver {
+    key: Arc<CertifiedKey>,
+    alpn: Vec<u8>,
+    offered_version: Arc<OfferedVersion>,
+}
+
+/// Returns the wire version and the group id.
+fn parse_alpn(alpn: &[u8]) -> Option<(u32, &[u8])> {
+    let (version, group_id) = alpn.strip_prefix(ALPN_PREFIX)?.split_first_chunk()?;
+    Some((u32::from_be_bytes(*version), group_id))
+}
+
+impl ResolvesServerCert for KeyResolver {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let (own_version, own_group_id) = parse_alpn(&self.alpn)?;
+        let offer = hello.alpn().and_then(|mut protocols| parse_alpn(protocols.next()?));
+        let offer = offer.filter(|(version, group_id)| *version != own_version && *group_id == own_group_id);
+        *self.offered_version.0.lock().unwrap_or_else(PoisonError::into_inner) =
+            offer.map(|(version, _)| version);
+        Some(self.key.clone())
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
     }
 }
 

@@ -7,7 +7,7 @@ use stockade_transport::{Limits, Transport, TransportConfig, TransportError, Wak
 use stockade_types::Channel;
 
 use crate::{
-    group::{Group, Replica, create_config, create_frame},
+    group::{Group, Replica, create_config, create_frame, create_members},
     relay::Conditions,
 };
 
@@ -73,6 +73,9 @@ fn wrong_key_group_or_version_gets_no_link() {
             "{observer} about {intruder}: {stats:?}"
         );
     }
+    group.run_until(|group| group.get_stats(1, 5).incompatible_wire_version == Some(2));
+    group.run_until(|group| group.get_stats(5, 1).incompatible_wire_version == Some(1));
+    assert_eq!([0, 3, 4].map(|peer| group.get_stats(1, peer).incompatible_wire_version), [None; 3]);
 }
 
 #[test]
@@ -126,6 +129,22 @@ fn membership_change_ends_only_the_removed_link() {
     group.replicas[0].transport.set_peers(&group.members);
     group.run_until(|group| group.is_connected());
     assert_eq!(group.replicas[0].link_keys[2], kept_key);
+    group.exchange_frames(0, 1);
+}
+
+#[test]
+fn link_to_an_old_key_ends_with_the_key_change_and_does_not_return() {
+    let mut group = Group::connect(&[&Limits::default(); 2], None);
+    let new_config = TransportConfig { secret_key: [2; 32], ..create_config(1, &Limits::default()) };
+    group.members[1].public_key = create_members(&[new_config.listen_address; 3])[2].public_key;
+    group.replicas[0].transport.set_peers(&group.members);
+    group.run_for(Duration::from_millis(700), |group| {
+        group.send_frame(1, 0, Channel::Duplicated, create_frame(0, 10));
+    });
+    assert!(group.replicas[0].link_keys[1].is_none() && group.replicas[0].frames.is_empty());
+    group.replicas[1] = Replica::bind(new_config);
+    group.replicas[1].transport.set_peers(&group.members);
+    group.run_until(|group| group.is_connected());
     group.exchange_frames(0, 1);
 }
 
