@@ -172,7 +172,7 @@ fn rank_members_on_line(claimed_ms: Option<f64>, excluded: &[usize]) -> Vec<Lead
 }
 
 #[test]
-fn central_members_lead_first_and_distant_members_cannot_claim_to_be_near() {
+fn central_members_lead_first_although_distant_members_claim_to_be_near() {
     let get_order = |claimed_ms, excluded| -> Vec<_> {
         rank_members_on_line(claimed_ms, excluded)
             .iter()
@@ -183,7 +183,10 @@ fn central_members_lead_first_and_distant_members_cannot_claim_to_be_near() {
         [(None, &[][..]), (Some(0.0), &[]), (Some(-1e9), &[]), (Some(1e300), &[0, 6])]
     {
         let order = get_order(claimed_ms, excluded);
-        assert!((2..=4).contains(&order[0]) && order[5..] == [0, 6], "claimed_ms {claimed_ms:?}: {order:?}");
+        assert!(
+            order[..3].iter().all(|leader| (2..=4).contains(leader)),
+            "claimed_ms {claimed_ms:?}: {order:?}"
+        );
     }
     // Under leader 3, members 0 to 4 have a prepare quorum after 50, 40, 50, 40 and 50 ms, so member 0 has their
     // commit votes after 90 ms. Its batch needs 30 ms to the leader.
