@@ -11,6 +11,7 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use rand::{SeedableRng, rngs::Xoshiro256PlusPlus, seq::SliceRandom};
+use stockade_types::{MAX_TOML_FILE_BYTES, read_text_file};
 
 use crate::scenario::Scenario;
 
@@ -40,7 +41,7 @@ pub struct Assignment {
 
 impl Inventory {
     pub fn read_from(path: &Path) -> anyhow::Result<Self> {
-        let read_inventory = || Self::from_text(&std::fs::read_to_string(path)?);
+        let read_inventory = || Self::from_text(&read_text_file(path, MAX_TOML_FILE_BYTES)?);
         read_inventory().with_context(|| format!("inventory {}", path.display()))
     }
 

@@ -24,7 +24,7 @@ use super::{
     accounting::{ProgressFilter, compute_failover_delay_s},
     group::Group,
     lock,
-    records::MessageWriter,
+    records::{MessageLog, MessageRecord},
     resume,
 };
 use crate::{
@@ -55,9 +55,9 @@ pub(super) struct LoadRecorder {
     pub conflict: Option<String>,
     /// Outcomes since the last progress line.
     pub progress: LoadBin,
-    pub message_writer: Option<MessageWriter>,
+    pub message_log: Option<MessageLog>,
     pub receipt_journal: Option<File>,
-    /// The first failure to write a record.
+    /// The first failure to write the receipt journal.
     pub write_error: Option<std::io::Error>,
 }
 
@@ -141,12 +141,14 @@ impl LoadRecorder {
             Err(ClientError::Expired { message_id, .. }) => self.expired_ids.push(*message_id),
             Err(_) => {}
         }
-        if let Some(Err(error)) = self
-            .message_writer
-            .as_mut()
-            .map(|writer| writer.write_message(entry, scheduled_s, completed_s, failover_delay_s, outcome))
-        {
-            self.write_error.get_or_insert(error);
+        if let Some(log) = &self.message_log {
+            log.append_record(MessageRecord {
+                entry,
+                scheduled_s,
+                completed_s,
+                failover_delay_s,
+                outcome: outcome.clone(),
+            });
         }
     }
 }
@@ -216,7 +218,7 @@ pub(super) async fn offer_load(group: Arc<Group>, timeline: Timeline) -> anyhow:
     for load in &loads {
         load.wait_until_finished().await;
     }
-    lock(&group.load).write_error.take().map_or(Ok(()), Err).context("cannot write the client records")
+    lock(&group.load).write_error.take().map_or(Ok(()), Err).context("cannot write the receipt journal")
 }
 
 /// Saves `load.preload_bytes` with all members honest, then stops the hostile ones.

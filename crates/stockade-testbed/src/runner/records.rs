@@ -1,13 +1,14 @@
 //! Writes the records for an independent checker, in the format that `docs/testbed.md` specifies.
 //!
-//! Memory: one digest per distinct block proof.
+//! Memory: one digest per distinct block proof, and the outcomes that are not written yet, which the schedule bounds.
 
 use std::{
     collections::HashMap,
     fs::{self, File},
     io::{self, BufWriter, Write},
     path::PathBuf,
-    sync::Arc,
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
 };
 
 use anyhow::{Context, ensure};
@@ -37,7 +38,43 @@ pub(super) struct Sample {
     pub sanctioned: Option<Vec<MemberStatus>>,
 }
 
-pub(super) struct MessageWriter {
+pub(super) struct MessageRecord {
+    pub entry: ReplicaId,
+    pub scheduled_s: f64,
+    pub completed_s: f64,
+    pub failover_delay_s: f64,
+    pub outcome: SubmitOutcome,
+}
+
+/// Writes on its own thread, because outcomes are reported on the client's task, whose delay would count as latency.
+pub(super) struct MessageLog {
+    sender: mpsc::Sender<MessageRecord>,
+    thread: JoinHandle<io::Result<()>>,
+}
+
+impl MessageLog {
+    fn start_thread(mut writer: MessageWriter) -> Self {
+        let (sender, records) = mpsc::channel();
+        let thread = std::thread::spawn(move || {
+            records.into_iter().try_for_each(|record| writer.write_message(record))?;
+            writer.messages.flush()?;
+            writer.proofs.flush()
+        });
+        Self { sender, thread }
+    }
+
+    /// A failed write ends the thread, and [`Self::wait_until_written`] returns its error.
+    pub fn append_record(&self, record: MessageRecord) {
+        _ = self.sender.send(record);
+    }
+
+    fn wait_until_written(self) -> io::Result<()> {
+        drop(self.sender);
+        self.thread.join().expect("writing a record does not panic")
+    }
+}
+
+struct MessageWriter {
     messages: BufWriter<File>,
     proofs: BufWriter<File>,
     proof_keys: HashMap<Digest, usize>,
@@ -67,14 +104,8 @@ impl MessageWriter {
         Ok(key)
     }
 
-    pub fn write_message(
-        &mut self,
-        entry: ReplicaId,
-        scheduled_s: f64,
-        completed_s: f64,
-        failover_delay_s: f64,
-        outcome: &SubmitOutcome,
-    ) -> io::Result<()> {
+    fn write_message(&mut self, record: MessageRecord) -> io::Result<()> {
+        let MessageRecord { entry, scheduled_s, completed_s, failover_delay_s, outcome } = record;
         let refusals = outcome.refusals.iter().map(|&(replica, code)| {
             (replica, if code == ErrorCode::Unspecified { "connection_failed" } else { code.get_name() })
         });
@@ -124,12 +155,12 @@ pub(super) fn open_records(group: &Group) -> anyhow::Result<()> {
     fs::copy(group.directory.join("group.toml"), directory.join("group.toml"))?;
     let create_writer =
         |name| File::create(directory.join(name)).map(|file| BufWriter::with_capacity(BUFFER_BYTES, file));
-    lock(&group.load).message_writer = Some(MessageWriter {
+    lock(&group.load).message_log = Some(MessageLog::start_thread(MessageWriter {
         messages: create_writer("messages.jsonl")?,
         proofs: create_writer("proofs.jsonl")?,
         proof_keys: HashMap::new(),
         last_proof: None,
-    });
+    }));
     Ok(())
 }
 
@@ -166,12 +197,10 @@ pub(super) async fn write_replica_records(
 }
 
 pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Result<()> {
-    let (Some(directory), Some(mut writer)) = (get_directory(group), lock(&group.load).message_writer.take())
-    else {
+    let (Some(directory), Some(log)) = (get_directory(group), lock(&group.load).message_log.take()) else {
         return Ok(());
     };
-    writer.messages.flush()?;
-    writer.proofs.flush()?;
+    log.wait_until_written().context("cannot write the client records")?;
     let mut samples = BufWriter::new(File::create(directory.join("samples.jsonl"))?);
     for (&(second, replica), sample) in lock(&group.samples).iter() {
         let mut line = json!(sample);

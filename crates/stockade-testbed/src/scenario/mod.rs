@@ -13,7 +13,9 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
-use stockade_types::{Digest, MAX_MEMBERS, MIN_MEMBERS, Parameters};
+use stockade_types::{
+    Digest, MAX_MEMBERS, MAX_TOML_FILE_BYTES, MIN_MEMBERS, Parameters, parse_toml, read_text_file,
+};
 
 pub use expectations::{Expectations, Validity};
 pub use fault::{Direction, Disk, Fault, FaultKind};
@@ -170,7 +172,7 @@ pub(crate) fn check_range(name: &str, value: f64, minimum: f64, maximum: f64) ->
 impl Scenario {
     /// Reads the file at `path` and applies each `KEY=VALUE` of `overrides`.
     pub fn read_from(path: &Path, overrides: &[String]) -> anyhow::Result<Self> {
-        let read_scenario = || Self::from_toml(&std::fs::read_to_string(path)?, overrides);
+        let read_scenario = || Self::from_toml(&read_text_file(path, MAX_TOML_FILE_BYTES)?, overrides);
         let mut scenario = read_scenario().with_context(|| format!("scenario {}", path.display()))?;
         if scenario.name.is_empty() {
             scenario.name = path.file_stem().unwrap_or_default().to_string_lossy().into();
@@ -180,8 +182,8 @@ impl Scenario {
 
     pub fn from_toml(text: &str, overrides: &[String]) -> anyhow::Result<Self> {
         // Parsing the text itself gives errors their line numbers.
-        let mut scenario: Self = toml::from_str(text)?;
-        let mut document: toml::Value = toml::from_str(text)?;
+        let mut scenario: Self = parse_toml(text)?;
+        let mut document: toml::Value = parse_toml(text)?;
         for assignment in overrides {
             let mut apply =
                 || anyhow::Ok(overrides::assign_value(&mut document, assignment)?.clone().try_into()?);
