@@ -1,4 +1,5 @@
 //! A replicated key-value store. Clients write to it by submitting `set KEY VALUE` or `delete KEY` to the group.
+//! A message's result says what it did, and a query is a key.
 //!
 //! The state is in memory only: after a restart the replica replays the log, or restores a snapshot if the log is
 //! pruned.
@@ -9,7 +10,9 @@ use std::{
     sync::{Arc, Mutex, MutexGuard},
 };
 
-use stockade_node::{Application, Message, ServiceBlock, ServiceError};
+use stockade_node::{
+    Application, BlockOutcome, Bytes, Digest, Message, QueryError, ServiceBlock, ServiceError,
+};
 
 enum Command<'a> {
     Set { key: &'a str, value: &'a str },
@@ -30,6 +33,34 @@ struct State {
     height: u64,
     /// Ordered, so that every replica encodes the same snapshot.
     entries: BTreeMap<String, Arc<str>>,
+    /// The exclusive or of the entries' digests, which a write updates without reading the other entries.
+    digest: [u8; 32],
+}
+
+impl State {
+    fn toggle_digest(&mut self, key: &str, value: &str) {
+        let entry_digest = Digest::of_value("stockade-key-value/entry", &(key, value));
+        self.digest.iter_mut().zip(entry_digest.0).for_each(|(byte, other)| *byte ^= other);
+    }
+
+    /// Returns whether the key had a value.
+    fn write_value(&mut self, key: &str, value: Option<Arc<str>>) -> bool {
+        let previous = self.entries.remove(key);
+        previous.iter().chain(&value).for_each(|value| self.toggle_digest(key, value));
+        self.entries.extend(value.map(|value| (key.into(), value)));
+        previous.is_some()
+    }
+
+    fn execute_command(&mut self, payload: &[u8]) -> &'static str {
+        match parse_command(payload) {
+            Ok(Command::Set { key, value }) if self.write_value(key, Some(value.into())) => "replaced",
+            Ok(Command::Set { .. }) => "created",
+            Ok(Command::Delete { key }) if self.write_value(key, None) => "deleted",
+            Ok(Command::Delete { .. }) => "absent",
+            // A hostile member bypasses `admit_message`.
+            Err(_) => "invalid",
+        }
+    }
 }
 
 #[derive(Default)]
@@ -59,18 +90,18 @@ impl Application for KeyValueStore {
         Ok(self.lock_state().height)
     }
 
-    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
         let mut state = self.lock_state();
-        for message in &block.messages {
-            match parse_command(&message.get_payload()) {
-                Ok(Command::Set { key, value }) => state.entries.insert(key.into(), value.into()),
-                Ok(Command::Delete { key }) => state.entries.remove(key),
-                // A hostile member bypasses `admit_message`.
-                Err(_) => None,
-            };
-        }
+        let results =
+            block.messages.iter().map(|message| state.execute_command(&message.get_payload()).into());
+        let results = results.collect();
         state.height = block.height;
-        Ok(())
+        Ok(BlockOutcome { results, state_digest: Some(state.digest.to_vec().into()) })
+    }
+
+    fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {
+        let value = str::from_utf8(query).ok().and_then(|key| self.get_value(key));
+        Ok(value.ok_or(QueryError::Invalid("the key has no value".into()))?.to_string().into())
     }
 
     fn create_snapshot(&self, _height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {
@@ -84,8 +115,10 @@ impl Application for KeyValueStore {
         _size_bytes: u64,
         mut snapshot: &mut dyn Read,
     ) -> Result<(), ServiceError> {
-        let entries = borsh::from_reader(&mut snapshot)?;
-        *self.lock_state() = State { height, entries };
+        let entries: BTreeMap<String, Arc<str>> = borsh::from_reader(&mut snapshot)?;
+        let mut state = State { height, ..State::default() };
+        entries.into_iter().for_each(|(key, value)| _ = state.write_value(&key, Some(value)));
+        *self.lock_state() = state;
         Ok(())
     }
 }

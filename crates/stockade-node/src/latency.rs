@@ -21,7 +21,6 @@ pub(crate) enum Stage {
     /// One sync of the log and the signing state.
     Sync,
     /// One call of `apply_block`.
-    #[allow(dead_code)]
     Service,
 }
 

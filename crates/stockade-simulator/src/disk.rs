@@ -113,6 +113,15 @@ impl Disk {
         (self.installed_epoch_proofs, self.synced_record_count) = (epoch_proofs, self.records.len());
     }
 
+    /// Syncs, and stores `retained` if it is the block below the first height.
+    pub(crate) fn prepend_block(&mut self, retained: stockade_replica::RepairedBlock) {
+        if retained.block.header.height == self.pruned_height {
+            retained.batches.into_iter().for_each(|batch| self.append_record(LogRecord::Batch(batch)));
+            self.append_record(LogRecord::Final(retained.block));
+            (self.pruned_height, self.synced_record_count) = (self.pruned_height - 1, self.records.len());
+        }
+    }
+
     /// Returns `false` if another sync is outstanding.
     pub(crate) fn start_sync(&mut self, token: u64, signing_state: Option<SigningState>) -> bool {
         let sync = PendingSync { token, record_count: self.records.len(), signing_state };

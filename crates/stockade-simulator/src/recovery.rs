@@ -17,6 +17,8 @@ const EPOCH_BURST: u64 = 2;
 const REJOIN_ALLOWANCE: Duration = Duration::from_secs(60);
 /// The steady state is this many consecutive rounds in which every honest member saves a message in time.
 const STEADY_ROUND_COUNT: usize = 5;
+/// Shorter than most retention periods, so that a missing block does not simply expire.
+const BACKFILL_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_ALLOWANCE: Duration = Duration::from_millis(500);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -44,6 +46,7 @@ impl Simulation {
             self.wait_for_recovery(healed_at, RECOVERY_TIMEOUT + REJOIN_ALLOWANCE, |_, _| true)?;
         }
         self.wait_for_steady_state()?;
+        self.wait_for_retained_blocks()?;
         Ok(recovery_time)
     }
 
@@ -79,6 +82,25 @@ impl Simulation {
             }
         }
         Ok(())
+    }
+
+    /// Fails at once if a retained block is on no honest disk, and later if an honest member still lacks one.
+    fn wait_for_retained_blocks(&mut self) -> Result<(), Violation> {
+        // The height is fixed now, because waiting would let a lost block leave the retention period.
+        let Some(height) = self.get_first_retained_height() else { return Ok(()) };
+        let deadline = self.events.now + BACKFILL_TIMEOUT;
+        let mut hosts = self.get_honest_members();
+        let is_held = hosts.iter().any(|&host| self.hosts[host].disk.get_first_height() <= height);
+        loop {
+            let height = self.get_first_retained_height().unwrap_or(height);
+            hosts.retain(|&host| self.hosts[host].disk.get_first_height() > height);
+            let Some(host) = hosts.first() else { return Ok(()) };
+            if !is_held || self.events.now >= deadline {
+                let message = format!("host {host} cannot read the retained block at height {height}");
+                return Err(self.add_context(Violation::new(Invariant::Durability, message)));
+            }
+            self.run_for(POLL_INTERVAL)?;
+        }
     }
 
     fn has_rejoin_allowance(&self, host: HostId) -> bool {

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_replica::{
     Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SnapshotId,
-    SnapshotManifest, compute_chunk_digest, write_replica_state,
+    SnapshotManifest, StoredHistory, compute_chunk_digest, write_replica_state,
 };
 use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
 
@@ -72,7 +72,7 @@ impl Simulation {
             host,
             ServiceInput::ConfigureSnapshots { interval_blocks, has_retention: true },
         );
-        self.push_service_input(host, ServiceInput::FirstHeight(self.hosts[host].disk.get_first_height()));
+        self.prune_history(host);
         for id in self.hosts[host].disk.snapshots.complete.keys().copied().collect::<Vec<_>>() {
             self.push_service_input(host, ServiceInput::SnapshotStored(id));
         }
@@ -117,6 +117,7 @@ impl Simulation {
                 self.hosts[host].counters.restored_snapshot_count += 1;
                 self.clients.discard_uncertified_blocks(host);
             }
+            ServiceOutput::PrependBlock(retained) => self.hosts[host].disk.prepend_block(retained),
             _ => {}
         }
         Ok(())
@@ -169,12 +170,14 @@ impl Simulation {
             |height| host.disk.read_final_block(height).map(|block| block.header.timestamp_ms);
         let newest_ms = read_timestamp(host.disk.get_height()).unwrap_or(0);
         let oldest_ms = newest_ms.saturating_sub(retention.duration.as_millis() as u64);
-        let mut heights = host.disk.get_first_height()..process.prunable_height;
-        let retained_height =
-            heights.find(|&height| read_timestamp(height).is_none_or(|time_ms| time_ms >= oldest_ms));
-        host.disk.prune_below(retained_height.unwrap_or(process.prunable_height));
-        let first_height = host.disk.get_first_height();
-        self.push_service_input(host_id, ServiceInput::FirstHeight(first_height));
+        // The newest block that is older than the retention stays, as in the server.
+        let is_expired = |&height: &u64| read_timestamp(height).is_some_and(|time_ms| time_ms < oldest_ms);
+        let expired_height = (host.disk.get_first_height()..).take_while(is_expired).last().unwrap_or(0);
+        host.disk.prune_below(expired_height.min(process.prunable_height));
+        let (first_height, final_height) = (host.disk.get_first_height(), host.disk.get_height());
+        let covers_retention = first_height <= expired_height;
+        let stored = StoredHistory { first_height, final_height, covers_retention, is_space_low: false };
+        self.push_service_input(host_id, ServiceInput::StoredHistory(stored));
     }
 
     /// Returns the lowest height that is within the retention period, if retention is configured.

@@ -12,9 +12,10 @@ use stockade_types::{
 };
 
 use crate::{
-    BlockRepair, DamagedBlock, HistorySync, ServiceInput, SyncContext, SyncEvent, SyncFrame, SyncRequest,
-    SyncResponse, SyncedBlock,
-    service::{ArtifactPool, Certifier},
+    BlockRepair, DamagedBlock, HistorySync, ServiceInput, ServiceOutput, SyncBlocker, SyncContext, SyncEvent,
+    SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
+    history::Backfill,
+    service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
 
@@ -27,6 +28,14 @@ const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
 const HISTORY_LINGER: Duration = Duration::from_millis(300);
 /// Added to two round trips, the time for which a peer may be ahead before the next block is requested.
 const BEHIND_MARGIN: Duration = Duration::from_millis(100);
+/// A replica whose next block does not arrive within this time asks for the epochs that a peer claims.
+const EPOCH_PROOF_DELAY: Duration = Duration::from_secs(1);
+/// A group that makes few blocks, for example because its disks are full, takes snapshots as often as one that makes
+/// a block in this time, but at most once in [`MIN_SNAPSHOT_PERIOD_MS`].
+const NOMINAL_BLOCK_INTERVAL_MS: u64 = 20;
+const MIN_SNAPSHOT_PERIOD_MS: u64 = 5_000;
+/// A block that follows its parent sooner is one of a group that reaches the next multiple of the interval in time.
+const SLOW_BLOCK_INTERVAL_MS: u64 = 5 * NOMINAL_BLOCK_INTERVAL_MS;
 const SIGNATURE_CHECKS_PER_S: u64 = 100;
 const SIGNATURE_CHECK_BURST: u64 = 400;
 const EPOCH_PROOFS_PER_S: u64 = 100;
@@ -73,10 +82,14 @@ pub struct CatchUp {
     /// `None` while no history is requested, which frees the buffers.
     history: Option<HistorySync>,
     repair: BlockRepair,
+    backfill: Backfill,
     snapshot_interval_blocks: Option<u64>,
     certifier: Certifier,
     state_sync: StateSync,
     artifacts: ArtifactPool,
+    divergence: DivergenceMonitor,
+    /// As last passed to the driver.
+    status: SyncStatus,
     events: VecDeque<SyncEvent>,
 }
 
@@ -93,10 +106,13 @@ impl CatchUp {
             history_until: Instant::default(),
             history: None,
             repair: BlockRepair::default(),
+            backfill: Backfill::default(),
             snapshot_interval_blocks: None,
             certifier: Certifier::default(),
             state_sync: StateSync::default(),
             artifacts: ArtifactPool::new(replica),
+            divergence: DivergenceMonitor::default(),
+            status: SyncStatus::default(),
             events: VecDeque::new(),
         }
     }
@@ -131,17 +147,22 @@ impl CatchUp {
 
     /// Returns `false` while the replica lacks blocks that the group retains. It may vote, but must not be ready.
     pub fn has_retained_history(&self) -> bool {
-        !self.state_sync.is_stalled()
+        self.state_sync.get_blocker().is_none() && self.backfill.is_complete()
     }
 
     /// Returns whether the replica should output [`crate::ServiceOutput::CreateSnapshot`] for `block`, which it has
     /// just made final.
-    pub fn is_snapshot_due(&self, block: &FinalBlock, _parent_timestamp_ms: u64) -> bool {
-        let height = block.header.height;
+    pub fn is_snapshot_due(&self, block: &FinalBlock, parent_timestamp_ms: u64) -> bool {
+        let Some(interval_blocks) = self.snapshot_interval_blocks else { return false };
+        let (height, timestamp_ms) = (block.header.height, block.header.timestamp_ms);
+        let period_ms = interval_blocks.saturating_mul(NOMINAL_BLOCK_INTERVAL_MS).max(MIN_SNAPSHOT_PERIOD_MS);
+        let ends_period = height > 1
+            && timestamp_ms / period_ms > parent_timestamp_ms / period_ms
+            && timestamp_ms - parent_timestamp_ms >= SLOW_BLOCK_INTERVAL_MS;
         // A snapshot that the group has already replaced is of no use.
-        self.snapshot_interval_blocks.is_some_and(|interval_blocks| {
-            height.is_multiple_of(interval_blocks) && self.get_group_height() < height + interval_blocks
-        })
+        let lag_blocks = self.get_group_height().saturating_sub(height);
+        (height.is_multiple_of(interval_blocks) && lag_blocks < interval_blocks)
+            || (ends_period && lag_blocks <= MAX_LIVE_LAG_BLOCKS)
     }
 
     /// Starts a new link with `peer`, or ends the current one.
@@ -155,6 +176,8 @@ impl CatchUp {
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.peers[peer.to_index()] = Peer::default();
         self.repair.reset_member(peer);
+        self.backfill.reset_member(peer);
+        self.divergence.reset_member(peer);
     }
 
     /// Records the delivered height and epoch that `peer` has stated.
@@ -174,6 +197,7 @@ impl CatchUp {
             SyncFrame::Inventory(inventory) => self.certifier.handle_inventory(peer, inventory),
             SyncFrame::Subscription(kinds) => self.artifacts.handle_subscription(now, peer, &kinds),
             SyncFrame::Adverts(adverts) => self.artifacts.handle_adverts(now, peer, &adverts),
+            SyncFrame::StateSamples(samples) => self.divergence.handle_samples(peer, &samples),
         }
     }
 
@@ -183,17 +207,24 @@ impl CatchUp {
             ServiceInput::ConfigureSnapshots { interval_blocks, has_retention } => {
                 self.snapshot_interval_blocks = interval_blocks;
                 self.state_sync.set_retention(has_retention);
+                self.certifier.set_takes_snapshots(interval_blocks.is_some());
             }
-            ServiceInput::FirstHeight(height) => self.certifier.set_first_height(height),
+            ServiceInput::StoredHistory(stored) => self.backfill.set_stored_history(stored),
+            ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
+            ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
+            ServiceInput::ServiceReset => self.divergence.reset_service(),
             ServiceInput::SnapshotStored(id) => self.certifier.add_snapshot(id),
             ServiceInput::DownloadOpened { digest, missing_chunks } => {
                 self.state_sync.set_missing_chunks(now, digest, missing_chunks);
             }
             ServiceInput::ChunkStored => self.state_sync.record_stored_chunk(),
             ServiceInput::DownloadFinished { digest, replica_state } => {
-                if let Some(event) = self.state_sync.finish_download(context, digest, replica_state) {
+                if let Some((checkpoint, epoch)) =
+                    self.state_sync.finish_download(context, digest, replica_state)
+                {
                     (self.history, self.repair) = Default::default();
-                    self.events.push_back(event);
+                    self.backfill.record_restore(checkpoint.height);
+                    self.events.push_back(SyncEvent::Restored { checkpoint, epoch });
                 }
             }
             ServiceInput::DownloadFailed => self.state_sync.cancel_download(),
@@ -213,7 +244,9 @@ impl CatchUp {
         request: SyncRequest,
     ) -> SyncResponse {
         let response = match request {
-            SyncRequest::History(_) => return SyncResponse::Stored,
+            SyncRequest::History(_)
+            | SyncRequest::RecordDigests { .. }
+            | SyncRequest::RetainedBlocks { .. } => return SyncResponse::Stored,
             SyncRequest::EpochProof { epoch } => {
                 let proofs = context.position.epochs.get_proofs();
                 let proof = epoch.checked_sub(1).and_then(|index| proofs.get(usize::try_from(index).ok()?));
@@ -248,6 +281,10 @@ impl CatchUp {
                 .handle_response(now, position.epochs, peer, request, &body)
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, request, body)))
                 .unwrap_or(Outcome::Missing),
+            SyncRequest::RecordDigests { last_height, .. } => {
+                self.backfill.handle_digests(context, peer, last_height, &body)
+            }
+            SyncRequest::RetainedBlocks { height, .. } => self.backfill.handle_blocks(height, &body),
             SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
@@ -281,10 +318,31 @@ impl CatchUp {
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
 
+        self.certifier.set_first_height(self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         let output = self.state_sync.select_snapshot(context, &self.certifier);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
+        self.divergence.compare_samples(context.peers, newest.thresholds);
+        let status = self.build_status(newest.thresholds.one_honest);
+        if status != self.status {
+            self.status = status.clone();
+            self.events.push_back(SyncEvent::Service(ServiceOutput::Status(status)));
+        }
+    }
+
+    fn build_status(&self, threshold: usize) -> SyncStatus {
+        let first_height = (!self.backfill.is_complete()).then(|| self.backfill.get_first_height());
+        let count_missing_blocks = |first_height: u64| {
+            first_height.saturating_sub(self.certifier.find_group_first_height(threshold).unwrap_or(1))
+        };
+        SyncStatus {
+            blocker: self.state_sync.get_blocker().or(first_height.map(SyncBlocker::Backfill)),
+            missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
+            certified_snapshots: self.certifier.list_restorable(),
+            disputed_snapshot_height: self.certifier.get_disputed_height(),
+            diverged_height: self.divergence.get_diverged_height(),
+        }
     }
 
     /// Returns the block after the delivered one if it is complete. The replica must then deliver it.
@@ -306,6 +364,11 @@ impl CatchUp {
         let mut needs: Vec<_> =
             history_needs.into_iter().map(|(request, spec)| (request.into(), spec)).collect();
         needs.extend(self.collect_epoch_proof_need(context));
+        let get_availability = |height| self.certifier.get_availability(height);
+        needs.extend(self.backfill.collect_needs(context, self.is_catching_up, get_availability));
+        while let Some(block) = self.backfill.poll_block(context.position.epochs) {
+            self.events.push_back(SyncEvent::Service(ServiceOutput::PrependBlock(block)));
+        }
         if !self.artifacts.is_unused() {
             self.artifacts
                 .set_members(context.peers, context.position.epochs.get_newest().thresholds.one_honest);
@@ -328,15 +391,16 @@ impl CatchUp {
         if now >= self.history_until {
             self.history = None;
         }
-        if now >= self.history_until || self.state_sync.is_downloading(now) {
+        if now >= self.history_until || self.state_sync.is_replacing_log(now) {
             return Vec::new();
         }
         let claims = self.list_height_claims(context);
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 
+    /// A proof verifies by itself, so one peer suffices: the others may have keys that only the proof names.
     fn collect_epoch_proof_need(&self, context: &SyncContext) -> Option<(SyncRequest, FetchSpec)> {
-        self.state_sync.is_stalled().then_some(())?;
+        self.behind_since.filter(|(_, since)| context.now - *since >= EPOCH_PROOF_DELAY)?;
         let epoch = context.position.epochs.get_newest().epoch.number + 1;
         let holders: MemberSet =
             context.peers.iter().filter(|peer| self.peers[peer.to_index()].epoch >= epoch).collect();
@@ -354,6 +418,11 @@ impl CatchUp {
         for peer in self.certifier.get_uninformed(now, self.linked).iter() {
             if send_frame(peer, SyncFrame::Inventory(self.certifier.create_inventory())) {
                 self.certifier.mark_informed(peer);
+            }
+        }
+        for peer in (self.divergence.uninformed & self.linked).iter() {
+            if send_frame(peer, SyncFrame::StateSamples(self.divergence.list_newest_samples())) {
+                self.divergence.uninformed.remove(peer);
             }
         }
         if !self.artifacts.is_unused() {

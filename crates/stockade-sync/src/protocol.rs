@@ -5,10 +5,11 @@ use std::{sync::Arc, time::Duration};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
-    Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryRequest, Instant, MemberSet, SecretKey,
+    Channel, Checkpoint, Digest, EpochChain, EpochProof, HistoryRequest, Instant, MemberSet, ReplicaId,
+    SecretKey,
 };
 
-use crate::{ArtifactContent, HistoryPosition, Inventory, RepairedBlock, ServiceOutput, SlotId};
+use crate::{ArtifactContent, HistoryPosition, Inventory, RepairedBlock, ServiceOutput, SlotId, StateSample};
 
 /// The replica's state, which may advance between any two calls.
 #[derive(Clone, Copy, Debug)]
@@ -36,6 +37,8 @@ pub enum SyncFrame {
     Subscription(Vec<u16>),
     /// Each entry overwrites the sender's advert for the slot.
     Adverts(Vec<(SlotId, Option<ArtifactContent>)>),
+    /// The newest digests of the state of the sender's service. They replace the previous ones.
+    StateSamples(Vec<StateSample>),
 }
 
 /// The key of a need, and the body of the request for it.
@@ -50,6 +53,17 @@ pub enum SyncRequest {
     Artifact {
         slot: SlotId,
         digest: Digest,
+    },
+    /// The digests of the stored blocks' records from `last_height` down, and some certificates. `holder` only makes
+    /// the requests to different members different needs.
+    RecordDigests {
+        last_height: u64,
+        holder: ReplicaId,
+    },
+    /// Records and batches from `height` down, without the first `first_item` of them.
+    RetainedBlocks {
+        height: u64,
+        first_item: u32,
     },
 }
 

@@ -1,4 +1,4 @@
-//! Downloads a certified snapshot when the replica's peers have pruned the blocks that it needs.
+//! Downloads a certified snapshot when the replica's peers have pruned the blocks that it or its service needs.
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica that keeps the complete history never does it.
@@ -10,7 +10,7 @@ use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
 
 use crate::{
-    ServiceOutput, SyncContext, SyncEvent,
+    ServiceOutput, SyncBlocker, SyncContext,
     service::{Certifier, Download},
 };
 
@@ -26,7 +26,10 @@ pub(crate) struct StateSync {
     unwritten_count: usize,
     /// The final height, and since when `f + 1` peers have claimed that its successor is pruned.
     pruned_since: Option<(u64, Instant)>,
-    is_stalled: bool,
+    /// Set once nobody has supplied that block in time.
+    blocker: Option<SyncBlocker>,
+    /// The lowest height of a snapshot from which the service can continue, while the disk has none.
+    service_height: Option<u64>,
     download: Option<Download>,
 }
 
@@ -35,13 +38,21 @@ impl StateSync {
         self.has_retention = has_retention;
     }
 
-    /// Returns whether the replica's next block is pruned.
-    pub fn is_stalled(&self) -> bool {
-        self.is_stalled
+    pub fn set_service_height(&mut self, height: Option<u64>) {
+        self.service_height = height;
     }
 
-    /// History requests pause meanwhile, since each refusal lowers the rank of a correct holder.
-    pub fn is_downloading(&self, now: Instant) -> bool {
+    /// Returns `None` unless the replica's next block is pruned.
+    pub fn get_blocker(&self) -> Option<SyncBlocker> {
+        self.blocker
+    }
+
+    /// History requests pause while the log waits for a download, since each refusal lowers a correct holder's rank.
+    pub fn is_replacing_log(&self, now: Instant) -> bool {
+        self.blocker.is_some() && self.is_downloading(now)
+    }
+
+    fn is_downloading(&self, now: Instant) -> bool {
         let download = self.download.as_ref();
         download
             .is_some_and(|download| download.get_waiting_since().is_none_or(|at| now - at < DOWNLOAD_TIMEOUT))
@@ -52,7 +63,7 @@ impl StateSync {
     }
 
     pub fn cancel_download(&mut self) {
-        (self.download, self.pruned_since, self.is_stalled) = (None, None, false);
+        (self.download, self.pruned_since, self.blocker, self.service_height) = Default::default();
     }
 
     pub fn set_missing_chunks(&mut self, now: Instant, digest: Digest, indexes: Vec<u32>) {
@@ -70,28 +81,29 @@ impl StateSync {
         let (now, height, newest) =
             (context.now, context.position.height, context.position.epochs.get_newest());
         let threshold = newest.thresholds.one_honest;
-        if certifier.count_pruned(height + 1) < threshold
-            || self.pruned_since.is_some_and(|since| since.0 != height)
-        {
-            self.cancel_download();
-            return None;
-        }
-        if now - self.pruned_since.get_or_insert((height, now)).1 < HISTORY_TIMEOUT {
-            return None;
-        }
-        let was_stalled = std::mem::replace(&mut self.is_stalled, true);
-        if !self.has_retention && height > 0 && certifier.get_first_height() <= 1 {
-            if !was_stalled {
-                tracing::error!(
-                    height,
-                    "peers have pruned the next block, and restoring a snapshot would delete this replica's complete \
-                     history; set snapshots.retention_s, or move the data directory away"
-                );
+        let is_pruned = certifier.get_availability(height + 1).non_holders.len() >= threshold;
+        let since = self.pruned_since.filter(|since| since.0 == height).unwrap_or((height, now));
+        self.pruned_since = is_pruned.then_some(since);
+        let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
+        let previous_blocker = self.blocker.take();
+        let min_height = if !is_stalled {
+            self.service_height
+        } else if self.has_retention || height == 0 || certifier.get_first_height() > 1 {
+            self.blocker = Some(SyncBlocker::NoSnapshot(height));
+            Some(height + 1)
+        } else {
+            let blocker = *self.blocker.insert(SyncBlocker::CompleteHistory(height));
+            if previous_blocker != self.blocker {
+                tracing::error!("{blocker}");
             }
+            None
+        };
+        let Some(min_height) = min_height else {
+            self.download = None;
             return None;
-        }
+        };
         let candidates: Vec<_> =
-            certifier.list_certified_offers(threshold).filter(|id| id.height > height).collect();
+            certifier.list_certified_offers(threshold).filter(|id| id.height >= min_height).collect();
         let is_kept = self.download.as_ref().is_some_and(|download| {
             candidates.first() == Some(&download.id)
                 || (candidates.contains(&download.id) && self.is_downloading(now))
@@ -102,7 +114,9 @@ impl StateSync {
                 Download::new(now, id)
             });
         }
-        self.download.as_mut()?.take_completion(newest.epoch.number).then_some(ServiceOutput::FinishDownload)
+        let download = self.download.as_mut()?;
+        self.blocker = self.blocker.and(Some(SyncBlocker::Download(download.id.height)));
+        download.take_completion(newest.epoch.number).then_some(ServiceOutput::FinishDownload)
     }
 
     pub fn get_needs(&self, certifier: &Certifier) -> Vec<(HistoryRequest, FetchSpec)> {
@@ -124,19 +138,21 @@ impl StateSync {
         (outcome, output)
     }
 
-    /// Returns [`SyncEvent::Restored`] unless the download was cancelled or overtaken meanwhile.
+    /// Returns the checkpoint and the epoch of the next block if the log waits for this snapshot.
     pub fn finish_download(
         &mut self,
         context: &SyncContext,
         digest: Digest,
         state: Bytes,
-    ) -> Option<SyncEvent> {
+    ) -> Option<(Checkpoint, u64)> {
         let download = self.download.take_if(|download| download.id.digest == digest)?;
-        let manifest = download.manifest.filter(|manifest| manifest.height > context.position.height)?;
+        let is_awaited = matches!(self.blocker, Some(SyncBlocker::Download(_)));
         self.cancel_download();
+        let manifest =
+            download.manifest.filter(|manifest| is_awaited && manifest.height > context.position.height)?;
         let (height, duration_ms) = (manifest.height, (context.now - download.started_at).as_millis() as u64);
         tracing::info!(height, size_bytes = manifest.get_total_bytes(), duration_ms, "restored a snapshot");
         let checkpoint = Checkpoint { height, replay_from_height: height + 1, state };
-        Some(SyncEvent::Restored { checkpoint, epoch: manifest.epoch })
+        Some((checkpoint, manifest.epoch))
     }
 }

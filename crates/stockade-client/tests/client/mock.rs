@@ -377,6 +377,14 @@ impl Stockade for MockReplica {
         Err(Status::unimplemented("mock"))
     }
 
+    async fn get_result(&self, _: Request<proto::ResultRequest>) -> Reply<proto::ResultResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
+    async fn query(&self, _: Request<proto::QueryRequest>) -> Reply<proto::QueryResponse> {
+        Err(Status::unimplemented("mock"))
+    }
+
     async fn submit_record(&self, _: Request<proto::RecordRequest>) -> Reply<proto::RecordResponse> {
         Err(Status::unimplemented("mock"))
     }

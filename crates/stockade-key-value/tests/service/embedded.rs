@@ -10,7 +10,7 @@ use std::{
 
 use stockade_node::{Application, Message, ServiceBlock, ServiceError};
 
-use crate::harness::{Group, create_request, wait_until};
+use crate::harness::{Group, create_request, retry_until_answered, wait_until};
 
 /// Records the height of each applied block.
 #[derive(Default)]
@@ -59,6 +59,9 @@ fn blocked_service_makes_only_its_replica_busy_and_gets_every_block_once() {
         (0..3).map(|replica| group.start_node(replica, recorders[replica].clone())).collect();
     let request = create_request("first", 120_000);
     let first = group.post_until_answered(1, &request).1;
+
+    assert_eq!(retry_until_answered(|| group.get(1, "/v1/results/0")).0, 404, "it provides no results");
+    assert_eq!(group.query_until_answered(1, "", 0).0, 404, "it provides no queries");
 
     recorders[1].is_paused.store(true, Ordering::Relaxed);
     wait_until("the replica is busy", || {

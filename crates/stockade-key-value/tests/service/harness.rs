@@ -30,6 +30,17 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
     }
 }
 
+/// Retries while the replica is starting, busy or unavailable, and returns the first other reply.
+#[track_caller]
+pub fn retry_until_answered(send_request: impl Fn() -> (u16, Value)) -> (u16, Value) {
+    let mut reply = (0, Value::Null);
+    wait_until("the replica answers", || {
+        reply = send_request();
+        ![0, 429, 503, 504].contains(&reply.0)
+    });
+    reply
+}
+
 /// Returns an address below the ephemeral range whose TCP and UDP ports are free. A listener on the next port
 /// reserves it against concurrent tests until this process ends.
 fn reserve_address() -> SocketAddr {
@@ -46,6 +57,12 @@ fn reserve_address() -> SocketAddr {
 pub fn create_request(payload: &str, lifetime_ms: u64) -> Value {
     let expires_at_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + lifetime_ms;
     json!({"payload": BASE64_STANDARD.encode(payload), "nonce": "", "expires_at_ms": expires_at_ms})
+}
+
+#[track_caller]
+pub fn decode_result(reply: &Value) -> String {
+    let text = reply["result"].as_str().unwrap_or_else(|| panic!("{reply}"));
+    String::from_utf8(BASE64_STANDARD.decode(text).unwrap()).unwrap()
 }
 
 pub struct Group {
@@ -106,15 +123,24 @@ impl Group {
         self.send_request(replica, "/v1/messages", Some(request))
     }
 
-    /// Retries while the replica is starting, busy or unavailable, and returns the first other reply.
+    pub fn post_query(&self, replica: usize, query: &str, min_height: u64) -> (u16, Value) {
+        let body = json!({"query": BASE64_STANDARD.encode(query), "min_height": min_height});
+        self.send_request(replica, "/v1/queries", Some(&body))
+    }
+
+    #[track_caller]
+    pub fn query_until_answered(&self, replica: usize, query: &str, min_height: u64) -> (u16, Value) {
+        retry_until_answered(|| self.post_query(replica, query, min_height))
+    }
+
+    #[track_caller]
+    pub fn wait_for_result(&self, replica: usize, index: &Value) -> String {
+        decode_result(&retry_until_answered(|| self.get(replica, &format!("/v1/results/{index}"))).1)
+    }
+
     #[track_caller]
     pub fn post_until_answered(&self, replica: usize, request: &Value) -> (u16, Value) {
-        let mut reply = (0, Value::Null);
-        wait_until("the replica answers", || {
-            reply = self.post_message(replica, request);
-            ![0, 429, 503, 504].contains(&reply.0)
-        });
-        reply
+        retry_until_answered(|| self.post_message(replica, request))
     }
 
     /// The lifetime is short, since blocks are not pruned while their messages are live.

@@ -1,7 +1,9 @@
 //! The service contract, snapshots and artifacts, on groups with real sockets and disks.
 
 mod artifacts;
+mod divergence;
 mod embedded;
 mod harness;
 mod processes;
+mod retention;
 mod state_sync;

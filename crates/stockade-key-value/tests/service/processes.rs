@@ -6,7 +6,7 @@ use std::{
     process::{Child, ChildStdout, Command, Stdio},
 };
 
-use crate::harness::{Group, create_request, enable_retention, wait_until};
+use crate::harness::{Group, create_request, decode_result, enable_retention, wait_until};
 
 /// Dropping it kills the process.
 struct Process(Child, BufReader<ChildStdout>);
@@ -51,6 +51,17 @@ fn store_survives_kills_pruning_and_a_lost_disk() {
     let (status, reply) = group.post_until_answered(1, &create_request("paint it", 10_000));
     assert_eq!(status, 400);
     assert!(reply["error"]["message"].as_str().unwrap().contains("set KEY VALUE"), "{reply}");
+
+    let replaced = group.save_message(0, "set color green");
+    assert_eq!(
+        [&early, &replaced].map(|saved| group.wait_for_result(1, &saved["index"])),
+        ["created", "replaced"]
+    );
+    let height = group.get_status(0)["height"].as_u64().unwrap() + 2;
+    let (_, reply) = group.query_until_answered(0, "color", height);
+    assert!(reply["height"].as_u64() >= Some(height) && decode_result(&reply) == "green", "{reply}");
+    assert_eq!(group.query_until_answered(0, "absent", 0).1["error"]["code"], "invalid");
+    assert_eq!(group.query_until_answered(0, &"x".repeat(65_537), 0).1["error"]["code"], "too_large");
 
     processes.pop();
     processes.push(Process::start(&group, 3));

@@ -68,7 +68,7 @@ pub(super) fn get_required_role(path: &str) -> ClientRole {
         None | Some("GetStatus" | "GetBlock" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
             ClientRole::Monitor
         }
-        Some("Read" | "Subscribe" | "ReadIds" | "Lookup") => ClientRole::Read,
+        Some("Read" | "Subscribe" | "ReadIds" | "Lookup" | "GetResult" | "Query") => ClientRole::Read,
         Some(_) => ClientRole::Write,
     }
 }
@@ -319,6 +319,18 @@ impl Stockade for GrpcService {
     ) -> GrpcResult<proto::ProposalsResponse> {
         split_request(request).0.client.unsent_bytes.check_room(0, 100)?;
         Ok(Response::new(proto::ProposalsResponse { json: encode_json(&self.0.build_proposals()) }))
+    }
+
+    async fn get_result(&self, request: Request<proto::ResultRequest>) -> GrpcResult<proto::ResultResponse> {
+        let (caller, request) = split_request(request);
+        let answer = self.0.wait_for_result(&caller.client, request.index).await?;
+        Ok(Response::new(proto::ResultResponse { height: answer.height, result: answer.result }))
+    }
+
+    async fn query(&self, request: Request<proto::QueryRequest>) -> GrpcResult<proto::QueryResponse> {
+        let (caller, request) = split_request(request);
+        let answer = self.0.query_service(&caller.client, request.query, request.min_height).await?;
+        Ok(Response::new(proto::QueryResponse { height: answer.height, result: answer.result }))
     }
 
     async fn submit_record(

@@ -124,6 +124,8 @@ enum Route<'a> {
     Evidence,
     Proposals,
     Record,
+    MessageResult(&'a str),
+    ServiceQuery,
     Metrics,
     Samples,
     Page,
@@ -134,7 +136,7 @@ impl Route<'_> {
     fn get_required_role(self) -> ClientRole {
         match self {
             Self::Submit | Self::Record => ClientRole::Write,
-            Self::Read | Self::Lookup(_) => ClientRole::Read,
+            Self::Read | Self::Lookup(_) | Self::MessageResult(_) | Self::ServiceQuery => ClientRole::Read,
             Self::Liveness
             | Self::Readiness
             | Self::Block(_)
@@ -155,6 +157,7 @@ fn find_routes(path: &str) -> [Option<Route<'_>>; 2] {
     let get_route = match path {
         "/v1/messages" => return [Some(Route::Read), Some(Route::Submit)],
         "/v1/records" => return [None, Some(Route::Record)],
+        "/v1/queries" => return [None, Some(Route::ServiceQuery)],
         "/" => Some(Route::Page),
         "/status.js" => Some(Route::Script),
         "/metrics" => Some(Route::Metrics),
@@ -168,7 +171,8 @@ fn find_routes(path: &str) -> [Option<Route<'_>>; 2] {
         _ => path
             .strip_prefix("/v1/messages/")
             .map(Route::Lookup)
-            .or(path.strip_prefix("/v1/blocks/").map(Route::Block)),
+            .or(path.strip_prefix("/v1/blocks/").map(Route::Block))
+            .or(path.strip_prefix("/v1/results/").map(Route::MessageResult)),
     };
     [get_route, None]
 }
@@ -388,6 +392,17 @@ async fn handle_route(
         Route::Script => return Ok(STATUS_SCRIPT.into()),
         Route::Evidence => return api.encode_evidence(client).await,
         Route::Proposals => return Ok(encode_json(&api.build_proposals())),
+        Route::MessageResult(index) => {
+            let index = parse_value("index", index)?;
+            let answer = api.wait_for_result(client, index).await?;
+            json!({"index": index, "height": answer.height, "result": encode_base64(&answer.result)})
+        }
+        Route::ServiceQuery => {
+            let super::service_calls::QueryBody { query, min_height } = parse_body(&read_body(body).await?)?;
+            let answer =
+                api.query_service(client, decode_base64("query", &query)?.into(), min_height).await?;
+            json!({"height": answer.height, "result": encode_base64(&answer.result)})
+        }
         Route::Record => {
             let record = decode_base64("record", &parse_body::<RecordBody>(&read_body(body).await?)?.record)?;
             api.submit_record(client, record.into()).await?;

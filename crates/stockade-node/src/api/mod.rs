@@ -18,6 +18,7 @@ mod monitoring;
 mod queries;
 mod quota;
 mod result_stream;
+mod service_calls;
 mod submit;
 #[cfg(test)]
 mod tests;

@@ -6,13 +6,14 @@ use std::{
     collections::BTreeMap,
     io,
     sync::{Arc, mpsc},
+    time::Instant,
 };
 
 use bytes::Bytes;
 use stockade_replica::ServiceInput;
 use stockade_types::Digest;
 
-use super::{Application, Message, ServiceNotification, SlotId, spawn_thread};
+use super::{Application, Message, ServiceNotification, SlotId, lock, progress::Progress, spawn_thread};
 use crate::driver::{Notification, Notifier};
 
 /// Beyond it, submissions get busy replies.
@@ -35,6 +36,7 @@ impl Screening {
 
 pub(super) fn start_admission(
     application: Arc<dyn Application>,
+    progress: Arc<Progress>,
     notifier: Notifier,
 ) -> io::Result<mpsc::Sender<Screening>> {
     let (sender, receiver) = mpsc::channel::<Screening>();
@@ -51,7 +53,9 @@ pub(super) fn start_admission(
                 screenings.iter().flat_map(|screening| screening.messages.clone()).collect();
             match application.admit_messages(&messages) {
                 Ok(rejections) => assign_rejections(&mut screenings, &rejections),
-                Err(error) => tracing::debug!(%error, "the service did not screen a submission"),
+                Err(error) => {
+                    lock(&progress.health).admission_failure = Some((Instant::now(), error.to_string()))
+                }
             }
             notifier.send_notification(Notification::Service(ServiceNotification::Screened(screenings)));
         }

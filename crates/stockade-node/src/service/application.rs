@@ -4,7 +4,13 @@ use std::{collections::BTreeMap, io::Read};
 
 use bytes::Bytes;
 
+use stockade_types::{Digest, ReplicaId};
+
 use super::{ArtifactVerdict, Message, SlotId};
+
+pub const MAX_RESULT_BYTES: usize = 64 << 10;
+pub const MAX_QUERY_BYTES: usize = 64 << 10;
+pub const MAX_QUERY_RESULT_BYTES: usize = 1 << 20;
 
 pub type ServiceError = Box<dyn std::error::Error + Send + Sync>;
 
@@ -17,26 +23,69 @@ pub struct ServiceBlock {
     /// The log index of the first message.
     pub first_index: u64,
     pub messages: Vec<Message>,
+    /// For each message, the member whose lane ordered it. A correct member screens what it orders.
+    pub entry_replicas: Vec<ReplicaId>,
+}
+
+/// What a service reports about a block. It must be the same on every replica.
+#[derive(Clone, Debug, Default)]
+pub struct BlockOutcome {
+    /// One per message, of at most [`MAX_RESULT_BYTES`], for clients to wait for. Empty if the service has no results.
+    pub results: Vec<Bytes>,
+    /// Any digest of the state after the block. Members compare it once per second to detect a diverged service.
+    pub state_digest: Option<Bytes>,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    #[error("the service does not provide queries")]
+    Unsupported,
+    /// The client receives the reason as `invalid`.
+    #[error("{0}")]
+    Invalid(String),
+    /// The client receives it as `unavailable`.
+    #[error(transparent)]
+    Failed(#[from] ServiceError),
 }
 
 /// A deterministic state machine on top of the log. Pass it to [`crate::run_service`].
 ///
-/// One thread calls the four required methods. After an error from any of them it waits briefly and starts again
-/// with [`Self::get_applied_height`]. Admission and validation each run on another thread. Any method may block.
+/// Implement [`Self::apply_block`], or [`Self::execute_block`] to return results. One thread makes all calls other
+/// than admission and validation, which each have their own. After an error it waits briefly and starts again with
+/// [`Self::bind_group`] and [`Self::get_applied_height`]. Any method may block.
 pub trait Application: Send + Sync + 'static {
+    /// Returns the group that the state belongs to. A service with a durable state stores `group_id` if it has none
+    /// yet, so that a replica of another group refuses it.
+    fn bind_group(&self, group_id: Digest) -> Result<Digest, ServiceError> {
+        Ok(group_id)
+    }
+
     /// Returns the height of the newest block that the state includes; 0 for the initial state.
     fn get_applied_height(&self) -> Result<u64, ServiceError>;
 
     /// Applies the block after the applied height. The state and its height must change atomically, and need not
     /// be durable. A hostile member can put any payload into a block, so an invalid one must not be an error.
-    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError>;
+    fn apply_block(&self, _block: &ServiceBlock) -> Result<(), ServiceError> {
+        Err("the service implements neither apply_block nor execute_block".into())
+    }
+
+    /// Like [`Self::apply_block`], with results and a digest of the state.
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
+        self.apply_block(block).map(|()| BlockOutcome::default())
+    }
+
+    /// Answers a client's `query` from the state at the applied height, with at most [`MAX_QUERY_RESULT_BYTES`]. Equal
+    /// states must give equal answers. Blocks wait meanwhile.
+    fn query_state(&self, _query: &[u8]) -> Result<Bytes, QueryError> {
+        Err(QueryError::Unsupported)
+    }
 
     /// Captures the state at `height`, which is the applied height. The bytes must be the same on every replica.
     /// They are read on another thread while later blocks are applied.
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError>;
 
-    /// Replaces the state with the `size_bytes` of a verified snapshot, and makes `height` the applied height. It is
-    /// called only when the blocks after the applied height are pruned. After an error the old state must remain.
+    /// Replaces the state with the `size_bytes` of a certified snapshot, and makes `height` the applied height. It is
+    /// called only when the next block is pruned or stays damaged. After an error the old state must remain.
     fn restore_snapshot(
         &self,
         height: u64,

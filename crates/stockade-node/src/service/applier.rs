@@ -1,145 +1,264 @@
-//! The thread that feeds stored blocks to the service.
+//! The thread that feeds stored blocks and clients' queries to the service.
 //!
-//! Invariant: the service gets exactly the block after the height that it last reported or applied, or a snapshot
-//! above that height if the block is pruned.
-//! Memory: one block, and [`MAX_PENDING_CHECKPOINTS`] checkpoints.
+//! Invariants:
+//! - The service gets exactly the block after the height that it last reported or applied, or a certified snapshot
+//!   above that height if the block is pruned or stays damaged.
+//! - A service whose state is of another group, or above the log, gets nothing.
+//!
+//! Memory: one block.
 
 use std::{
-    collections::BTreeMap,
-    sync::{
-        Arc, Mutex,
-        atomic::{AtomicBool, AtomicU64, Ordering},
-    },
+    sync::Arc,
     thread,
     time::{Duration, Instant},
 };
 
+use stockade_replica::{ServiceInput, StateSample};
 use stockade_storage::{ReadError, Reader};
-use stockade_types::Checkpoint;
+use stockade_types::Digest;
 
 use super::{
-    Application, ServiceBlock, ServiceError, lock,
+    Application, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock, ServiceCallError,
+    ServiceState, lock,
+    progress::Progress,
     snapshots::{SnapshotJobs, SnapshotStore},
+    status::Outage,
 };
+use crate::driver::Notifier;
 
-/// A service that is further behind skips the older snapshots.
-const MAX_PENDING_CHECKPOINTS: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The longest wait for a block before the thread checks whether it should stop.
-const BLOCK_TIMEOUT: Duration = Duration::from_millis(100);
+/// The longest wait for storage before the thread checks whether it should stop.
+const STORAGE_TIMEOUT: Duration = Duration::from_millis(100);
+/// Blocks, queries and the stop request end this wait early.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Peers get this long to repair a damaged block, which keeps its results, before a snapshot replaces it.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
+/// After a start, peers get this long to certify the stored snapshots before one is downloaded.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(1);
+/// Members compare the state after the first block of each such period of block time.
+const SAMPLE_PERIOD_MS: u64 = 1_000;
 const ERROR_LOG_INTERVAL: Duration = Duration::from_secs(30);
-
-/// What the thread shares with the event loop.
-#[derive(Default)]
-pub(super) struct Progress {
-    /// The event loop has passed on every checkpoint up to this height.
-    pub delivered_height: AtomicU64,
-    pub applied_height: AtomicU64,
-    /// Whether the service has answered its last call.
-    pub is_attached: AtomicBool,
-    pub is_stopped: AtomicBool,
-    checkpoints: Mutex<BTreeMap<u64, Arc<Checkpoint>>>,
-}
-
-impl Progress {
-    pub fn add_checkpoint(&self, checkpoint: Arc<Checkpoint>) {
-        let mut checkpoints = lock(&self.checkpoints);
-        checkpoints.insert(checkpoint.height, checkpoint);
-        if checkpoints.len() > MAX_PENDING_CHECKPOINTS {
-            checkpoints.pop_first();
-        }
-    }
-
-    fn is_running(&self) -> bool {
-        !self.is_stopped.load(Ordering::Relaxed)
-    }
-}
 
 pub(super) struct Applier {
     pub application: Arc<dyn Application>,
+    pub group_id: Digest,
     pub reader: Reader,
     pub store: Arc<SnapshotStore>,
     pub jobs: SnapshotJobs,
     pub progress: Arc<Progress>,
+    pub notifier: Notifier,
+    /// The next block's height, and since when it has been unreadable.
+    pub unreadable_since: Option<(u64, Instant)>,
 }
 
 impl Applier {
-    pub fn run_until_stopped(self) {
-        let mut logged_at: Option<Instant> = None;
+    pub fn run_until_stopped(mut self) {
+        self.progress.applier_thread.get_or_init(thread::current);
+        let mut logged: Option<(ServiceState, Instant)> = None;
         while self.progress.is_running() {
-            let Err(error) = self.apply_blocks(logged_at.is_none()) else { return };
-            self.progress.is_attached.store(false, Ordering::Relaxed);
-            if logged_at.is_none_or(|logged_at| logged_at.elapsed() >= ERROR_LOG_INTERVAL) {
-                logged_at = Some(Instant::now());
-                tracing::warn!(%error, "the service is not applying blocks; the replica replies busy and retries");
+            let Err(outage) = self.attach_service().and_then(|()| self.apply_blocks()) else { return };
+            if logged.is_none_or(|(state, at)| state != outage.state || at.elapsed() >= ERROR_LOG_INTERVAL) {
+                logged = Some((outage.state, Instant::now()));
+                tracing::warn!("{}; the replica replies busy and retries", outage.message);
             }
+            lock(&self.progress.health).outage = Some(outage);
             thread::sleep(RETRY_DELAY);
         }
     }
 
-    fn apply_blocks(&self, is_first_attempt: bool) -> Result<(), ServiceError> {
-        let mut height = self.application.get_applied_height()?;
-        if is_first_attempt {
+    /// Asks for the service's height, and checks that its state is a prefix of this replica's log.
+    fn attach_service(&self) -> Result<(), Outage> {
+        let describe_error = |error| Outage::new(ServiceState::Down, format!("the service is down: {error}"));
+        let group_id = self.application.bind_group(self.group_id).map_err(describe_error)?;
+        if group_id != self.group_id {
+            let message =
+                format!("the service holds the state of group {group_id}, not of group {}", self.group_id);
+            return Err(Outage::new(ServiceState::Foreign, message));
+        }
+        let height = self.application.get_applied_height().map_err(describe_error)?;
+        if height < self.progress.get_applied_height() {
+            self.forget_state_above(height);
+        }
+        self.progress.set_applied_height(height);
+        let (log_height, mut health) = (self.progress.get_delivered_height(), lock(&self.progress.health));
+        health.foreign_height.take_if(|foreign_height| *foreign_height != height);
+        if health.foreign_height.is_some() {
+            let message = format!(
+                "the service reported height {height} before the group had reached it, so its state comes from another \
+                 group or log; reset its state"
+            );
+            return Err(Outage::new(ServiceState::Foreign, message));
+        }
+        if height > log_height {
+            let message = format!("the service's height {height} is above the log's height {log_height}");
+            return Err(Outage::new(ServiceState::Ahead, message));
+        }
+        if health
+            .outage
+            .take_if(|outage| !matches!(outage.state, ServiceState::Failing | ServiceState::Restoring))
+            .is_some()
+        {
             tracing::info!(applied_height = height, "the service is attached");
         }
+        Ok(())
+    }
+
+    fn forget_state_above(&self, height: u64) {
+        self.progress.results.send_modify(|results| results.truncate_above(height));
+        self.notifier.send_service_input(ServiceInput::ServiceReset);
+    }
+
+    /// Returns `Ok` once the thread should stop.
+    fn apply_blocks(&mut self) -> Result<(), Outage> {
+        let mut parent_timestamp_ms = None;
         while self.progress.is_running() {
-            self.progress.applied_height.store(height, Ordering::Relaxed);
-            self.progress.is_attached.store(true, Ordering::Relaxed);
-            let next_height = height.saturating_add(1);
-            if next_height >= self.reader.get_first_height()
-                && !self.reader.wait_for_height(next_height, BLOCK_TIMEOUT)
-            {
+            let height = self.progress.get_applied_height() + 1;
+            self.answer_queries(height - 1);
+            if self.progress.get_delivered_height() < height {
+                let pause = lock(&self.progress.queries).get_pause(Instant::now());
+                thread::park_timeout(if pause.is_zero() { IDLE_TIMEOUT } else { pause });
                 continue;
             }
-            height = match self.read_block(next_height) {
-                Err(ReadError::Pruned { first_height, .. }) => self.restore_snapshot(first_height)?,
-                block => {
-                    self.application.apply_block(&block?)?;
-                    self.create_due_snapshot(next_height)?;
-                    next_height
+            if !self.reader.wait_for_height(height, STORAGE_TIMEOUT) {
+                continue;
+            }
+            parent_timestamp_ms = match self.read_block(height) {
+                Ok(block) => {
+                    self.apply_block(&block, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
                 }
+                Err(error) => self.restore_snapshot(height, error).map(|()| None)?,
             };
+            if self.unreadable_since.take().is_some() {
+                self.notifier.send_service_input(ServiceInput::NeedSnapshot(None));
+            }
+            lock(&self.progress.health).outage = None;
         }
         Ok(())
     }
 
     fn read_block(&self, height: u64) -> Result<ServiceBlock, ReadError> {
-        let summary = self.reader.read_block(height)?.summary;
-        let messages = self.reader.read_messages(height, 0..summary.message_count as usize, usize::MAX)?;
+        let block = self.reader.read_block(height)?;
+        let messages = self.reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
+        let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
         Ok(ServiceBlock {
             height,
-            timestamp_ms: summary.timestamp_ms,
-            first_index: summary.first_index,
+            timestamp_ms: block.summary.timestamp_ms,
+            first_index: block.summary.first_index,
             messages,
+            entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
         })
     }
 
-    fn create_due_snapshot(&self, height: u64) -> Result<(), ServiceError> {
-        // Storage can make a block readable just before the event loop passes on its checkpoint.
-        while self.progress.delivered_height.load(Ordering::Acquire) < height && self.progress.is_running() {
-            thread::sleep(Duration::from_micros(200));
+    fn apply_block(&self, block: &ServiceBlock, parent_timestamp_ms: Option<u64>) -> Result<(), Outage> {
+        let (height, started_at) = (block.height, Instant::now());
+        lock(&self.progress.health).applying_since = Some(started_at);
+        let outcome = self.application.execute_block(block);
+        lock(&self.progress.health).applying_since = None;
+        let mut outcome = outcome.map_err(|error| {
+            Outage::new(
+                ServiceState::Failing,
+                format!("the service fails on the block at height {height}: {error}"),
+            )
+        })?;
+        self.notifier.latencies.record_latency(crate::latency::Stage::Service, started_at.elapsed());
+        self.progress.set_applied_height(height);
+        let (result_count, message_count) = (outcome.results.len(), block.messages.len());
+        if result_count != 0 && result_count != message_count {
+            tracing::warn!(
+                height,
+                result_count,
+                message_count,
+                "the service's results are not one per message"
+            );
+            outcome.results.clear();
         }
-        let checkpoint = lock(&self.progress.checkpoints).remove(&height);
-        if let Some(checkpoint) = checkpoint.filter(|_| !self.jobs.is_creating()) {
-            self.jobs.create_snapshot(checkpoint, Some(self.application.create_snapshot(height)?));
+        self.progress.results.send_if_modified(|results| results.append_block(block, &outcome.results));
+        let is_sampled = parent_timestamp_ms
+            .is_some_and(|ms| ms / SAMPLE_PERIOD_MS < block.timestamp_ms / SAMPLE_PERIOD_MS);
+        if let Some(digest) = outcome.state_digest.filter(|_| is_sampled) {
+            let digest = Digest::of_parts("stockade/service-state", [&digest[..]]);
+            self.notifier.send_service_input(ServiceInput::StateSample(StateSample { height, digest }));
+        }
+        self.create_due_snapshot(height)
+    }
+
+    /// A diverged service's snapshot is not signed.
+    fn create_due_snapshot(&self, height: u64) -> Result<(), Outage> {
+        let is_allowed =
+            |_: &_| !self.jobs.is_creating() && lock(&self.progress.health).sync.diverged_height.is_none();
+        if let Some(checkpoint) = self.progress.take_checkpoint(height).filter(is_allowed) {
+            let state = self.application.create_snapshot(height).map_err(|error| {
+                let message = format!("the service fails to create a snapshot at height {height}: {error}");
+                Outage::new(ServiceState::Failing, message)
+            })?;
+            self.jobs.create_snapshot(checkpoint, Some(state));
         }
         Ok(())
     }
 
-    /// Restores the newest intact snapshot from which the stored blocks continue, and returns its height.
-    fn restore_snapshot(&self, first_height: u64) -> Result<u64, ServiceError> {
-        for manifest in self.store.list_manifests().into_iter().rev() {
-            if let Some(size_bytes) = manifest.service_bytes.filter(|_| manifest.height + 1 >= first_height)
-                && let Ok(mut state) = self.store.open_service_state(&manifest)
-            {
-                self.application.restore_snapshot(manifest.height, size_bytes, &mut state)?;
-                tracing::info!(height = manifest.height, size_bytes, "the service restored a snapshot");
-                return Ok(manifest.height);
-            }
+    /// Restores a certified snapshot that includes the unreadable block at `height`, or asks for its download.
+    fn restore_snapshot(&mut self, height: u64, error: ReadError) -> Result<(), Outage> {
+        let (_, since) =
+            self.unreadable_since.filter(|since| since.0 == height).unwrap_or((height, Instant::now()));
+        self.unreadable_since = Some((height, since));
+        let outage = Outage::new(
+            ServiceState::Restoring,
+            format!(
+                "the service waits for a certified snapshot with its state, because it needs height {height}: {error}"
+            ),
+        );
+        if !matches!(error, ReadError::Pruned { .. }) && since.elapsed() < REPAIR_TIMEOUT {
+            return Err(outage);
         }
-        Err(format!(
-            "the blocks below height {first_height} are pruned, and no intact snapshot has a service's state"
-        )
-        .into())
+        let min_height = height.max(self.reader.get_first_height() - 1);
+        let ids = lock(&self.progress.health).sync.certified_snapshots.clone();
+        let ids = ids.into_iter().filter(|id| id.height >= min_height);
+        let mut can_download_help = since.elapsed() >= CERTIFICATE_TIMEOUT;
+        for manifest in ids.filter_map(|id| self.store.get_manifest(id)) {
+            let Some(size_bytes) =
+                manifest.service_bytes.filter(|_| manifest.height <= self.progress.get_delivered_height())
+            else {
+                can_download_help = false;
+                continue;
+            };
+            let Ok(mut state) = self.store.open_service_state(&manifest) else { continue };
+            let height = manifest.height;
+            let message = format!("the service is restoring the snapshot at height {height}");
+            lock(&self.progress.health).outage = Some(Outage::new(ServiceState::Restoring, message));
+            self.application.restore_snapshot(height, size_bytes, &mut state).map_err(|error| {
+                let message =
+                    format!("the service fails to restore the snapshot at height {height}: {error}");
+                Outage::new(ServiceState::Failing, message)
+            })?;
+            tracing::info!(height, size_bytes, "the service restored a snapshot");
+            self.forget_state_above(0);
+            self.progress.set_applied_height(height);
+            return Ok(());
+        }
+        if can_download_help {
+            self.notifier.send_service_input(ServiceInput::NeedSnapshot(Some(min_height)));
+        }
+        Err(outage)
+    }
+
+    fn answer_queries(&self, height: u64) {
+        loop {
+            let started_at = Instant::now();
+            let Some(pending) = lock(&self.progress.queries).pop_query(started_at, height) else { return };
+            let answer = match self.application.query_state(&pending.query) {
+                Ok(result) if result.len() > MAX_QUERY_RESULT_BYTES => Err(ServiceCallError::TooLarge {
+                    name: "the service's answer",
+                    limit_bytes: MAX_QUERY_RESULT_BYTES,
+                }),
+                Ok(result) => Ok(ServiceAnswer { height, result }),
+                Err(QueryError::Unsupported) => Err(ServiceCallError::Unsupported("queries")),
+                Err(QueryError::Invalid(reason)) => Err(ServiceCallError::InvalidQuery(reason)),
+                Err(QueryError::Failed(error)) => {
+                    Err(ServiceCallError::Unavailable(format!("the service fails on the query: {error}")))
+                }
+            };
+            lock(&self.progress.queries).charge_time(started_at, started_at.elapsed());
+            pending.reply.send(answer).ok();
+        }
     }
 }

@@ -2,23 +2,25 @@
 
 use std::{
     ops::Range,
-    sync::{Arc, atomic::Ordering, mpsc},
+    sync::{Arc, mpsc},
     thread::JoinHandle,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use serde::Serialize;
-use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput};
+use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncStatus};
 use stockade_storage::{Reader, Writer};
 use stockade_types::{Digest, FinalBlock, HistoryReader, Now};
 
 use super::{
-    Application, ArtifactEvent, Message, ServiceHandle, ServiceSetupError, SlotId,
+    Application, ArtifactEvent, Message, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState,
+    ServiceStatus, SlotId,
     admission::{MAX_SCREENED_BYTES, Screening, start_admission, start_validation},
-    applier::{Applier, Progress},
+    applier::Applier,
     grpc::RemoteApplication,
-    snapshots::{SnapshotJobs, SnapshotStore},
+    lock,
+    progress::Progress,
+    snapshots::{Retention, SnapshotJobs, SnapshotStore},
     spawn_thread,
 };
 use crate::{
@@ -27,6 +29,9 @@ use crate::{
 };
 
 const BUSY: Admission = Admission::Busy { retry_after: Duration::from_millis(200) };
+/// A ready replica soon has every block that any correct service can have applied. A service that stays above its
+/// growing log for this long has therefore applied other blocks.
+const AHEAD_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub(crate) enum ServiceNotification {
     Input(ServiceInput),
@@ -44,20 +49,11 @@ impl Notifier {
     }
 }
 
-/// The state of the service and of the snapshots, for the API.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct ServiceStatus {
-    /// `None` without a service. While it is `false`, the replica replies busy.
-    pub is_service_current: Option<bool>,
-    pub service_applied_height: Option<u64>,
-    /// Of the complete snapshots on this replica's disk.
-    pub snapshot_heights: Vec<u64>,
-}
-
 struct Attachment {
     handle: ServiceHandle,
     progress: Arc<Progress>,
-    max_lag_blocks: u64,
+    /// Since when, and from which delivered height, the service has been above the log of a ready replica.
+    ahead_since: Option<(Instant, u64)>,
     screenings: mpsc::Sender<Screening>,
     screened_bytes: usize,
     validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
@@ -66,17 +62,21 @@ struct Attachment {
 }
 
 impl Attachment {
-    fn is_current(&self) -> bool {
-        let Progress { delivered_height, applied_height, is_attached, .. } = &*self.progress;
-        let lag_blocks =
-            delivered_height.load(Ordering::Relaxed).saturating_sub(applied_height.load(Ordering::Relaxed));
-        is_attached.load(Ordering::Relaxed) && lag_blocks <= self.max_lag_blocks
+    fn detect_foreign_state(&mut self, is_ready_and_ahead: bool) {
+        let height = self.progress.get_delivered_height();
+        self.ahead_since = is_ready_and_ahead.then(|| self.ahead_since.unwrap_or((Instant::now(), height)));
+        let applied_height = self.progress.get_applied_height();
+        if self.ahead_since.is_some_and(|since| since.0.elapsed() >= AHEAD_TIMEOUT && height > since.1 + 1)
+            && applied_height > height
+        {
+            lock(&self.progress.health).foreign_height = Some(applied_height);
+        }
     }
 }
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        self.progress.is_stopped.store(true, Ordering::Relaxed);
+        self.progress.stop_applier();
         self.handle.close_subscriptions();
         self.joined_thread.take().map(JoinHandle::join);
     }
@@ -103,6 +103,8 @@ pub(crate) struct ServiceHost {
     reader: Reader,
     store: Arc<SnapshotStore>,
     jobs: SnapshotJobs,
+    retention: Option<Retention>,
+    sync: SyncStatus,
     attachment: Option<Attachment>,
 }
 
@@ -131,34 +133,46 @@ impl ServiceHost {
         let store = SnapshotStore::open(path.clone());
         let store = Arc::new(store.map_err(|cause| ServiceSetupError::SnapshotDirectory { path, cause })?);
         let retention_s = config.snapshots.retention_s;
-        let jobs = SnapshotJobs::start(store.clone(), reader.clone(), retention_s, notifier.clone())?;
+        let jobs = SnapshotJobs::start(store.clone(), reader.clone(), notifier.clone())?;
+        let start_retention = |retention_s| Retention::start(reader.clone(), retention_s, notifier.clone());
+        let retention = retention_s.map(start_retention).transpose()?;
         let interval_blocks = config.snapshots.get_interval_blocks(service.is_some());
         notifier.send_service_input(ServiceInput::ConfigureSnapshots {
             interval_blocks,
             has_retention: retention_s.is_some(),
         });
-        notifier.send_service_input(ServiceInput::FirstHeight(reader.get_first_height()));
         store
             .list_ids()
             .into_iter()
             .for_each(|id| notifier.send_service_input(ServiceInput::SnapshotStored(id)));
 
-        let mut host = Self { reader, store, jobs, attachment: None };
+        let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
+        notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         if let Some((application, handle)) = service {
-            let progress = Arc::<Progress>::default();
-            progress.delivered_height.store(host.reader.get_final_height(), Ordering::Release);
+            let progress =
+                Arc::new(Progress::new(config.service.max_lag_blocks.get(), host.reader.get_final_height()));
             handle.connect_event_loop(notifier.clone());
             let attachment = host.attachment.insert(Attachment {
                 handle,
                 progress: progress.clone(),
-                max_lag_blocks: config.service.max_lag_blocks.get(),
-                screenings: start_admission(application.clone(), notifier.clone())?,
+                ahead_since: None,
+                screenings: start_admission(application.clone(), progress.clone(), notifier.clone())?,
                 screened_bytes: 0,
                 validations: start_validation(application.clone(), notifier.clone())?,
                 joined_thread: None,
             });
             let (reader, store, jobs) = (host.reader.clone(), host.store.clone(), host.jobs.clone());
-            let applier = Applier { application, reader, store, jobs, progress };
+            let (group_id, notifier) = (config.group_id, notifier.clone());
+            let applier = Applier {
+                application,
+                group_id,
+                reader,
+                store,
+                jobs,
+                progress,
+                notifier,
+                unreadable_since: None,
+            };
             let thread = spawn_thread("service-apply", || applier.run_until_stopped())?;
             attachment.joined_thread = is_embedded.then_some(thread);
         }
@@ -169,21 +183,50 @@ impl ServiceHost {
         ServedHistory(self.reader.clone(), self.store.clone())
     }
 
-    /// Also tells the replica how far the log is pruned.
-    pub fn refresh_status(&self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
-        protocol.handle_input(now, Input::Service(ServiceInput::FirstHeight(self.reader.get_first_height())));
-        let attachment = self.attachment.as_ref();
-        ServiceStatus {
-            is_service_current: attachment.map(Attachment::is_current),
-            service_applied_height: attachment
-                .map(|service| service.progress.applied_height.load(Ordering::Relaxed)),
+    fn describe_history(&self) -> StoredHistory {
+        // In this order, a first height from before a snapshot was installed has a final height from before it too.
+        let (final_height, first_height) = (self.reader.get_final_height(), self.reader.get_first_height());
+        StoredHistory {
+            first_height,
+            final_height,
+            covers_retention: self
+                .retention
+                .as_ref()
+                .is_some_and(|retention| retention.is_covered_by(first_height)),
+            is_space_low: self.reader.get_disk_usage().is_space_low,
+        }
+    }
+
+    /// Also tells the replica which blocks are stored.
+    pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
+        let history = self.describe_history();
+        protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
+        let status = ServiceStatus {
             snapshot_heights: self.store.list_ids().iter().map(|id| id.height).collect(),
+            certified_snapshot_height: self.sync.certified_snapshots.iter().map(|id| id.height).max(),
+            disputed_snapshot_height: self.sync.disputed_snapshot_height,
+            first_height: history.first_height,
+            missing_retained_block_count: self.sync.missing_retained_block_count,
+            sync_error: self.sync.blocker.map(|blocker| blocker.to_string()),
+            ..ServiceStatus::default()
+        };
+        let Some(attachment) = &mut self.attachment else { return status };
+        let outage = attachment.progress.find_outage();
+        let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
+        attachment.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
+        ServiceStatus {
+            is_service_current: Some(outage.is_none()),
+            service_state: Some(state),
+            service_error: outage.map(|outage| outage.message),
+            service_applied_height: Some(attachment.progress.get_applied_height()),
+            gateway: Some(ServiceGateway(attachment.progress.clone())),
+            ..status
         }
     }
 
     pub fn record_delivery(&self, height: u64) {
         if let Some(attachment) = &self.attachment {
-            attachment.progress.delivered_height.store(height, Ordering::Release);
+            attachment.progress.set_delivered_height(height);
         }
     }
 
@@ -191,11 +234,12 @@ impl ServiceHost {
         self.attachment.is_some()
     }
 
-    /// Passes a submission to the service, or refuses it at once if the service lags.
+    /// Passes a submission to the service, or refuses it at once if the service is not current.
     pub fn screen_messages(&mut self, token: u64, messages: Vec<Message>, api: &DriverHandle) {
         let screening = Screening { token, messages, rejections: None };
-        let has_room =
-            |service: &&mut Attachment| service.is_current() && service.screened_bytes <= MAX_SCREENED_BYTES;
+        let has_room = |service: &&mut Attachment| {
+            service.progress.find_outage().is_none() && service.screened_bytes <= MAX_SCREENED_BYTES
+        };
         let refused = match self.attachment.as_mut().filter(has_room) {
             Some(attachment) => {
                 attachment.screened_bytes += screening.get_charged_bytes();
@@ -251,6 +295,24 @@ impl ServiceHost {
             }
             (ServiceOutput::ArtifactChanged { slot, body }, Some(attachment)) => {
                 attachment.handle.record_change(ArtifactEvent { slot, body });
+            }
+            (ServiceOutput::PrependBlock(retained), _) => {
+                writer.prepend_block(retained.block, retained.batches)
+            }
+            (ServiceOutput::AllowPruning { height }, _) => {
+                self.retention.iter().for_each(|retention| retention.allow_pruning(height))
+            }
+            (ServiceOutput::Status(status), attachment) => {
+                if let Some(height) = status.diverged_height.filter(|_| self.sync.diverged_height.is_none()) {
+                    tracing::error!(
+                        height,
+                        "the service has diverged from f + 1 members, and answers nothing until it is reset"
+                    );
+                }
+                attachment
+                    .iter()
+                    .for_each(|attachment| lock(&attachment.progress.health).sync = status.clone());
+                self.sync = status;
             }
             (output, _) => self.jobs.execute_output(output),
         }

@@ -7,20 +7,31 @@ mod admission;
 mod application;
 mod applier;
 mod config;
+mod gateway;
 mod grpc;
 mod handle;
 mod host;
+mod progress;
+mod query_queue;
+mod results;
 mod snapshots;
+mod status;
 
 use std::sync::{Mutex, MutexGuard};
 
-pub use application::*;
-pub use config::*;
-pub use handle::*;
-pub use host::ServiceStatus;
+pub use application::{
+    Application, BlockOutcome, MAX_QUERY_BYTES, MAX_QUERY_RESULT_BYTES, MAX_RESULT_BYTES, QueryError,
+    ServiceBlock, ServiceError,
+};
+pub use bytes::Bytes;
+pub use config::{ServiceConfig, ServiceSetupError, SnapshotConfig};
+pub(crate) use gateway::{ServiceCallError, ServiceGateway};
+pub use handle::{ArtifactEvent, ArtifactSubscription, ServiceHandle};
 pub(crate) use host::{ServiceHost, ServiceNotification};
+pub(crate) use results::ServiceAnswer;
+pub use status::{ServiceState, ServiceStatus};
 pub use stockade_replica::{ArtifactError, ArtifactKind, ArtifactPriority, ArtifactVerdict, SlotId};
-pub use stockade_types::Message;
+pub use stockade_types::{Digest, Message, ReplicaId};
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no thread panics while it holds a service lock")

@@ -74,6 +74,8 @@ impl ChunkWindow {
     }
 
     /// Adds the entries of consecutive headers. It plans one chunk beyond the window, so chunks are full.
+    ///
+    /// It stops at a closing block: the next epoch's entries may exceed the frame limit until that block is delivered.
     pub fn plan_entries(&mut self, position: &HistoryPosition, headers: &HeaderWindow) {
         if self.planned_height <= position.height {
             self.planned_height = position.height;
@@ -81,6 +83,7 @@ impl ChunkWindow {
             self.open_chunk = None;
         }
         while self.planned_bytes < WINDOW_BYTES + 2 * MAX_CHUNK_BYTES
+            && headers.get_header(self.planned_height).is_none_or(|header| header.next_epoch.is_none())
             && let Some(header) = headers.get_header(self.planned_height + 1)
         {
             if self.planned_tips.is_empty() {
@@ -205,6 +208,11 @@ impl ChunkWindow {
 
     /// Returns the batches of the entries from `first_index` on, and whether the body has all requested entries.
     /// Entries of blocks that were delivered since the request are skipped.
+    ///
+    /// Each [`Outcome::Invalid`] is blamable. `append_entries` writes one to `entry_count` whole, consecutive entries
+    /// from `first_id` and nothing else. The window has every entry of certified headers above the delivered height
+    /// up to its end, so ids, batch counts and tips are those of any correct member's log, and that member decoded
+    /// the same batches before it stored them. An entry beyond the window's end is not judged.
     fn verify_entries(
         &self,
         position: &HistoryPosition,

@@ -5,10 +5,16 @@
 //! | `Headers` | Borsh `(Vec<BlockHeader>, Certificate)`; the certificate is of the last header |
 //! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)` |
 //! | `FinalBlock` | Borsh `FinalBlock` |
+//! | `RecordDigests` | Borsh [`RecordDigests`] |
+//! | `RetainedBlocks` | Borsh `Vec<RetainedItem>` |
 //!
 //! Entries are split without copying, and without allocating for a count that the sender chose.
 
+use std::{ops::RangeInclusive, sync::Arc};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
+use stockade_types::{Certificate, Digest, FinalBlock, MAX_MEMBERS};
 
 /// A `Headers` response normally ends at the first certified block that makes it this long.
 pub(super) const HEADERS_PER_RANGE: u64 = 32;
@@ -18,6 +24,12 @@ pub(super) const MAX_HEADERS_PER_RESPONSE: u64 = 1024;
 pub(super) const MAX_BLOCKS_PER_CHUNK: u64 = 128;
 /// A `Batches` response ends with the entry that reaches this size.
 pub(super) const MAX_CHUNK_BYTES: u64 = 512 << 10;
+/// Bound on the blocks of a `RecordDigests` response.
+pub(super) const MAX_RECORD_DIGESTS: u64 = 256;
+/// A `RecordDigests` response has at most one certificate for each aligned run of this many heights.
+pub(super) const BLOCKS_PER_CERTIFICATE: u64 = 16;
+/// A `RetainedBlocks` response ends with the lowest block of an aligned run of this many heights.
+pub(super) const RETAINED_BLOCKS_PER_CHUNK: u64 = 16;
 
 /// A block's height and an index into its cut.
 pub(super) type EntryId = (u64, u16);
@@ -40,4 +52,41 @@ pub(super) fn split_entry_prefix(body: &mut Bytes) -> Option<(EntryId, u32)> {
 pub(super) fn split_batch(body: &mut Bytes) -> Option<Bytes> {
     let length = body.try_get_u32_le().ok()? as usize;
     (length <= body.len()).then(|| body.split_to(length))
+}
+
+/// The digest leaves out the certificate, in which correct members differ.
+pub(super) fn compute_record_digest(block: &FinalBlock) -> Digest {
+    let FinalBlock { header, summary, certificate: _, batches, messages, records, next_epoch } = block;
+    Digest::of_value("stockade/block-record", &(header, summary, batches, messages, records, next_epoch))
+}
+
+/// Returns the heights that a `RetainedBlocks` request for `height` covers.
+pub(super) fn get_chunk_heights(height: u64) -> RangeInclusive<u64> {
+    height - height % RETAINED_BLOCKS_PER_CHUNK..=height
+}
+
+/// Describes consecutive stored blocks, in descending order.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct RecordDigests {
+    pub digests: Vec<Digest>,
+    pub certificates: Vec<Arc<Certificate>>,
+}
+
+impl RecordDigests {
+    /// Returns `None` for a body that is malformed or beyond the limits.
+    pub fn decode(body: &[u8]) -> Option<Self> {
+        borsh::from_slice(body).ok().filter(|response: &Self| {
+            response.digests.len() as u64 <= MAX_RECORD_DIGESTS
+                && response.certificates.len() as u64 <= MAX_RECORD_DIGESTS / BLOCKS_PER_CERTIFICATE + 1
+                && response.certificates.iter().all(|certificate| certificate.signatures.len() <= MAX_MEMBERS)
+        })
+    }
+}
+
+/// At `index` 0 a block's record without its certificate, and then each of its batches.
+#[derive(Debug, BorshSerialize, BorshDeserialize)]
+pub(super) struct RetainedItem {
+    pub height: u64,
+    pub index: u32,
+    pub encoding: Bytes,
 }

@@ -113,9 +113,12 @@ impl HeaderWindow {
         first_height: u64,
         body: &[u8],
     ) -> Outcome {
+        // Blamable: `append_headers` writes this encoding or no body.
         let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body) else {
             return Outcome::Invalid;
         };
+        // Blamable: a correct member's stored headers are the one final chain, and it ends a response at a certified
+        // block, at the latest at a closing one. Neither depends on what this replica has delivered.
         if !is_chain_to_certificate(first_height, &headers, &certificate)
             || headers.iter().any(|header| is_branch(position, header))
         {
@@ -124,6 +127,7 @@ impl HeaderWindow {
         match position.epochs.verify_certificate(&certificate) {
             Ok(()) => {}
             Err(ReceiptError::UnknownEpoch { .. }) => return Outcome::Missing,
+            // Blamable: the epoch is known, and a correct member verifies a certificate before it stores it.
             Err(_) => return Outcome::Invalid,
         }
         let last_height = certificate.block.height;

@@ -12,6 +12,7 @@
 //! Memory: 28 MiB of batches (more only if one block is larger), and 4 MiB of headers plus one frame.
 //! `journal/state-sync.md` has the measurements.
 
+mod backfill;
 mod chunks;
 mod claims;
 mod encoding;
@@ -29,6 +30,7 @@ use stockade_types::{
     Batch, BlockHeader, Certificate, Digest, EpochChain, HistoryRequest, LaneTip, ReplicaId,
 };
 
+pub(crate) use self::backfill::{Availability, Backfill};
 use self::{chunks::ChunkWindow, claims::HeightClaims, headers::HeaderWindow};
 pub use self::{
     repair::{BlockRepair, DamagedBlock, RepairedBlock},

@@ -17,7 +17,7 @@ use stockade_types::{
     MAX_BATCH_BODY_BYTES, MemberSet, MerkleTree, ReceiptError, ReplicaId,
 };
 
-use super::encoding::{split_batch, split_entry_prefix};
+use super::encoding::{compute_record_digest, split_batch, split_entry_prefix};
 
 const MAX_JOBS: usize = 16;
 const MAX_FETCHED_BYTES: u64 = 8 << 20;
@@ -91,12 +91,16 @@ fn is_consistent(block: &FinalBlock, height: u64) -> bool {
 impl Job {
     fn accept_record(&mut self, epochs: &EpochChain, peer: ReplicaId, height: u64, body: &[u8]) -> Outcome {
         let block = borsh::from_slice::<FinalBlock>(body).ok().filter(|block| is_consistent(block, height));
+        // Blamable: a correct member serves a record that it computed or verified, and whose checksum it has checked.
         let Some(mut block) = block else { return Outcome::Invalid };
         let summary_digest = block.summary.compute_digest();
+        // Blamable: the expected digest is proven, and a height has one final summary.
         if self.summary_digest.is_some_and(|expected| expected != summary_digest) {
             return Outcome::Invalid;
         }
         if let Some(certificate) = block.certificate.take().filter(|_| self.certificate.is_none()) {
+            // Blamable, like a failed verification in a known epoch: a correct member stores a certificate only with
+            // its block, and only after it has verified the signatures.
             if (certificate.summary, certificate.block.digest) != (summary_digest, block.summary.block) {
                 return Outcome::Invalid;
             }
@@ -106,7 +110,7 @@ impl Job {
                 Err(_) => return Outcome::Invalid,
             }
         }
-        let digest = Digest::of_value("stockade/repaired-record", &block);
+        let digest = compute_record_digest(&block);
         self.record_digests.insert(peer, digest);
         let membership = epochs.get_newest();
         let agreeing = (self.record_digests.iter())
@@ -223,6 +227,7 @@ impl BlockRepair {
             HistoryRequest::Batches { height, first_entry, entry_count: 1 } => {
                 let job = self.jobs.get_mut(&height).filter(|job| job.block.is_some())?;
                 let outcome = job.accept_entry(first_entry, body.clone());
+                // Blamable: every correct member stores the agreed record's batches, and serves whole entries only.
                 (job, outcome.map_or(Outcome::Invalid, |()| Outcome::Delivered))
             }
             _ => return None,

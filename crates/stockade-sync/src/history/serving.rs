@@ -1,13 +1,15 @@
 //! Answers history requests from stored blocks.
 //!
 //! Bound for any request: `MAX_HEADERS_PER_RESPONSE` final blocks, or `MAX_BLOCKS_PER_CHUNK` final blocks and
-//! `MAX_CHUNK_BYTES` of batches plus one entry.
+//! `MAX_CHUNK_BYTES` of batches plus one entry, or twice that size plus one record or batch.
 
 use bytes::Bytes;
-use stockade_types::{HistoryReader, HistoryRequest, encode};
+use stockade_types::{FinalBlock, HistoryReader, HistoryRequest, encode};
 
 use super::encoding::{
-    EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES, MAX_HEADERS_PER_RESPONSE, append_entry,
+    BLOCKS_PER_CERTIFICATE, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES,
+    MAX_HEADERS_PER_RESPONSE, MAX_RECORD_DIGESTS, RecordDigests, RetainedItem, append_entry,
+    compute_record_digest, get_chunk_heights,
 };
 use crate::SyncRequest;
 
@@ -35,6 +37,12 @@ pub fn build_history_response(
         }
         SyncRequest::History(HistoryRequest::FinalBlock { height }) => {
             frame.extend(reader.read_final_block(height).map(|block| encode(&block)).unwrap_or_default());
+        }
+        SyncRequest::RecordDigests { last_height, .. } => {
+            append_record_digests(&mut frame, reader, last_height)
+        }
+        SyncRequest::RetainedBlocks { height, first_item } => {
+            append_retained_blocks(&mut frame, reader, height, first_item)
         }
         SyncRequest::EpochProof { .. } | SyncRequest::Artifact { .. } => {}
     }
@@ -102,5 +110,54 @@ fn append_entries(
                 return;
             }
         }
+    }
+}
+
+fn append_record_digests(frame: &mut Vec<u8>, reader: &dyn HistoryReader, last_height: u64) {
+    let (mut response, mut certified_slot) = (RecordDigests::default(), None);
+    let heights = (1..=last_height).rev().take(MAX_RECORD_DIGESTS as usize);
+    for block in heights.map_while(|height| reader.read_final_block(height)) {
+        response.digests.push(compute_record_digest(&block));
+        let slot = Some(block.header.height / BLOCKS_PER_CERTIFICATE);
+        if let Some(certificate) = block.certificate.as_ref().filter(|_| slot != certified_slot) {
+            response.certificates.push(certificate.clone());
+            certified_slot = slot;
+        }
+    }
+    if !response.digests.is_empty() {
+        frame.extend(encode(&response));
+    }
+}
+
+/// Appends the longest readable prefix of the chunk's items, up to twice the usual size of a chunk.
+fn append_retained_blocks(
+    frame: &mut Vec<u8>,
+    reader: &dyn HistoryReader,
+    last_height: u64,
+    first_item: u32,
+) {
+    let blocks = get_chunk_heights(last_height).rev().map_while(|height| reader.read_final_block(height));
+    let item_ids = blocks.flat_map(|block| {
+        let first_index = if block.header.height == last_height { first_item as usize } else { 0 };
+        (first_index..=block.batches.len()).map(move |index| (block.clone(), index))
+    });
+    let (mut items, mut size_bytes) = (Vec::new(), 0);
+    for (block, index) in item_ids {
+        let height = block.header.height;
+        let encoding = match index.checked_sub(1) {
+            None => Some(encode(&FinalBlock { certificate: None, ..FinalBlock::clone(&block) }).into()),
+            Some(batch_index) => {
+                reader.read_batches(height, batch_index..index).and_then(|mut batches| batches.pop())
+            }
+        };
+        let Some(encoding) = encoding else { break };
+        size_bytes += encoding.len() as u64;
+        items.push(RetainedItem { height, index: index as u32, encoding });
+        if size_bytes >= 2 * MAX_CHUNK_BYTES {
+            break;
+        }
+    }
+    if !items.is_empty() {
+        frame.extend(encode(&items));
     }
 }

@@ -1,7 +1,11 @@
 //! Exchanges signatures of snapshots, and decides which snapshots to keep.
 //!
-//! Invariant: a snapshot is certified once `f + 1` members of the newest known epoch have signed its manifest
-//! digest, so a correct replica computed it. The two newest certified snapshots are never deleted.
+//! Invariants:
+//! - A snapshot is *certified* once `f + 1` members of the newest known epoch have signed its manifest digest, so a
+//!   correct replica computed it, unless it is *disputed*: `f + 1` have signed other digests for its height.
+//! - It is *confirmed* once a quorum also offers it or takes no snapshots, so that no split of the services can go
+//!   unseen. Only confirmed snapshots allow pruning, and the two newest are never deleted.
+//!
 //! Rationale: the older of the two lets a download finish while its successor appears.
 //! Memory: [`MAX_HELD_SNAPSHOTS`] offers per member, with at most one signature per member in each.
 
@@ -14,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature};
 
 use super::{ServiceOutput, SnapshotId};
+use crate::history::Availability;
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
 /// The inventory is repeated this often, because a full queue drops frames.
@@ -31,15 +36,25 @@ pub struct SnapshotOffer {
 pub struct Inventory {
     /// The lowest height that is not pruned.
     pub first_height: u64,
+    /// `false` if the sender is configured to take none.
+    pub takes_snapshots: bool,
     pub offers: Vec<SnapshotOffer>,
+}
+
+/// What is known of a held snapshot, in any epoch. It never moves up this list.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Standing {
+    Uncertified,
+    Certified,
+    Disputed,
+    Confirmed,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Certifier {
     first_height: u64,
-    held: BTreeSet<SnapshotId>,
-    /// The held snapshots that were certified in some epoch.
-    certified: BTreeSet<SnapshotId>,
+    takes_snapshots: bool,
+    held: BTreeMap<SnapshotId, Standing>,
     /// Verified under `epoch`, for snapshots that are held or offered.
     signatures: BTreeMap<SnapshotId, BTreeMap<ReplicaId, Signature>>,
     epoch: u64,
@@ -62,8 +77,12 @@ impl Certifier {
         }
     }
 
+    pub fn set_takes_snapshots(&mut self, takes_snapshots: bool) {
+        (self.takes_snapshots, self.informed) = (takes_snapshots, MemberSet::EMPTY);
+    }
+
     pub fn add_snapshot(&mut self, id: SnapshotId) {
-        self.held.insert(id);
+        self.held.entry(id).or_insert(Standing::Uncertified);
         (self.informed, self.has_work) = (MemberSet::EMPTY, true);
     }
 
@@ -100,13 +119,13 @@ impl Certifier {
         }
         let offers = self.inventories.values().flat_map(|(inventory, _)| &inventory.offers);
         let offered: BTreeSet<_> = offers.map(|offer| offer.id).collect();
-        self.signatures.retain(|id, _| offered.contains(id) || self.held.contains(id));
+        self.signatures.retain(|id, _| offered.contains(id) || self.held.contains_key(id));
         if membership
             .epoch
             .get_member(replica)
             .is_some_and(|member| member.public_key == key.get_public_key())
         {
-            for id in &self.held {
+            for id in self.held.keys() {
                 let own_signature = self.signatures.entry(*id).or_default().entry(replica);
                 own_signature.or_insert_with(|| {
                     self.informed = MemberSet::EMPTY;
@@ -133,29 +152,45 @@ impl Certifier {
                 *examined_count += 1;
             }
         }
-        self.select_held_snapshots(threshold)
+        self.select_held_snapshots(membership)
     }
 
-    fn select_held_snapshots(&mut self, threshold: usize) -> Vec<ServiceOutput> {
-        let mut outputs = Vec::new();
-        let has_certificate = |id: &&SnapshotId| self.is_certified(id, threshold);
-        let new_ids: Vec<_> =
-            self.held.difference(&self.certified).filter(has_certificate).copied().collect();
-        for id in &new_ids {
-            tracing::info!(height = id.height, digest = %id.digest, "snapshot is certified");
-            self.certified.insert(*id);
+    fn select_held_snapshots(&mut self, membership: &Membership) -> Vec<ServiceOutput> {
+        let (mut outputs, mut has_confirmed) = (Vec::new(), false);
+        for (id, previous) in self.held.clone() {
+            let standing = self.judge_snapshot(id, membership);
+            if standing > previous {
+                self.held.insert(id, standing);
+                has_confirmed |= standing == Standing::Confirmed;
+                match standing {
+                    Standing::Disputed => tracing::error!(
+                        height = id.height,
+                        "f + 1 members signed other snapshots than this replica, so nothing is pruned: a service has \
+                         diverged, its snapshot is not deterministic, or only some members have a service"
+                    ),
+                    _ => {
+                        tracing::info!(height = id.height, digest = %id.digest, ?standing, "members signed a snapshot")
+                    }
+                }
+            }
         }
-        let oldest_kept = self.certified.iter().rev().take(2).next_back().copied();
-        while let Some(&id) = self.held.iter().find(|&&id| {
-            Some(id) < oldest_kept || (self.held.len() > MAX_HELD_SNAPSHOTS && !self.certified.contains(&id))
+        let oldest_kept = self.list_held(Standing::Confirmed).rev().take(2).last();
+        while let Some((&id, &standing)) = self.held.iter().find(|&(&id, &standing)| {
+            Some(id) < oldest_kept
+                || (self.held.len() > MAX_HELD_SNAPSHOTS && standing != Standing::Confirmed)
         }) {
-            if !self.certified.remove(&id) {
-                self.log_uncertified_snapshot(id, threshold);
+            if standing < Standing::Disputed && self.list_held(Standing::Confirmed).all(|other| other < id) {
+                tracing::warn!(
+                    height = id.height,
+                    quorum = membership.thresholds.quorum,
+                    "no quorum has the snapshot, so nothing is pruned: members are down, differ in \
+                     snapshots.interval_blocks, or have a service that is behind"
+                );
             }
             self.held.remove(&id);
             outputs.push(ServiceOutput::DeleteSnapshot(id));
         }
-        if let Some(oldest) = oldest_kept.filter(|_| !new_ids.is_empty()) {
+        if let Some(oldest) = oldest_kept.filter(|_| has_confirmed) {
             outputs.push(ServiceOutput::AllowPruning { height: oldest.height + 1 });
         }
         if !outputs.is_empty() {
@@ -164,27 +199,53 @@ impl Certifier {
         outputs
     }
 
-    fn log_uncertified_snapshot(&self, id: SnapshotId, threshold: usize) {
-        if self.certified.last().is_none_or(|newest| newest.height < id.height) {
-            tracing::warn!(
-                height = id.height,
-                threshold,
-                "too few members signed the snapshot: they differ in snapshots.interval_blocks or in having a \
-                 service, or the service's snapshot is not deterministic"
-            );
+    fn judge_snapshot(&self, id: SnapshotId, membership: &Membership) -> Standing {
+        let threshold = membership.thresholds.one_honest;
+        let abstainers = self.select_peers(|inventory| !inventory.takes_snapshots);
+        let supporters = (self.get_holders(id) | abstainers) & membership.members;
+        if self.is_disputed(id, threshold) {
+            Standing::Disputed
+        } else if !self.has_certificate(id, threshold) {
+            Standing::Uncertified
+        } else if supporters.len() + 1 < membership.thresholds.quorum {
+            Standing::Certified
+        } else {
+            Standing::Confirmed
         }
     }
 
-    fn is_certified(&self, id: &SnapshotId, threshold: usize) -> bool {
-        self.signatures.get(id).is_some_and(|signatures| signatures.len() >= threshold)
+    fn has_certificate(&self, id: SnapshotId, threshold: usize) -> bool {
+        self.signatures.get(&id).is_some_and(|signatures| signatures.len() >= threshold)
     }
 
-    /// Returns the members of `peers` that lack the current inventory.
+    fn is_disputed(&self, id: SnapshotId, threshold: usize) -> bool {
+        let rivals = self.signatures.iter().filter(|(other, _)| other.height == id.height && **other != id);
+        let signers: MemberSet = rivals.flat_map(|(_, signatures)| signatures.keys().copied()).collect();
+        signers.len() >= threshold
+    }
+
+    fn list_held(&self, standing: Standing) -> impl DoubleEndedIterator<Item = SnapshotId> {
+        self.held.iter().filter(move |(_, other)| **other == standing).map(|(&id, _)| id)
+    }
+
+    /// Returns the held snapshots that may be restored: the confirmed ones, newest first, then the certified ones,
+    /// oldest first, since a dispute of the newest may not have arrived yet.
+    pub fn list_restorable(&self) -> Vec<SnapshotId> {
+        self.list_held(Standing::Confirmed).rev().chain(self.list_held(Standing::Certified)).collect()
+    }
+
+    pub fn get_disputed_height(&self) -> Option<u64> {
+        let height = self.list_held(Standing::Disputed).next_back()?.height;
+        self.list_held(Standing::Confirmed).all(|id| id.height < height).then_some(height)
+    }
+
+    /// Returns the members of `peers` that lack the current inventory. One without content only answers a peer's.
     pub fn get_uninformed(&mut self, now: Instant, peers: MemberSet) -> MemberSet {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        if self.held.is_empty() && self.first_height <= 1 { MemberSet::EMPTY } else { peers - self.informed }
+        let is_unused = self.held.is_empty() && self.first_height <= 1;
+        (if is_unused { peers & self.select_peers(|_| true) } else { peers }) - self.informed
     }
 
     pub fn mark_informed(&mut self, peer: ReplicaId) {
@@ -199,24 +260,47 @@ impl Certifier {
                 signatures: signatures.map(|(&signer, &signature)| (signer, signature)).collect(),
             }
         };
-        Inventory { first_height: self.first_height, offers: self.held.iter().map(create_offer).collect() }
+        Inventory {
+            first_height: self.first_height,
+            takes_snapshots: self.takes_snapshots,
+            offers: self.held.keys().map(create_offer).collect(),
+        }
     }
 
-    /// Returns how many peers claim to have pruned the block at `height`.
-    pub fn count_pruned(&self, height: u64) -> usize {
-        self.inventories.values().filter(|(inventory, _)| inventory.first_height > height).count()
+    fn select_peers(&self, predicate: impl Fn(&Inventory) -> bool) -> MemberSet {
+        self.inventories
+            .iter()
+            .filter(|(_, (inventory, _))| predicate(inventory))
+            .map(|(&peer, _)| peer)
+            .collect()
+    }
+
+    /// Divides the peers by whether they claim to have pruned the block at `height`.
+    pub fn get_availability(&self, height: u64) -> Availability {
+        Availability {
+            holders: self.select_peers(|inventory| inventory.first_height <= height),
+            non_holders: self.select_peers(|inventory| inventory.first_height > height),
+        }
+    }
+
+    /// Returns the lowest height that `threshold` peers claim to store.
+    pub fn find_group_first_height(&self, threshold: usize) -> Option<u64> {
+        let mut heights: Vec<_> =
+            self.inventories.values().map(|(inventory, _)| inventory.first_height).collect();
+        heights.sort_unstable();
+        heights.get(threshold - 1).copied()
     }
 
     pub fn get_holders(&self, id: SnapshotId) -> MemberSet {
-        let inventories = self.inventories.iter();
-        let holders =
-            inventories.filter(|(_, (inventory, _))| inventory.offers.iter().any(|offer| offer.id == id));
-        holders.map(|(&peer, _)| peer).collect()
+        self.select_peers(|inventory| inventory.offers.iter().any(|offer| offer.id == id))
     }
 
     /// Returns the certified snapshots that a peer offers, newest first.
     pub fn list_certified_offers(&self, threshold: usize) -> impl Iterator<Item = SnapshotId> {
-        let ids = self.signatures.keys().rev().copied();
-        ids.filter(move |id| self.is_certified(id, threshold) && !self.get_holders(*id).is_empty())
+        self.signatures.keys().rev().copied().filter(move |&id| {
+            self.has_certificate(id, threshold)
+                && !self.is_disputed(id, threshold)
+                && !self.get_holders(id).is_empty()
+        })
     }
 }

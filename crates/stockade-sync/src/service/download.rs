@@ -67,7 +67,10 @@ impl Download {
         window.map(|&index| create_need(Some(index), urgency, SNAPSHOT_CHUNK_BYTES as u64)).collect()
     }
 
-    /// Verifies a response for this snapshot. A holder checks a chunk before it sends it, so a wrong one is `Invalid`.
+    /// Verifies a response for this snapshot.
+    ///
+    /// Each [`Outcome::Invalid`] is blamable: a correct holder finds the manifest by the requested digest, and checks a
+    /// chunk against it after reading. What its service computed, and any damage on its disk, only make it refuse.
     pub fn handle_response(
         &mut self,
         now: Instant,

@@ -5,6 +5,7 @@
 
 mod artifacts;
 mod certifier;
+mod divergence;
 mod download;
 mod kinds;
 mod manifest;
@@ -19,10 +20,53 @@ use stockade_types::{Checkpoint, Digest, EpochProof};
 pub use self::{
     artifacts::ArtifactContent,
     certifier::{Inventory, MAX_HELD_SNAPSHOTS, SnapshotOffer},
+    divergence::StateSample,
     kinds::*,
     manifest::*,
 };
-pub(crate) use self::{artifacts::ArtifactPool, certifier::Certifier, download::Download};
+pub(crate) use self::{
+    artifacts::ArtifactPool, certifier::Certifier, divergence::DivergenceMonitor, download::Download,
+};
+
+/// The blocks on a replica's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct StoredHistory {
+    /// The lowest height that is not pruned.
+    pub first_height: u64,
+    pub final_height: u64,
+    /// Whether the block at `first_height` is older than the retention period. It is never so without retention.
+    pub covers_retention: bool,
+    pub is_space_low: bool,
+}
+
+/// Why a replica lacks blocks that it cannot fetch by an ordinary catch-up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum SyncBlocker {
+    #[error(
+        "peers have pruned the block after height {0}, and restoring a snapshot would delete this replica's complete \
+         history; set snapshots.retention_s, or move the data directory away"
+    )]
+    CompleteHistory(u64),
+    #[error("peers have pruned the block after height {0}, and none offers a certified snapshot above it")]
+    NoSnapshot(u64),
+    #[error("the replica is downloading the snapshot at height {0}")]
+    Download(u64),
+    #[error("the replica is fetching the retained blocks below height {0}")]
+    Backfill(u64),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SyncStatus {
+    pub blocker: Option<SyncBlocker>,
+    /// An upper bound while the blocker is [`SyncBlocker::Backfill`], and otherwise 0.
+    pub missing_retained_block_count: u64,
+    /// The stored snapshots that a service may restore, best first.
+    pub certified_snapshots: Vec<SnapshotId>,
+    /// A height at which `f + 1` members signed another snapshot than this replica, with no agreement since.
+    pub disputed_snapshot_height: Option<u64>,
+    /// A height at which `f + 1` services had another state than this replica's, with no agreement since.
+    pub diverged_height: Option<u64>,
+}
 
 /// The driver's reports about snapshots on its disk, and the service's calls.
 #[derive(Clone, Debug)]
@@ -33,8 +77,15 @@ pub enum ServiceInput {
         interval_blocks: Option<u64>,
         has_retention: bool,
     },
-    /// The lowest height that is not pruned.
-    FirstHeight(u64),
+    /// Sent at start, and soon after each change other than that of `final_height`.
+    StoredHistory(StoredHistory),
+    /// The service cannot continue without a snapshot of at least this height, which the disk lacks. `None` retracts
+    /// the request, and so does the end of a download.
+    NeedSnapshot(Option<u64>),
+    /// All drivers sample the same heights, in ascending order.
+    StateSample(StateSample),
+    /// The service's state no longer follows from the one that was sampled.
+    ServiceReset,
     /// The snapshot is durable and can be served.
     SnapshotStored(SnapshotId),
     /// Answers [`ServiceOutput::OpenDownload`] with the chunks that are not on disk yet.
@@ -71,7 +122,7 @@ pub enum ServiceOutput {
     /// Precedes the delivery of the block at the checkpoint's height. The driver may skip the snapshot.
     CreateSnapshot(Arc<Checkpoint>),
     DeleteSnapshot(SnapshotId),
-    /// Certified snapshots on this disk make the blocks below `height` unnecessary.
+    /// Snapshots on this disk on which a quorum agrees make the blocks below `height` unnecessary.
     AllowPruning {
         height: u64,
     },
@@ -89,6 +140,10 @@ pub enum ServiceOutput {
         epoch_proofs: Vec<Arc<EpochProof>>,
         first_index: u64,
     },
+    /// The verified block below the first stored one, or below the previous output of this kind.
+    PrependBlock(crate::RepairedBlock),
+    /// Emitted on each change.
+    Status(SyncStatus),
     /// At most one validation per slot is outstanding.
     ValidateArtifact {
         slot: SlotId,

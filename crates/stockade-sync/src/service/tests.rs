@@ -25,19 +25,22 @@ fn create_snapshot_id(height: u64) -> SnapshotId {
     SnapshotId { height, digest: Digest([height as u8; 32]) }
 }
 
-/// Replica 0 of seven, so three signatures make a certificate.
-struct CertifierFixture(TestGroup, Certifier);
+/// Replica 0 of seven, so three signatures make a certificate. The number is that of the peers that offer.
+struct CertifierFixture(TestGroup, Certifier, usize);
 
 impl CertifierFixture {
-    /// Delivers an offer from replica 1 with a signature for each (claimed signer, actual key).
+    /// Delivers an offer from each peer with a signature for each (claimed signer, actual key).
     fn offer_snapshot(&mut self, id: SnapshotId, signers: &[(usize, usize)]) -> Vec<ServiceOutput> {
-        let Self(group, certifier) = self;
+        let Self(group, certifier, _) = self;
         let membership = group.epochs.get_newest();
         let sign = |&(signer, key): &(usize, usize)| {
             (to_id(signer), group.keys[key].sign_statement(membership.group_id, &id))
         };
         let offers = vec![SnapshotOffer { id, signatures: signers.iter().map(sign).collect() }];
-        certifier.handle_inventory(to_id(1), Inventory { first_height: 1, offers });
+        for peer in 1..=self.2 {
+            let inventory = Inventory { first_height: 1, takes_snapshots: true, offers: Vec::clone(&offers) };
+            certifier.handle_inventory(to_id(peer), inventory);
+        }
         certifier.update_certificates(membership, (to_id(0), &group.keys[0]), |_| true)
     }
 }
@@ -45,7 +48,7 @@ impl CertifierFixture {
 #[test]
 fn repeated_forged_and_foreign_signatures_certify_nothing() {
     let (mut fixture, id) =
-        (CertifierFixture(TestGroup::new(7), Certifier::default()), create_snapshot_id(16));
+        (CertifierFixture(TestGroup::new(7), Certifier::default(), 1), create_snapshot_id(16));
     fixture.offer_snapshot(id, &[(1, 1), (1, 1), (2, 2), (3, 1), (9, 1)]);
     assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
     fixture.offer_snapshot(id, &[(4, 4)]);
@@ -54,7 +57,7 @@ fn repeated_forged_and_foreign_signatures_certify_nothing() {
 
 #[test]
 fn prunes_only_behind_the_older_of_two_certified_snapshots() {
-    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default());
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
     let (mut deleted, mut prunable) = (Vec::new(), Vec::new());
     for (height, is_signed) in [(10, false), (20, true), (30, true), (40, false), (50, false), (60, true)] {
         let id = create_snapshot_id(height);
@@ -68,6 +71,39 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
         }
     }
     assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 21, 31]));
+}
+
+#[test]
+fn certified_snapshot_allows_pruning_only_with_a_quorum_and_is_not_restored_once_disputed() {
+    let (mut fixture, id) =
+        (CertifierFixture(TestGroup::new(7), Certifier::default(), 3), create_snapshot_id(16));
+    fixture.1.add_snapshot(id);
+    assert!(fixture.offer_snapshot(id, &[(1, 1), (2, 2), (3, 3)]).is_empty());
+    let rival = SnapshotId { digest: Digest::ZERO, ..id };
+    fixture.offer_snapshot(rival, &[(4, 4), (5, 5)]);
+    assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![id], None));
+    fixture.offer_snapshot(rival, &[(6, 6)]);
+    assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![], Some(16)));
+    assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
+}
+
+#[test]
+fn f_members_can_neither_mark_a_service_as_diverged_nor_clear_the_mark() {
+    let (group, mut monitor) = (TestGroup::new(7), DivergenceMonitor::default());
+    let (peers, thresholds) = ((1..7).map(to_id).collect(), group.membership.thresholds);
+    let mut compare_states = |height, peer_states: &[u8]| {
+        let create_sample = |state| StateSample { height, digest: Digest([state; 32]) };
+        monitor.add_sample(create_sample(0), peers);
+        for (index, &state) in peer_states.iter().enumerate() {
+            monitor.handle_samples(to_id(index + 1), &[create_sample(state); 3]);
+        }
+        monitor.compare_samples(peers, thresholds);
+        monitor.get_diverged_height()
+    };
+    assert_eq!(compare_states(1, &[1, 1]), None);
+    assert_eq!(compare_states(2, &[1, 2, 3]), Some(2));
+    assert_eq!(compare_states(3, &[0, 0, 0]), Some(2));
+    assert_eq!(compare_states(4, &[0, 0, 0, 0, 1, 1]), None);
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! A service in another process: [`Application`] as a gRPC client.
 //!
-//! Invariant: only [`Application::get_applied_height`] opens a connection, and a connection is never reopened. A
+//! Invariant: only [`Application::bind_group`] opens a connection, and a connection is never reopened. A
 //! service that restarts with an older state therefore gets no block before it has reported its height.
 
 mod artifacts;
@@ -14,7 +14,10 @@ use std::{
     io::{self, Read},
     os::unix::net::SocketAddr,
     path::{Path, PathBuf},
-    sync::{Arc, Mutex},
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering},
+    },
     time::Duration,
 };
 
@@ -28,11 +31,11 @@ use tonic::{
 
 use self::proto::{application_client::ApplicationClient, validate_artifact_response::Verdict};
 use super::{
-    Application, ArtifactVerdict, Message, ServiceBlock, ServiceError, ServiceHandle, ServiceSetupError,
-    SlotId, lock,
+    Application, ArtifactVerdict, BlockOutcome, Digest, Message, QueryError, ServiceBlock, ServiceError,
+    ServiceHandle, ServiceSetupError, SlotId, lock,
 };
 
-/// After this time, an admission is busy and a validation is deferred.
+/// After this time, an admission is busy, a validation is deferred and a query is unavailable.
 const VERDICT_TIMEOUT: Duration = Duration::from_secs(2);
 const RESTORE_CHUNK_BYTES: u64 = 1 << 20;
 
@@ -41,6 +44,8 @@ pub(super) struct RemoteApplication {
     /// Separate from the API's, so that clients cannot delay the service.
     runtime: Arc<Runtime>,
     client: Mutex<Option<ApplicationClient<Channel>>>,
+    /// What the service reported when the current connection was opened.
+    reported_height: AtomicU64,
 }
 
 fn to_proto_message(message: &Message) -> proto::ServiceMessage {
@@ -49,7 +54,12 @@ fn to_proto_message(message: &Message) -> proto::ServiceMessage {
         payload: message.get_payload(),
         nonce: message.get_encoding().slice_ref(message.get_nonce()),
         expires_at_ms: message.get_expiry_ms(),
+        entry_replica: None,
     }
+}
+
+fn describe_status(status: Status) -> String {
+    format!("gRPC status {:?}: {}", status.code(), status.message())
 }
 
 fn to_proto_artifact(SlotId { kind, origin, slot }: SlotId, body: Option<Bytes>) -> proto::Artifact {
@@ -77,7 +87,12 @@ impl RemoteApplication {
                 .map_err(|cause| create_error("artifact_socket_path", path, cause))?;
             runtime.spawn(artifacts::serve_artifacts(listener, handle.clone()));
         }
-        Ok(Self { socket_path: socket_path.into(), runtime: Arc::new(runtime), client: Mutex::default() })
+        Ok(Self {
+            socket_path: socket_path.into(),
+            runtime: Arc::new(runtime),
+            client: Mutex::default(),
+            reported_height: AtomicU64::default(),
+        })
     }
 
     async fn connect_once(&self) -> Result<ApplicationClient<Channel>, ServiceError> {
@@ -92,11 +107,19 @@ impl RemoteApplication {
         });
         Ok(ApplicationClient::new(
             Endpoint::from_static("http://localhost").connect_with_connector(connector).await?,
-        ))
+        )
+        .max_decoding_message_size(usize::MAX))
     }
 
     fn get_client(&self) -> Result<ApplicationClient<Channel>, Status> {
         lock(&self.client).clone().ok_or_else(|| Status::unavailable("the service is not connected"))
+    }
+
+    fn run_call<T>(
+        &self,
+        call: impl Future<Output = Result<tonic::Response<T>, Status>>,
+    ) -> Result<T, ServiceError> {
+        Ok(self.runtime.block_on(call).map_err(describe_status)?.into_inner())
     }
 
     /// Returns `None` if the service does not implement the call.
@@ -106,26 +129,52 @@ impl RemoteApplication {
     ) -> Result<Option<T>, ServiceError> {
         match self.runtime.block_on(async { tokio::time::timeout(VERDICT_TIMEOUT, call).await })? {
             Err(status) if status.code() == Code::Unimplemented => Ok(None),
-            result => Ok(Some(result?.into_inner())),
+            result => Ok(Some(result.map_err(describe_status)?.into_inner())),
         }
     }
 }
 
 impl Application for RemoteApplication {
-    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+    fn bind_group(&self, group_id: Digest) -> Result<Digest, ServiceError> {
         *lock(&self.client) = None;
         let mut client = self.runtime.block_on(self.connect_once())?;
-        let response = self.runtime.block_on(client.get_applied_height(proto::AppliedHeightRequest {}))?;
+        let request = proto::AppliedHeightRequest { group_id: Bytes::copy_from_slice(&group_id.0) };
+        let response = self.run_call(client.get_applied_height(request))?;
         *lock(&self.client) = Some(client);
-        Ok(response.into_inner().height)
+        self.reported_height.store(response.height, Ordering::Relaxed);
+        let size_bytes = response.group_id.len();
+        match response.group_id[..].try_into() {
+            Ok(bytes) => Ok(Digest(bytes)),
+            Err(_) if size_bytes == 0 => Ok(group_id),
+            Err(_) => {
+                Err(format!("AppliedHeightResponse.group_id has {size_bytes} bytes instead of 32").into())
+            }
+        }
     }
 
-    fn apply_block(&self, block: &ServiceBlock) -> Result<(), ServiceError> {
+    fn get_applied_height(&self) -> Result<u64, ServiceError> {
+        Ok(self.reported_height.load(Ordering::Relaxed))
+    }
+
+    fn execute_block(&self, block: &ServiceBlock) -> Result<BlockOutcome, ServiceError> {
         let ServiceBlock { height, timestamp_ms, first_index, .. } = *block;
-        let messages = block.messages.iter().map(to_proto_message).collect();
-        let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages };
-        self.runtime.block_on(self.get_client()?.apply_block(request))?;
-        Ok(())
+        let messages = block.messages.iter().zip(&block.entry_replicas).map(|(message, replica)| {
+            proto::ServiceMessage {
+                entry_replica: Some(replica.to_index() as u32),
+                ..to_proto_message(message)
+            }
+        });
+        let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
+        let proto::ApplyBlockResponse { results, state_digest } =
+            self.run_call(self.get_client()?.apply_block(request))?;
+        Ok(BlockOutcome { results, state_digest: Some(state_digest).filter(|digest| !digest.is_empty()) })
+    }
+
+    fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {
+        let mut client = self.get_client().map_err(ServiceError::from)?;
+        let request = proto::QueryStateRequest { query: Bytes::copy_from_slice(query) };
+        let response = self.call_optional(client.query_state(request))?.ok_or(QueryError::Unsupported)?;
+        response.rejection.map_or(Ok(response.result), |reason| Err(QueryError::Invalid(reason)))
     }
 
     fn create_snapshot(&self, height: u64) -> Result<Box<dyn Read + Send>, ServiceError> {

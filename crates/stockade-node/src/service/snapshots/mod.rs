@@ -1,9 +1,9 @@
-//! The thread that writes and deletes snapshots, and decides how far to prune.
+//! The thread that writes and deletes snapshots.
 //!
-//! Invariant: a failure loses only derived data, so it is logged and the replica continues. Blocks are pruned only
-//! below a height that the replica has allowed, and only if they are older than `retention_s` in block time.
+//! Invariant: a failure loses only derived data, so it is logged and the replica continues.
 //! Memory: one snapshot in creation, and the replica's window of downloaded chunks.
 
+mod retention;
 mod store;
 
 use std::{
@@ -21,18 +21,17 @@ use stockade_storage::Reader;
 use stockade_types::Checkpoint;
 
 use self::store::PartialSnapshot;
-pub(super) use self::store::SnapshotStore;
-use super::{ServiceNotification, spawn_thread};
-use crate::driver::{Notification, Notifier};
+pub(super) use self::{retention::Retention, store::SnapshotStore};
+use super::spawn_thread;
+use crate::driver::Notifier;
 
-const PRUNE_INTERVAL: Duration = Duration::from_secs(2);
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
 
-type ServiceState = Option<Box<dyn Read + Send>>;
+type ServiceBytes = Option<Box<dyn Read + Send>>;
 
 enum Job {
-    Create(Arc<Checkpoint>, ServiceState),
+    Create(Arc<Checkpoint>, ServiceBytes),
     Output(ServiceOutput),
 }
 
@@ -44,14 +43,9 @@ pub(super) struct SnapshotJobs {
 
 impl SnapshotJobs {
     /// Starts the thread, which ends when the last clone is dropped.
-    pub fn start(
-        store: Arc<SnapshotStore>,
-        reader: Reader,
-        retention_s: Option<u64>,
-        notifier: Notifier,
-    ) -> io::Result<Self> {
+    pub fn start(store: Arc<SnapshotStore>, reader: Reader, notifier: Notifier) -> io::Result<Self> {
         let ((sender, jobs), is_creating) = (mpsc::channel(), Arc::<AtomicBool>::default());
-        let worker = Worker { store, reader, notifier, retention_s, prunable_height: 0, download: None };
+        let worker = Worker { store, reader, notifier, download: None };
         let flag = is_creating.clone();
         spawn_thread("snapshots", move || worker.run_jobs(&jobs, &flag))?;
         Ok(Self { sender, is_creating })
@@ -62,7 +56,7 @@ impl SnapshotJobs {
     }
 
     /// Skips the snapshot if the previous one is still being written.
-    pub fn create_snapshot(&self, checkpoint: Arc<Checkpoint>, service_state: ServiceState) {
+    pub fn create_snapshot(&self, checkpoint: Arc<Checkpoint>, service_state: ServiceBytes) {
         if !self.is_creating.swap(true, Ordering::Relaxed) {
             self.sender.send(Job::Create(checkpoint, service_state)).ok();
         }
@@ -77,43 +71,31 @@ struct Worker {
     store: Arc<SnapshotStore>,
     reader: Reader,
     notifier: Notifier,
-    retention_s: Option<u64>,
-    prunable_height: u64,
     download: Option<PartialSnapshot>,
 }
 
 impl Worker {
     fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, is_creating: &AtomicBool) {
-        let mut prune_at = Instant::now();
-        loop {
-            match jobs.recv_timeout(prune_at.saturating_duration_since(Instant::now())) {
-                Ok(Job::Create(checkpoint, service_state)) => {
+        for job in jobs {
+            match job {
+                Job::Create(checkpoint, service_state) => {
                     if let Err(error) = self.create_snapshot(&checkpoint, service_state) {
                         tracing::warn!(height = checkpoint.height, %error, "cannot create a snapshot");
                     }
                     is_creating.store(false, Ordering::Relaxed);
                 }
-                Ok(Job::Output(output)) => {
+                Job::Output(output) => {
                     if let Err(error) = self.execute_output(output) {
                         tracing::warn!(%error, "cannot store a downloaded snapshot");
                         self.download = None;
                         self.notifier.send_service_input(ServiceInput::DownloadFailed);
                     }
                 }
-                Err(mpsc::RecvTimeoutError::Timeout) => {}
-                Err(mpsc::RecvTimeoutError::Disconnected) => return,
-            }
-            if Instant::now() >= prune_at {
-                prune_at = Instant::now() + PRUNE_INTERVAL;
-                if let Some(height) = self.find_retained_height() {
-                    self.notifier
-                        .send_notification(Notification::Service(ServiceNotification::Prune { height }));
-                }
             }
         }
     }
 
-    fn create_snapshot(&self, checkpoint: &Checkpoint, service_state: ServiceState) -> io::Result<()> {
+    fn create_snapshot(&self, checkpoint: &Checkpoint, service_state: ServiceBytes) -> io::Result<()> {
         let started_at = Instant::now();
         self.reader.wait_for_height(checkpoint.height, STORAGE_TIMEOUT);
         let write_state = |output: &mut dyn io::Write| write_replica_state(checkpoint, &self.reader, output);
@@ -127,7 +109,6 @@ impl Worker {
     fn execute_output(&mut self, output: ServiceOutput) -> io::Result<()> {
         match output {
             ServiceOutput::DeleteSnapshot(id) => self.store.delete_snapshot(id),
-            ServiceOutput::AllowPruning { height } => self.prunable_height = height,
             ServiceOutput::OpenDownload(manifest) => {
                 let download = self.download.insert(self.store.open_download(manifest)?);
                 let (digest, missing_chunks) = (download.id.digest, download.list_missing_chunks());
@@ -150,24 +131,5 @@ impl Worker {
             _ => {}
         }
         Ok(())
-    }
-
-    /// Returns the lowest height that retention must keep, if that is above the first stored height.
-    fn find_retained_height(&self) -> Option<u64> {
-        let read_timestamp =
-            |height| self.reader.read_block(height).ok().map(|block| block.header.timestamp_ms);
-        let retention_ms = self.retention_s?.saturating_mul(1000);
-        let (first_height, final_height) = (self.reader.get_first_height(), self.reader.get_final_height());
-        let oldest_ms = read_timestamp(final_height)?.saturating_sub(retention_ms);
-        let (mut lowest, mut highest) = (first_height, self.prunable_height.min(final_height));
-        while lowest < highest {
-            let middle = lowest.midpoint(highest);
-            if read_timestamp(middle).is_some_and(|timestamp_ms| timestamp_ms < oldest_ms) {
-                lowest = middle + 1;
-            } else {
-                highest = middle;
-            }
-        }
-        (lowest > first_height).then_some(lowest)
     }
 }

@@ -121,9 +121,8 @@ impl SnapshotStore {
         self.directory.join(format!("{}-{}.{extension}", id.height, id.digest))
     }
 
-    /// In ascending order of height.
-    pub fn list_manifests(&self) -> Vec<Arc<SnapshotManifest>> {
-        lock(&self.manifests).values().cloned().collect()
+    pub fn get_manifest(&self, id: SnapshotId) -> Option<Arc<SnapshotManifest>> {
+        lock(&self.manifests).get(&id).cloned()
     }
 
     pub fn list_ids(&self) -> Vec<SnapshotId> {

@@ -98,7 +98,8 @@ impl ArtifactPool {
         needs.into_iter().map(|(_, need)| need).collect()
     }
 
-    /// A relay answers only with the requested content, so another one from a relay is `Invalid`.
+    /// [`Outcome::Invalid`] is blamable: a correct relay computed the digest itself, and serves a body only for a
+    /// request with that digest, whatever the origin did. Only the origin may answer with newer content.
     pub fn handle_response(
         &mut self,
         now: Instant,

@@ -1,0 +1,69 @@
+//! The calls that reach the attached service: a message's result, and queries.
+//!
+//! Invariant: a query reads a state that includes every block that the group had saved shortly before it began.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::Deserialize;
+use stockade_client::proto::ErrorCode;
+
+use super::{Api, error::ApiError, quota::ClientQuota};
+use crate::service::{ServiceAnswer, ServiceCallError, ServiceGateway};
+
+/// Charged to the client for each waiting query, so that one client cannot fill the service's queue.
+const QUERY_CHARGE_BYTES: usize = 256 << 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct QueryBody {
+    pub query: String,
+    #[serde(default)]
+    pub min_height: u64,
+}
+
+impl From<ServiceCallError> for ApiError {
+    fn from(error: ServiceCallError) -> Self {
+        let code = match error {
+            ServiceCallError::Unavailable(_) => ErrorCode::Unavailable,
+            ServiceCallError::Unsupported(_) => ErrorCode::NotFound,
+            ServiceCallError::ResultDropped { .. } => ErrorCode::Pruned,
+            ServiceCallError::TooLarge { .. } => ErrorCode::TooLarge,
+            ServiceCallError::QueueFull { .. } => ErrorCode::Busy,
+            ServiceCallError::InvalidQuery(_) => ErrorCode::Invalid,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl Api {
+    fn get_gateway(&self) -> Result<ServiceGateway, ApiError> {
+        let gateway = self.node.get_snapshot().service.gateway.clone();
+        gateway.ok_or_else(|| {
+            // A replica that is starting has not published its service yet.
+            let create_error = || ApiError::new(ErrorCode::NotFound, "the replica has no service");
+            self.check_ready().err().unwrap_or_else(create_error)
+        })
+    }
+
+    pub async fn wait_for_result(&self, client: &ClientQuota, index: u64) -> Result<ServiceAnswer, ApiError> {
+        let answer = self.get_gateway()?.wait_for_result(index).await?;
+        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+    }
+
+    pub async fn query_service(
+        &self,
+        client: &Arc<ClientQuota>,
+        query: Bytes,
+        min_height: u64,
+    ) -> Result<ServiceAnswer, ApiError> {
+        let (gateway, snapshot) = (self.get_gateway()?, self.node.get_snapshot());
+        let complete_height =
+            snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))?;
+        drop(snapshot);
+        let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
+        let min_height = min_height.max(complete_height).max(self.get_delivered_height());
+        let answer = gateway.query_state(query, min_height).await?;
+        client.unsent_bytes.check_room(0, 100).map(|()| answer)
+    }
+}

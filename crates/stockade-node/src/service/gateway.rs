@@ -1,0 +1,91 @@
+//! The API's calls of the service: results and queries.
+//!
+//! Invariant: a service whose state is foreign or disputed answers nothing.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tokio::sync::oneshot;
+
+use super::{
+    MAX_QUERY_BYTES, ServiceAnswer, ServiceState, lock, progress::Progress, query_queue::PendingQuery,
+};
+
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum ServiceCallError {
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("the service does not provide {0}")]
+    Unsupported(&'static str),
+    #[error("the result at index {index} is no longer in this replica's memory; query the service instead")]
+    ResultDropped { index: u64 },
+    #[error("{name} exceeds the limit of {limit_bytes} bytes")]
+    TooLarge { name: &'static str, limit_bytes: usize },
+    #[error("{limit} queries are already waiting for the service")]
+    QueueFull { limit: usize },
+    #[error("{0}")]
+    InvalidQuery(String),
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct ServiceGateway(pub(super) Arc<Progress>);
+
+impl ServiceGateway {
+    /// Fails in an outage, unless `is_tolerated` accepts its state.
+    fn check_state(&self, is_tolerated: impl Fn(ServiceState) -> bool) -> Result<(), ServiceCallError> {
+        if let Some(outage) = self.0.find_outage().filter(|outage| !is_tolerated(outage.state)) {
+            return Err(ServiceCallError::Unavailable(outage.message));
+        }
+        let health = lock(&self.0.health);
+        health.sync.diverged_height.or(health.sync.disputed_snapshot_height).map_or(Ok(()), |height| {
+            let message = format!("f + 1 members dispute the service's state at height {height}");
+            Err(ServiceCallError::Unavailable(message))
+        })
+    }
+
+    fn create_timeout_error(&self, subject: String) -> ServiceCallError {
+        let (height, timeout_s) = (self.0.get_applied_height(), CALL_TIMEOUT.as_secs());
+        let message = format!("the service, at height {height}, has not {subject} within {timeout_s} s");
+        ServiceCallError::Unavailable(message)
+    }
+
+    pub async fn wait_for_result(&self, index: u64) -> Result<ServiceAnswer, ServiceCallError> {
+        let mut results = self.0.results.subscribe();
+        let wait = async {
+            loop {
+                let result = results.borrow_and_update().find_result(index);
+                // A stored result stays right when the service stops, but a missing one will not come soon.
+                self.check_state(|state| {
+                    state == ServiceState::Lagging || (result.is_some() && state != ServiceState::Foreign)
+                })?;
+                match result {
+                    Some(result) => return result,
+                    None => results.changed().await.expect("the gateway keeps the sender"),
+                }
+            }
+        };
+        let create_error = |_| self.create_timeout_error(format!("applied the message at index {index}"));
+        tokio::time::timeout(CALL_TIMEOUT, wait).await.map_err(create_error)?
+    }
+
+    pub async fn query_state(
+        &self,
+        query: Bytes,
+        min_height: u64,
+    ) -> Result<ServiceAnswer, ServiceCallError> {
+        if query.len() > MAX_QUERY_BYTES {
+            return Err(ServiceCallError::TooLarge { name: "query", limit_bytes: MAX_QUERY_BYTES });
+        }
+        self.check_state(|_| false)?;
+        let (reply, answer) = oneshot::channel();
+        lock(&self.0.queries).push_query(PendingQuery { query, min_height, reply })?;
+        self.0.wake_applier();
+        let answer = tokio::time::timeout(CALL_TIMEOUT, answer).await.ok().and_then(Result::ok);
+        self.check_state(|_| false)?;
+        answer.ok_or_else(|| {
+            self.create_timeout_error(format!("answered a query with min_height {min_height}"))
+        })?
+    }
+}

@@ -1,0 +1,142 @@
+//! What the applier's thread, the event loop and the API share about the service.
+//!
+//! Invariant: no lock is held during a call of the service.
+//! Memory: [`MAX_PENDING_CHECKPOINTS`] checkpoints, and the bounds of [`ResultLog`] and [`QueryQueue`].
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc, Mutex, OnceLock,
+        atomic::{AtomicBool, AtomicU64, Ordering},
+    },
+    thread::Thread,
+    time::{Duration, Instant},
+};
+
+use stockade_replica::SyncStatus;
+use stockade_types::Checkpoint;
+use tokio::sync::watch;
+
+use super::{ServiceState, lock, query_queue::QueryQueue, results::ResultLog, status::Outage};
+
+/// A service that is further behind skips the older snapshots.
+const MAX_PENDING_CHECKPOINTS: usize = 2;
+/// A service that takes longer for a block counts as down. An idle group would take minutes to show it as lag.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// After a failed admission the replica replies busy for this long, and then tries again.
+const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Health {
+    /// The applier's last error. It lasts until the service gets past its cause.
+    pub outage: Option<Outage>,
+    /// When the service was given the block that it is applying.
+    pub applying_since: Option<Instant>,
+    pub admission_failure: Option<(Instant, String)>,
+    /// An applied height that the group had not reached when the service reported it.
+    pub foreign_height: Option<u64>,
+    pub sync: SyncStatus,
+}
+
+#[derive(Debug)]
+pub(super) struct Progress {
+    max_lag_blocks: u64,
+    /// The event loop has passed on every checkpoint up to this height.
+    delivered_height: AtomicU64,
+    applied_height: AtomicU64,
+    is_stopped: AtomicBool,
+    checkpoints: Mutex<BTreeMap<u64, Arc<Checkpoint>>>,
+    pub applier_thread: OnceLock<Thread>,
+    pub health: Mutex<Health>,
+    pub results: watch::Sender<ResultLog>,
+    pub queries: Mutex<QueryQueue>,
+}
+
+impl Progress {
+    pub fn new(max_lag_blocks: u64, delivered_height: u64) -> Self {
+        let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
+        Self {
+            max_lag_blocks,
+            delivered_height: delivered_height.into(),
+            applied_height: AtomicU64::default(),
+            is_stopped: AtomicBool::default(),
+            checkpoints: Mutex::default(),
+            applier_thread: OnceLock::new(),
+            health: Mutex::new(Health { outage: Some(outage), ..Health::default() }),
+            results: watch::Sender::default(),
+            queries: Mutex::default(),
+        }
+    }
+
+    pub fn wake_applier(&self) {
+        self.applier_thread.get().map(Thread::unpark);
+    }
+
+    pub fn stop_applier(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+        self.wake_applier();
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    pub fn get_delivered_height(&self) -> u64 {
+        self.delivered_height.load(Ordering::Acquire)
+    }
+
+    pub fn set_delivered_height(&self, height: u64) {
+        self.delivered_height.store(height, Ordering::Release);
+        self.wake_applier();
+    }
+
+    pub fn get_applied_height(&self) -> u64 {
+        self.applied_height.load(Ordering::Relaxed)
+    }
+
+    pub fn set_applied_height(&self, height: u64) {
+        self.applied_height.store(height, Ordering::Relaxed);
+    }
+
+    pub fn add_checkpoint(&self, checkpoint: Arc<Checkpoint>) {
+        let mut checkpoints = lock(&self.checkpoints);
+        checkpoints.insert(checkpoint.height, checkpoint);
+        if checkpoints.len() > MAX_PENDING_CHECKPOINTS {
+            checkpoints.pop_first();
+        }
+    }
+
+    pub fn take_checkpoint(&self, height: u64) -> Option<Arc<Checkpoint>> {
+        lock(&self.checkpoints).remove(&height)
+    }
+
+    /// Returns `None` if the service is current.
+    pub fn find_outage(&self) -> Option<Outage> {
+        let (health, applied_height) = (lock(&self.health), self.get_applied_height());
+        let lag_blocks = self.get_delivered_height().saturating_sub(applied_height);
+        let admission_failure = health.admission_failure.as_ref();
+        let (state, message) = if let Some(outage) = &health.outage {
+            return Some(outage.clone());
+        } else if let Some(height) = health.sync.diverged_height {
+            let message = format!(
+                "the service has diverged: f + 1 members had another state digest at height {height}; reset its state"
+            );
+            (ServiceState::Diverged, message)
+        } else if health.applying_since.is_some_and(|since| since.elapsed() > APPLY_TIMEOUT) {
+            let (height, timeout_s) = (applied_height + 1, APPLY_TIMEOUT.as_secs());
+            (
+                ServiceState::Down,
+                format!("the service has not applied the block at height {height} in {timeout_s} s"),
+            )
+        } else if lag_blocks > self.max_lag_blocks {
+            let limit = self.max_lag_blocks;
+            let message =
+                format!("the service is {lag_blocks} blocks behind, and service.max_lag_blocks is {limit}");
+            (ServiceState::Lagging, message)
+        } else {
+            let (_, error) = admission_failure.filter(|(at, _)| at.elapsed() < ADMISSION_RETRY_DELAY)?;
+            (ServiceState::Failing, format!("the service fails to screen messages: {error}"))
+        };
+        Some(Outage::new(state, message))
+    }
+}

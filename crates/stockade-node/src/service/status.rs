@@ -1,0 +1,90 @@
+//! The state of the service and of the snapshots, for the API.
+
+use serde::{Deserialize, Serialize};
+
+use super::ServiceGateway;
+
+/// In every state other than `Current`, the replica replies busy to submissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ServiceState {
+    Current,
+    /// More than `service.max_lag_blocks` behind the log.
+    Lagging,
+    /// Not connected, or not answering.
+    Down,
+    /// It returns an error for a block, a snapshot or an admission.
+    Failing,
+    /// Its next block is pruned or damaged, so it awaits or restores a certified snapshot.
+    Restoring,
+    /// Its state is above the log, which is catching up.
+    Ahead,
+    /// Its state does not come from this group's log.
+    Foreign,
+    /// `f + 1` members have another state.
+    Diverged,
+}
+
+impl ServiceState {
+    pub const ALL: [Self; 8] = [
+        Self::Current,
+        Self::Lagging,
+        Self::Down,
+        Self::Failing,
+        Self::Restoring,
+        Self::Ahead,
+        Self::Foreign,
+        Self::Diverged,
+    ];
+
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Current => "current",
+            Self::Lagging => "lagging",
+            Self::Down => "down",
+            Self::Failing => "failing",
+            Self::Restoring => "restoring",
+            Self::Ahead => "ahead",
+            Self::Foreign => "foreign",
+            Self::Diverged => "diverged",
+        }
+    }
+}
+
+/// A state other than [`ServiceState::Current`], with its cause.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(super) struct Outage {
+    pub state: ServiceState,
+    pub message: String,
+}
+
+impl Outage {
+    pub fn new(state: ServiceState, message: String) -> Self {
+        Self { state, message }
+    }
+}
+
+/// The `Option`s about the service are `None` without one.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct ServiceStatus {
+    /// While it is `false`, the replica replies busy.
+    pub is_service_current: Option<bool>,
+    pub service_state: Option<ServiceState>,
+    /// Why the service is not current.
+    pub service_error: Option<String>,
+    pub service_applied_height: Option<u64>,
+    /// Of the complete snapshots on this replica's disk.
+    pub snapshot_heights: Vec<u64>,
+    /// The newest of those that `f + 1` members have signed.
+    pub certified_snapshot_height: Option<u64>,
+    /// `f + 1` members signed another snapshot at this height than this replica, so nothing is pruned.
+    pub disputed_snapshot_height: Option<u64>,
+    /// The lowest height that is not pruned.
+    pub first_height: u64,
+    /// An upper bound on the blocks of the retention period that the replica is still fetching.
+    pub missing_retained_block_count: u64,
+    /// Set while a snapshot or retained blocks are missing, which keeps the replica from being ready.
+    pub sync_error: Option<String>,
+    #[serde(skip)]
+    pub(crate) gateway: Option<ServiceGateway>,
+}

@@ -1,0 +1,344 @@
+//! Fetches the retained blocks below the first stored one, newest first, after a snapshot has replaced the log.
+//!
+//! Invariant: a block's record has the digest that `f + 1` members returned, and its batches are those that the record
+//! lists. No certificate covers where a lane's range starts, or which of two copies of a message was delivered.
+//! Rationale: without this, replacing the members one at a time would delete the history from all of them.
+//! Memory: [`MAX_BUFFERED_BYTES`] plus [`MAX_CHUNKS`] responses and one block; one [`RecordDigests`] per member.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use stockade_gossip::{FetchSpec, Outcome, Urgency};
+use stockade_types::{Batch, Certificate, Digest, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId};
+
+use super::encoding::{
+    BLOCKS_PER_CERTIFICATE, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS, RETAINED_BLOCKS_PER_CHUNK, RecordDigests,
+    RetainedItem, compute_record_digest, get_chunk_heights,
+};
+use crate::{RepairedBlock, StoredHistory, SyncContext, SyncRequest};
+
+const MAX_CHUNKS: usize = 16;
+/// Beyond it only the newest missing chunk is requested.
+const MAX_BUFFERED_BYTES: u64 = 8 << 20;
+/// Bounds the blocks that were passed to the driver and are not stored yet.
+const MAX_UNSTORED_BYTES: u64 = 8 << 20;
+/// After this time, a shorter agreed prefix of the digests is accepted, so that a short response delays nobody.
+const DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
+/// Without a stored block for this long, fetching starts again, and peers' claims to lack the block are believed.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
+const EXPECTED_DIGEST_BYTES: u64 = 24 << 10;
+/// Bounds the number of unstored blocks.
+const MIN_BLOCK_CHARGE_BYTES: u64 = 4 << 10;
+
+/// The linked peers that claim to store a block, and those that claim not to.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Availability {
+    pub holders: MemberSet,
+    pub non_holders: MemberSet,
+}
+
+#[derive(Debug)]
+struct PendingBlock {
+    height: u64,
+    record_digest: Digest,
+    certificate: Option<Arc<Certificate>>,
+    record: Option<FinalBlock>,
+    batches: Vec<Arc<Batch>>,
+    size_bytes: u64,
+}
+
+impl PendingBlock {
+    fn count_items(&self) -> u32 {
+        (usize::from(self.record.is_some()) + self.batches.len()) as u32
+    }
+
+    fn is_complete(&self) -> bool {
+        self.record.as_ref().is_some_and(|record| record.batches.len() == self.batches.len())
+    }
+
+    /// Returns `None` unless `encoding` is the block's next item.
+    fn append_item(&mut self, encoding: Bytes) -> Option<()> {
+        let size_bytes = encoding.len() as u64;
+        match &self.record {
+            None => {
+                let record = borsh::from_slice(&encoding).ok();
+                self.record =
+                    Some(record.filter(|record| compute_record_digest(record) == self.record_digest)?);
+            }
+            Some(record) => {
+                let batch = Batch::decode(record.header.group_id, encoding).ok()?;
+                let expected_tip = record.batches.get(self.batches.len())?;
+                self.batches.push((batch.to_tip() == *expected_tip).then(|| Arc::new(batch))?);
+            }
+        }
+        self.size_bytes += size_bytes;
+        Some(())
+    }
+}
+
+/// The state of fetching, which is derived and can be dropped at any time.
+#[derive(Debug)]
+struct Transfer {
+    started_at: Instant,
+    /// The heights and sizes of the blocks that the driver has not reported as stored, in descending order.
+    unstored_blocks: VecDeque<(u64, u64)>,
+    /// In descending order, down to `digest_height + 1`.
+    blocks: VecDeque<PendingBlock>,
+    /// The newest height without an agreed digest.
+    digest_height: u64,
+    digests: BTreeMap<ReplicaId, RecordDigests>,
+    digests_received_at: Instant,
+}
+
+impl Transfer {
+    fn new(now: Instant, digest_height: u64) -> Self {
+        let (unstored_blocks, blocks, digests) = Default::default();
+        Self { started_at: now, unstored_blocks, blocks, digest_height, digests, digests_received_at: now }
+    }
+
+    /// Returns the longest prefix that `f + 1` current members returned.
+    fn find_agreed_digests(&self, context: &SyncContext) -> Vec<Digest> {
+        let threshold = context.position.epochs.get_newest().thresholds.one_honest;
+        let find_agreed_digest = |index| {
+            let mut counts = BTreeMap::new();
+            let responses = self.digests.iter().filter(|(peer, _)| context.peers.contains(**peer));
+            let mut digests = responses.filter_map(|(_, response)| response.digests.get(index).copied());
+            digests.find(|digest| {
+                *counts.entry(*digest).and_modify(|count| *count += 1).or_insert(1) >= threshold
+            })
+        };
+        (0..MAX_RECORD_DIGESTS as usize).map_while(find_agreed_digest).collect()
+    }
+
+    fn plan_blocks(&mut self, context: &SyncContext, is_overdue: bool) {
+        let digests = self.find_agreed_digests(context);
+        let is_complete = digests.len() as u64 == MAX_RECORD_DIGESTS.min(self.digest_height);
+        if digests.is_empty() || !(is_complete || is_overdue) {
+            self.digests_received_at = if is_overdue { context.now } else { self.digests_received_at };
+            return;
+        }
+        let mut certificates = self.take_certificates(context.position.epochs);
+        for (record_digest, height) in digests.into_iter().zip((1..=self.digest_height).rev()) {
+            let slot = height / BLOCKS_PER_CERTIFICATE;
+            let is_for_block = certificates.get(&slot).is_some_and(|stored| stored.block.height == height);
+            let certificate = is_for_block.then(|| certificates.remove(&slot)).flatten();
+            let (record, batches, size_bytes) = Default::default();
+            self.blocks.push_back(PendingBlock {
+                height,
+                record_digest,
+                certificate,
+                record,
+                batches,
+                size_bytes,
+            });
+            self.digest_height = height - 1;
+        }
+    }
+
+    /// Returns a verified certificate for each run of [`BLOCKS_PER_CERTIFICATE`] heights in which a response has one.
+    /// A correct member has responded, so hostile ones cannot lengthen the blocks' proofs.
+    fn take_certificates(&mut self, epochs: &EpochChain) -> BTreeMap<u64, Arc<Certificate>> {
+        let mut certificates = BTreeMap::new();
+        let heights = self.digest_height.saturating_sub(MAX_RECORD_DIGESTS - 1)..=self.digest_height;
+        for response in std::mem::take(&mut self.digests).into_values() {
+            for certificate in response.certificates {
+                let slot = certificate.block.height / BLOCKS_PER_CERTIFICATE;
+                if heights.contains(&certificate.block.height) && !certificates.contains_key(&slot) {
+                    let Ok(()) = epochs.verify_certificate(&certificate) else { break };
+                    certificates.insert(slot, certificate);
+                }
+            }
+        }
+        certificates
+    }
+
+    fn get_chunk_needs(
+        &self,
+        get_availability: impl Fn(u64) -> Availability,
+    ) -> Vec<(SyncRequest, FetchSpec)> {
+        let is_full = self.blocks.iter().map(|block| block.size_bytes).sum::<u64>() >= MAX_BUFFERED_BYTES;
+        let (mut needs, mut requested_height) = (Vec::new(), u64::MAX);
+        for block in self.blocks.iter().filter(|block| !block.is_complete()) {
+            if needs.len() >= if is_full { 1 } else { MAX_CHUNKS } {
+                break;
+            }
+            if block.height < requested_height {
+                requested_height = *get_chunk_heights(block.height).start();
+                let request =
+                    SyncRequest::RetainedBlocks { height: block.height, first_item: block.count_items() };
+                needs.push((request, create_spec(get_availability(block.height).holders, MAX_CHUNK_BYTES)));
+            }
+        }
+        needs
+    }
+}
+
+fn create_spec(holders: MemberSet, expected_bytes: u64) -> FetchSpec {
+    FetchSpec { holders, fallback: MemberSet::EMPTY, urgency: Urgency::Background, expected_bytes }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Backfill {
+    /// `None` for a driver that keeps every block.
+    stored: Option<StoredHistory>,
+    /// Reports from before the driver installed the snapshot of this height are obsolete.
+    restored_height: u64,
+    /// When the first height last changed, or fetching was last impossible for a reason of this replica's own.
+    progressed_at: Option<Instant>,
+    /// Whether a correct member is known to have pruned the block below the first height.
+    is_exhausted: bool,
+    transfer: Option<Transfer>,
+}
+
+impl Backfill {
+    pub fn get_first_height(&self) -> u64 {
+        self.stored.map_or(1, |stored| stored.first_height)
+    }
+
+    fn is_active(&self) -> bool {
+        self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention)
+    }
+
+    /// Returns whether the replica stores every block that it should and that the group still has.
+    pub fn is_complete(&self) -> bool {
+        !self.is_active() || self.is_exhausted
+    }
+
+    pub fn record_restore(&mut self, height: u64) {
+        let stored = StoredHistory {
+            first_height: height + 1,
+            final_height: height,
+            covers_retention: false,
+            is_space_low: false,
+        };
+        *self = Self { stored: Some(stored), restored_height: height, ..Self::default() };
+    }
+
+    pub fn set_stored_history(&mut self, stored: StoredHistory) {
+        if stored.final_height < self.restored_height {
+            return;
+        }
+        let previous_height = self.get_first_height();
+        self.stored = Some(stored);
+        if stored.first_height != previous_height {
+            (self.progressed_at, self.is_exhausted) = (None, false);
+        }
+        self.transfer.take_if(|_| stored.first_height > previous_height);
+        if let Some(transfer) = &mut self.transfer {
+            transfer.unstored_blocks.retain(|&(height, _)| height < stored.first_height);
+        }
+    }
+
+    pub fn reset_member(&mut self, peer: ReplicaId) {
+        self.transfer.as_mut().map(|transfer| transfer.digests.remove(&peer));
+    }
+
+    /// While `is_paused`, the replica needs its links for newer blocks.
+    pub fn collect_needs(
+        &mut self,
+        context: &SyncContext,
+        is_paused: bool,
+        get_availability: impl Fn(u64) -> Availability,
+    ) -> Vec<(SyncRequest, FetchSpec)> {
+        let Some(stored) = self.stored.filter(|_| self.is_active()) else {
+            (self.transfer, self.progressed_at) = (None, None);
+            return Vec::new();
+        };
+        let (now, thresholds) = (context.now, context.position.epochs.get_newest().thresholds);
+        let Availability { holders, non_holders } = get_availability(stored.first_height - 1);
+        let can_fetch = holders.len() >= thresholds.one_honest;
+        if can_fetch && (is_paused || stored.is_space_low) {
+            self.progressed_at = None;
+            return Vec::new();
+        }
+        let progressed_at = *self.progressed_at.get_or_insert(now);
+        // This replica is one of the `f` faulty members until it has the blocks, so `f` others include a correct one.
+        self.is_exhausted |= (!can_fetch && non_holders.len() + 1 >= thresholds.quorum)
+            || (now - progressed_at >= PROGRESS_TIMEOUT && non_holders.len() >= thresholds.max_faulty.max(1));
+        if !can_fetch {
+            self.transfer = None;
+            return Vec::new();
+        }
+        // The driver may have ignored blocks, and a digest response may be older than its sender's repair.
+        self.transfer.take_if(|transfer| {
+            now - progressed_at.max(transfer.started_at) >= PROGRESS_TIMEOUT
+                && (transfer.blocks.is_empty() || !transfer.unstored_blocks.is_empty())
+        });
+        let transfer = self.transfer.get_or_insert_with(|| Transfer::new(now, stored.first_height - 1));
+        if !transfer.digests.is_empty() && now - transfer.digests_received_at >= DIGEST_TIMEOUT {
+            transfer.plan_blocks(context, true);
+        }
+        let mut needs = transfer.get_chunk_needs(&get_availability);
+        let last_height = transfer.digest_height;
+        if last_height > 0 && transfer.blocks.len() <= MAX_CHUNKS * RETAINED_BLOCKS_PER_CHUNK as usize {
+            let unasked = get_availability(last_height).holders - transfer.digests.keys().copied().collect();
+            needs.extend(unasked.iter().map(|holder| {
+                let spec = create_spec(MemberSet::EMPTY.with(holder), EXPECTED_DIGEST_BYTES);
+                (SyncRequest::RecordDigests { last_height, holder }, spec)
+            }));
+        }
+        needs
+    }
+
+    /// No response is blamable, since the digests cannot be verified and the certificates may be of an unknown epoch.
+    pub fn handle_digests(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        last_height: u64,
+        body: &[u8],
+    ) -> Outcome {
+        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.digest_height == last_height)
+        else {
+            return Outcome::Missing;
+        };
+        let Some(response) = RecordDigests::decode(body) else { return Outcome::Missing };
+        if transfer.digests.is_empty() {
+            transfer.digests_received_at = context.now;
+        }
+        transfer.digests.insert(peer, response);
+        transfer.plan_blocks(context, false);
+        Outcome::Delivered
+    }
+
+    /// Items that the replica has, or no longer needs, are skipped.
+    pub fn handle_blocks(&mut self, height: u64, body: &[u8]) -> Outcome {
+        // Blamable: `append_retained_blocks` writes this encoding or no body.
+        let Ok(items) = borsh::from_slice::<Vec<RetainedItem>>(body) else { return Outcome::Invalid };
+        let Some(transfer) = &mut self.transfer else { return Outcome::Missing };
+        let (heights, mut stored_bytes) = (get_chunk_heights(height), 0);
+        let mut blocks: BTreeMap<_, _> = (transfer.blocks.iter_mut())
+            .filter(|block| heights.contains(&block.height))
+            .map(|block| (block.height, block))
+            .collect();
+        for RetainedItem { height, index, encoding } in items {
+            if let Some(block) = blocks.get_mut(&height).filter(|block| block.count_items() == index) {
+                stored_bytes += encoding.len() as u64;
+                // Blamable: a record is a function of the log, so every correct member stores the agreed one, with
+                // the batches that it lists, and storage verifies their checksums when it reads them.
+                let Some(()) = block.append_item(encoding) else { return Outcome::Invalid };
+            }
+        }
+        let is_useful =
+            stored_bytes >= MAX_CHUNK_BYTES / 4 || blocks.values().all(|block| block.is_complete());
+        if is_useful { Outcome::Delivered } else { Outcome::Missing }
+    }
+
+    /// Returns the block below the previous one, if it is complete and the driver has room for it.
+    pub fn poll_block(&mut self, epochs: &EpochChain) -> Option<RepairedBlock> {
+        let transfer = self.transfer.as_mut()?;
+        let has_room = transfer.unstored_blocks.iter().map(|block| block.1).sum::<u64>() < MAX_UNSTORED_BYTES;
+        let block = transfer.blocks.pop_front_if(|block| has_room && block.is_complete())?;
+        transfer.unstored_blocks.push_back((block.height, block.size_bytes.max(MIN_BLOCK_CHARGE_BYTES)));
+        let record = block.record?;
+        let closing_proof =
+            record.header.next_epoch.and(epochs.get_proofs().get(record.header.epoch as usize));
+        let certificate =
+            block.certificate.or(closing_proof.map(|proof| Arc::new(proof.certificate.clone())));
+        Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches: block.batches })
+    }
+}
