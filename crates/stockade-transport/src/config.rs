@@ -111,22 +111,23 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// Checks that every value is within its supported range. Rates have no upper bound.
+    /// Checks that every value is within its supported range. Rates have no upper bound. The lower bounds of the
+    /// packet and datagram rates admit the votes and slices of 25 blocks per second.
     pub fn validate(&self) -> Result<(), TransportError> {
         const GIB: u128 = 1 << 30;
         let unbounded = u128::from(u64::MAX);
         let udp_payload_bytes = self.max_udp_payload_bytes.into();
         let ranges: [(&'static str, u128, u128, u128); 16] = [
             ("peer_bytes_per_s", self.peer_bytes_per_s.into(), 100_000, unbounded),
-            ("peer_packets_per_s", self.peer_packets_per_s.into(), 50, unbounded),
-            ("peer_datagrams_per_s", self.peer_datagrams_per_s.into(), 1, unbounded),
+            ("peer_packets_per_s", self.peer_packets_per_s.into(), 400, unbounded),
+            ("peer_datagrams_per_s", self.peer_datagrams_per_s.into(), 300, unbounded),
             ("peer_handshakes_per_s", self.peer_handshakes_per_s.into(), 1, unbounded),
             ("throttled_bytes_per_s", self.throttled_bytes_per_s.into(), 10_000, unbounded),
             ("throttled_packets_per_s", self.throttled_packets_per_s.into(), 10, unbounded),
             ("uplink_bytes_per_s", self.uplink_bytes_per_s.into(), 100_000, unbounded),
             ("sync_bytes_per_s", self.sync_bytes_per_s.into(), 10_000, unbounded),
             ("max_frame_bytes", self.max_frame_bytes as u128, MAX_URGENT_FRAME_BYTES as u128, GIB),
-            ("queue_bytes", self.queue_bytes as u128, 1, GIB),
+            ("queue_bytes", self.queue_bytes as u128, 64 << 10, GIB),
             ("window_bytes", self.window_bytes as u128, 2 * MAX_URGENT_FRAME_BYTES as u128, GIB),
             ("socket_buffer_bytes", self.socket_buffer_bytes as u128, 128 << 10, GIB),
             (
@@ -137,7 +138,7 @@ impl Limits {
             ),
             ("tick (microseconds)", self.tick.as_micros(), 100, 20_000),
             ("max_queue_delay (milliseconds)", self.max_queue_delay.as_millis(), 1, 60_000),
-            ("idle_timeout (milliseconds)", self.idle_timeout.as_millis(), 500, 3_600_000),
+            ("idle_timeout (milliseconds)", self.idle_timeout.as_millis(), 1000, 3_600_000),
         ];
         for (parameter, value, minimum, maximum) in ranges {
             if !(minimum..=maximum).contains(&value) {

@@ -1,6 +1,6 @@
 //! State that all members' links share.
 
-use std::{collections::VecDeque, net::SocketAddr, time::Instant};
+use std::{collections::VecDeque, time::Instant};
 
 use stockade_types::ReplicaId;
 
@@ -8,7 +8,7 @@ use crate::{
     Event, Limits, PeerStats,
     packing::Packer,
     quota::{ReadQuota, SendQuota},
-    socket::Socket,
+    socket::{Route, Socket},
     token_bucket::TokenBucket,
 };
 
@@ -38,47 +38,38 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    pub fn get_socket_to(&self, address: SocketAddr) -> Option<&Socket> {
-        self.socket.as_ref().filter(|socket| socket.is_connected_to(address))
+    pub fn get_socket_for(&self, route: Route) -> Option<&Socket> {
+        self.socket.as_ref().filter(|socket| socket.serves_route(route))
     }
 
-    /// Returns whether a packet outside the link may be sent to `destination`.
-    pub fn can_send_to(&mut self, destination: SocketAddr, context: &mut Context, now: Instant) -> bool {
-        match self.get_socket_to(destination) {
+    /// Returns whether a packet outside the link may be sent on `route`.
+    pub fn can_send_on(&mut self, route: Route, context: &mut Context, now: Instant) -> bool {
+        match self.get_socket_for(route) {
             Some(_) => self.send_quota.is_available(now),
             None => context.unadvertised_sends.is_available(now),
         }
     }
 
     /// Sends a handshake or closing packet from `context.packet_buffer`.
-    pub fn send_setup_packet(&mut self, destination: SocketAddr, context: &mut Context) {
-        if self.get_socket_to(destination).is_some() {
-            self.send_packets(destination, None, context);
+    pub fn send_setup_packet(&mut self, route: Route, context: &mut Context) {
+        if self.get_socket_for(route).is_some() {
+            self.send_packets(route, None, context);
             self.send_quota.charge_quic_send();
         } else if !context.packet_buffer.is_empty() {
-            context.listen_socket.send(destination, &context.packet_buffer, None);
+            context.listen_socket.send(route, &context.packet_buffer, None);
             context.unadvertised_sends.charge_bytes(context.packet_buffer.len());
             context.unadvertised_sends.charge_quic_send();
         }
     }
 
     /// Sends `context.packet_buffer` and charges it to the member and the uplink.
-    pub fn send_packets(
-        &mut self,
-        destination: SocketAddr,
-        segment_bytes: Option<usize>,
-        context: &mut Context,
-    ) {
+    pub fn send_packets(&mut self, route: Route, segment_bytes: Option<usize>, context: &mut Context) {
         let packets = &context.packet_buffer;
         if packets.is_empty() {
             return;
         }
         let segment_bytes = segment_bytes.filter(|size_bytes| *size_bytes < packets.len());
-        self.get_socket_to(destination).unwrap_or(&context.listen_socket).send(
-            destination,
-            packets,
-            segment_bytes,
-        );
+        self.get_socket_for(route).unwrap_or(&context.listen_socket).send(route, packets, segment_bytes);
         self.stats.sent_bytes += packets.len() as u64;
         self.stats.sent_packets +=
             segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes)) as u64;

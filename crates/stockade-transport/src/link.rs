@@ -3,10 +3,7 @@
 //! Invariant: stream bytes enter QUIC only when the scheduler grants them, and leave in the same flush. QUIC sends
 //! nothing while the streams are idle. Memory: see [`crate::memory`].
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::{ConnectionError, ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
@@ -20,7 +17,7 @@ use crate::{
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     shard::ShardEncoder,
-    socket::{MAX_SEGMENTS, Received},
+    socket::{MAX_SEGMENTS, Received, Route},
     stream::{self, FrameQueue, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
     stream_input::StreamInput,
 };
@@ -66,8 +63,9 @@ pub(crate) struct Link {
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
     datagrams: DatagramPath,
-    /// The address of the peer, and the path MTU as UDP payload. QUIC has both, in memory that is rarely cached.
-    path: (SocketAddr, u16),
+    route: Route,
+    /// The path MTU as UDP payload. Like the next field it is a copy, so that a block does not touch QUIC's memory.
+    udp_payload_bytes: u16,
     quic_lost_packets: u64,
     needs_keep_alive: bool,
     stream_bytes_since_feedback: usize,
@@ -89,6 +87,7 @@ impl Link {
         let Context { local_id, limits, .. } = context;
         let [send_secret, receive_secret] = [*local_id, peer]
             .map(|sender| session.export_secret(DATAGRAM_SECRET_LABEL, &[sender.to_index() as u8]));
+        let route = session.get_route();
         let connection = &mut session.connection;
         connection.set_max_concurrent_streams(Dir::Uni, VarInt::from_u32(STREAM_COUNT as u32));
         Self {
@@ -98,7 +97,8 @@ impl Link {
             queues: Default::default(),
             opened_stream_count: 0,
             datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
-            path: (connection.remote_address(), connection.current_mtu()),
+            route,
+            udp_payload_bytes: connection.current_mtu(),
             quic_lost_packets: 0,
             needs_keep_alive: false,
             stream_bytes_since_feedback: 0,
@@ -168,16 +168,15 @@ impl Link {
         // The first send of a flush has feedback. `now` can be old, since other links' sends came first.
         let feedback_time = (self.datagrams.feedback_sent_at <= now).then(Instant::now);
         (self.needs_keep_alive, self.stream_bytes_since_feedback) = (false, 0);
-        let (destination, payload_bytes) = self.path;
         let segment_bytes = self.datagrams.write_send(
             &mut context.packer,
             includes_records,
             feedback_time,
-            payload_bytes.into(),
+            self.udp_payload_bytes.into(),
             &mut account.send_quota,
             &mut context.packet_buffer,
         );
-        account.send_packets(destination, Some(segment_bytes), context);
+        account.send_packets(self.route, Some(segment_bytes), context);
         self.pacer.record_unpaced_bytes(context.packet_buffer.len());
         context.packet_buffer.len()
     }
@@ -248,8 +247,8 @@ impl Link {
         } else if !self.is_dirty {
             return Ok(());
         }
-        self.path.1 = self.session.connection.current_mtu();
-        let packet_bytes = usize::from(self.path.1);
+        self.udp_payload_bytes = self.session.connection.current_mtu();
+        let packet_bytes = usize::from(self.udp_payload_bytes);
         let max_segments = (usize::from(MAX_UDP_PAYLOAD_BYTES) / packet_bytes).clamp(1, MAX_SEGMENTS);
         let mut spare_bytes = spare_bytes.max(1);
         self.is_backlogged = loop {
@@ -265,7 +264,7 @@ impl Link {
                 self.granted_bytes = 0;
                 break false;
             };
-            account.send_packets(transmit.destination, transmit.segment_size, context);
+            account.send_packets(self.route, transmit.segment_size, context);
             account.send_quota.charge_quic_send();
             account.read_quota.refund_acknowledgements(transmit.size);
             spare_bytes = spare_bytes.saturating_sub(transmit.size.saturating_sub(self.granted_bytes));
@@ -293,7 +292,7 @@ impl Link {
         now: Instant,
     ) {
         // QUIC accepts no other address either, so a link ends when its peer moves.
-        if received.source != self.path.0 {
+        if received.route.remote != self.route.remote {
             return;
         }
         let Account { id: peer, read_quota, stats, .. } = account;
@@ -372,12 +371,12 @@ impl Link {
         let totals = self.get_totals();
         let previous = std::mem::replace(&mut self.checked_totals, totals);
         stats.lost_packets = stats.lost_packets.saturating_add(totals.lost_packets - previous.lost_packets);
-        stats.udp_payload_bytes = self.path.1;
+        stats.udp_payload_bytes = self.udp_payload_bytes;
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
         self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
         // QUIC cannot see that datagram packets stopped fitting the path, so their loss restarts its MTU discovery.
-        if self.datagrams.take_black_hole_suspicion() && self.path.1 > MIN_UDP_PAYLOAD_BYTES {
+        if self.datagrams.take_black_hole_suspicion() && self.udp_payload_bytes > MIN_UDP_PAYLOAD_BYTES {
             self.session.connection.path_changed(now);
             self.is_dirty = true;
         }

@@ -22,7 +22,7 @@ use crate::{
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     resolver::Resolver,
-    socket::{Received, Socket},
+    socket::{Received, Route, Socket},
     tls::Identity,
     token_bucket::TokenBucket,
 };
@@ -65,8 +65,8 @@ pub(crate) struct Peer {
     pub link: Option<Link>,
     /// Set while the socket is not polled because the read quota is exhausted.
     pub resume_reading_at: Option<Instant>,
-    /// The source address of a new link, to which the socket must be connected.
-    pub authenticated_address: Option<SocketAddr>,
+    /// The route of a new link, which the socket must serve.
+    pub authenticated_route: Option<Route>,
     public_key: [u8; 32],
     endpoint: PeerEndpoint,
     resolver: Resolver,
@@ -88,7 +88,7 @@ impl Peer {
             },
             link: None,
             resume_reading_at: None,
-            authenticated_address: None,
+            authenticated_route: None,
             public_key: config.public_key,
             endpoint: PeerEndpoint::new(identity, context.local_id, config),
             resolver: Resolver::new(config.address.clone()),
@@ -123,18 +123,18 @@ impl Peer {
         selection.inspect_err(|error| self.log_failure("cannot resolve the address", error, now)).ok()?
     }
 
-    pub fn dial_peer(&mut self, address: SocketAddr, context: &mut Context, now: Instant) {
+    pub fn dial_peer(&mut self, route: Route, context: &mut Context, now: Instant) {
         let route_payload_bytes =
-            self.account.get_socket_to(address).and_then(Socket::get_route_payload_bytes);
-        match self.endpoint.dial_peer(address, &context.limits, route_payload_bytes, now) {
+            self.account.get_socket_for(route).and_then(Socket::get_route_payload_bytes);
+        match self.endpoint.dial_peer(route.remote, &context.limits, route_payload_bytes, now) {
             Ok(session) => self.start_handshake(Origin::Dialed, session, context, now),
             Err(error) => self.log_failure("cannot dial", &error, now),
         }
     }
 
     fn accept(&mut self, incoming: Incoming, context: &mut Context, now: Instant) {
-        let source = incoming.remote_address();
-        let socket = self.account.get_socket_to(source);
+        let route = Route { local_ip: incoming.local_ip(), remote: incoming.remote_address() };
+        let socket = self.account.get_socket_for(route);
         let (origin, quota) = match socket {
             Some(_) => (Origin::Advertised, &mut self.handshake_quota),
             None => (Origin::Unadvertised, &mut context.unadvertised_handshakes),
@@ -155,7 +155,7 @@ impl Peer {
             // Without a response, the packet was only a late one of a closed connection.
             Err(_) if context.packet_buffer.is_empty() => {}
             Err(error) => {
-                self.account.send_setup_packet(source, context);
+                self.account.send_setup_packet(route, context);
                 self.log_handshake_failure(&error, context, now);
             }
         }
@@ -177,7 +177,7 @@ impl Peer {
         let mut has_quic_packets = false;
         for packet in packets.chunks_mut(received.segment_bytes) {
             if !is_datagram_packet(packet) {
-                self.handle_quic_packet(received.source, packet, context, now);
+                self.handle_quic_packet(received.route, packet, context, now);
                 has_quic_packets = true;
             } else if let Some(link) = &mut self.link {
                 link.handle_datagram_packet(received, packet, &mut self.account, context, now);
@@ -211,8 +211,8 @@ impl Peer {
         }
     }
 
-    fn handle_quic_packet(&mut self, source: SocketAddr, packet: &[u8], context: &mut Context, now: Instant) {
-        match self.endpoint.route_packet(source, packet, now, &mut context.packet_buffer) {
+    fn handle_quic_packet(&mut self, route: Route, packet: &[u8], context: &mut Context, now: Instant) {
+        match self.endpoint.route_packet(route, packet, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
                     return link.handle_quic_packet(event);
@@ -258,7 +258,7 @@ impl Peer {
             && let Some(handshake) = self.handshakes[slot].take()
         {
             self.close_connections(&LinkError::Replaced, context, now);
-            self.authenticated_address = Some(handshake.session.connection.remote_address());
+            self.authenticated_route = Some(handshake.session.get_route());
             let link_key = handshake.session.export_secret(LINK_KEY_LABEL, &[]);
             let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
             // The peer drops datagram packets that arrive before the stream credit.
@@ -321,14 +321,15 @@ impl Peer {
             self.close_handshake(slot, context, now);
             return None;
         }
+        let route = handshake.session.get_route();
         let connection = &mut handshake.session.connection;
         connection.handle_timeout(now);
-        while self.account.can_send_to(connection.remote_address(), context, now) {
+        while self.account.can_send_on(route, context, now) {
             context.packet_buffer.clear();
-            let Some(transmit) = connection.poll_transmit(now, 1, &mut context.packet_buffer) else {
+            if connection.poll_transmit(now, 1, &mut context.packet_buffer).is_none() {
                 return Some(connection.poll_timeout().map_or(expiry, |timeout| timeout.min(expiry)));
-            };
-            self.account.send_setup_packet(transmit.destination, context);
+            }
+            self.account.send_setup_packet(route, context);
         }
         Some(now)
     }
@@ -357,9 +358,9 @@ impl Peer {
     }
 
     fn close_session(&mut self, session: Session, context: &mut Context, now: Instant) {
-        let destination = session.connection.remote_address();
+        let route = session.get_route();
         self.endpoint.close_session(session, now, &mut context.packet_buffer);
-        self.account.send_setup_packet(destination, context);
+        self.account.send_setup_packet(route, context);
     }
 
     /// Logs at most one line per member and [`MIN_LOG_INTERVAL`]. The cause may hold a peer's text, so it is escaped.

@@ -30,6 +30,7 @@ use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
     link::{LinkError, check_limit},
+    socket::Route,
     tls::{Identity, OfferedVersion},
 };
 
@@ -70,6 +71,10 @@ pub(crate) struct Session {
 }
 
 impl Session {
+    pub fn get_route(&self) -> Route {
+        Route { local_ip: self.connection.local_ip(), remote: self.connection.remote_address() }
+    }
+
     /// Returns the size of all packets that the peer acknowledged.
     pub fn get_acknowledged_bytes(&self) -> u64 {
         self.counters.acknowledged_bytes.load(Relaxed)
@@ -175,14 +180,13 @@ impl PeerEndpoint {
     /// Routes one packet to its connection, or reports a new one.
     pub fn route_packet(
         &mut self,
-        source: SocketAddr,
+        route: Route,
         packet: &[u8],
         now: Instant,
         scratch: &mut Vec<u8>,
     ) -> Option<DatagramEvent> {
         scratch.clear();
-        // An exact copy keeps quinn's accounting of reassembly memory true.
-        self.endpoint.handle(now, source, None, None, BytesMut::from(packet), scratch)
+        self.endpoint.handle(now, route.remote, route.local_ip, None, BytesMut::from(packet), scratch)
     }
 
     pub fn exchange_events(&mut self, session: &mut Session) {

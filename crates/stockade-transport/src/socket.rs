@@ -2,11 +2,11 @@
 //!
 //! Invariant: only the first socket binds without `SO_REUSEPORT`, so a second process fails to bind.
 //! Rationale: the kernel delivers a packet to the socket connected to its source, which gives each member
-//! its own receive queue.
+//! its own receive queue. A reply leaves from the local address at which the peer's packets arrive.
 
 use std::{
     io::{self, IoSlice, IoSliceMut},
-    net::{SocketAddr, UdpSocket},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     time::{Duration, Instant, SystemTime},
 };
@@ -27,17 +27,26 @@ sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int)
 /// The kernel's limit for one segmented send.
 pub(crate) const MAX_SEGMENTS: usize = 64;
 
+/// The two ends of a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    /// `None` leaves the choice to the listen address, or to the kernel if that is a wildcard.
+    pub local_ip: Option<IpAddr>,
+    pub remote: SocketAddr,
+}
+
 #[derive(Debug)]
 pub(crate) struct Socket {
     socket: UdpSocket,
-    remote_address: Option<SocketAddr>,
+    /// `None` for the listen socket.
+    route: Option<Route>,
     /// The kernel's cumulative count of receive queue overflows, as last reported.
     overflow_count: u32,
 }
 
 /// Packets of one source, each `segment_bytes` long except the last.
 pub(crate) struct Received {
-    pub source: SocketAddr,
+    pub route: Route,
     /// When the kernel received them.
     pub arrived_at: Instant,
     pub size_bytes: usize,
@@ -45,33 +54,47 @@ pub(crate) struct Received {
     pub new_overflow_count: u32,
 }
 
+enum SourceInfo {
+    V4(libc::in_pktinfo),
+    V6(libc::in6_pktinfo),
+}
+
 impl Socket {
     pub fn listen(address: SocketAddr, buffer_bytes: usize) -> io::Result<Self> {
         let socket = create_socket(address, buffer_bytes)?;
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(address))?;
         setsockopt(&socket, sockopt::ReusePort, &true)?;
-        Ok(Self { socket, remote_address: None, overflow_count: 0 })
+        match address {
+            SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
+            SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
+        }
+        Ok(Self { socket, route: None, overflow_count: 0 })
     }
 
-    pub fn connect(local: SocketAddr, remote: SocketAddr, buffer_bytes: usize) -> io::Result<Self> {
+    pub fn connect(mut local: SocketAddr, route: Route, buffer_bytes: usize) -> io::Result<Self> {
+        local.set_ip(route.local_ip.unwrap_or(local.ip()));
+        if let (SocketAddr::V6(local), SocketAddr::V6(remote)) = (&mut local, route.remote) {
+            local.set_scope_id(local.scope_id().max(remote.scope_id()));
+        }
         let socket = create_socket(local, buffer_bytes)?;
         setsockopt(&socket, sockopt::ReusePort, &true)?;
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(local))?;
-        socket.connect(remote)?;
-        Ok(Self { socket, remote_address: Some(remote), overflow_count: 0 })
+        socket.connect(route.remote)?;
+        let route = Route { local_ip: Some(socket.local_addr()?.ip()), ..route };
+        Ok(Self { socket, route: Some(route), overflow_count: 0 })
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }
 
-    pub fn is_connected_to(&self, address: SocketAddr) -> bool {
-        self.remote_address == Some(address)
+    pub fn serves_route(&self, route: Route) -> bool {
+        self.route.is_some_and(|own| own == Route { local_ip: route.local_ip.or(own.local_ip), ..route })
     }
 
     /// Returns the largest UDP payload of the route to the connected address.
     pub fn get_route_payload_bytes(&self) -> Option<u16> {
-        let payload_bytes = match self.remote_address? {
+        let payload_bytes = match self.route?.remote {
             SocketAddr::V4(_) => getsockopt(&self.socket, sockopt::IpMtu).ok()? - 28,
             SocketAddr::V6(_) => getsockopt(&self.socket, Ipv6Mtu).ok()? - 48,
         };
@@ -79,27 +102,50 @@ impl Socket {
     }
 
     /// Sends one packet, or several of `segment_bytes`. A failure is a packet loss, which QUIC handles.
-    pub fn send(&self, destination: SocketAddr, packets: &[u8], segment_bytes: Option<usize>) {
-        let send_once = || {
-            let descriptor = self.socket.as_raw_fd();
-            let address = (!self.is_connected_to(destination)).then(|| SockaddrStorage::from(destination));
-            if address.is_none() && segment_bytes.is_none() {
-                return socket::send(descriptor, packets, MsgFlags::empty());
-            }
-            let segment_bytes = segment_bytes.map(|size_bytes| size_bytes as u16);
-            let control = segment_bytes.as_ref().map(ControlMessage::UdpGsoSegments);
-            let buffers = [IoSlice::new(packets)];
-            socket::sendmsg(descriptor, &buffers, control.as_slice(), MsgFlags::empty(), address.as_ref())
-        };
-        match (send_once(), segment_bytes) {
+    pub fn send(&self, route: Route, packets: &[u8], segment_bytes: Option<usize>) {
+        match (self.send_once(route, packets, segment_bytes), segment_bytes) {
             // The error belongs to an earlier packet, and this one was not sent.
-            (Err(Errno::ECONNREFUSED), _) => drop(send_once()),
-            // Before Linux 6.11, segmentation needs a device with checksum offload.
-            (Err(Errno::EIO), Some(segment_bytes)) => {
-                packets.chunks(segment_bytes).for_each(|packet| self.send(destination, packet, None));
+            (Err(Errno::ECONNREFUSED), _) => drop(self.send_once(route, packets, segment_bytes)),
+            // Some kernels, devices and tunnels cannot segment.
+            (Err(Errno::EIO | Errno::EINVAL | Errno::EMSGSIZE), Some(segment_bytes)) => {
+                packets.chunks(segment_bytes).for_each(|packet| self.send(route, packet, None));
             }
             _ => {}
         }
+    }
+
+    fn send_once(&self, route: Route, packets: &[u8], segment_bytes: Option<usize>) -> nix::Result<usize> {
+        let (descriptor, buffers) = (self.socket.as_raw_fd(), [IoSlice::new(packets)]);
+        let segment_bytes = segment_bytes.map(|size_bytes| size_bytes as u16);
+        let segmentation = segment_bytes.as_ref().map(ControlMessage::UdpGsoSegments);
+        if self.route.is_some() {
+            return socket::sendmsg::<()>(
+                descriptor,
+                &buffers,
+                segmentation.as_slice(),
+                MsgFlags::empty(),
+                None,
+            );
+        }
+        let source = match route.local_ip {
+            None => None,
+            Some(IpAddr::V4(ip)) => {
+                let address = libc::in_addr { s_addr: ip.to_bits().to_be() };
+                let info = libc::in_pktinfo { ipi_ifindex: 0, ipi_spec_dst: address, ipi_addr: address };
+                Some(SourceInfo::V4(info))
+            }
+            Some(IpAddr::V6(ip)) => {
+                let address = libc::in6_addr { s6_addr: ip.octets() };
+                Some(SourceInfo::V6(libc::in6_pktinfo { ipi6_addr: address, ipi6_ifindex: 0 }))
+            }
+        };
+        let source = source.as_ref().map(|source| match source {
+            SourceInfo::V4(info) => ControlMessage::Ipv4PacketInfo(info),
+            SourceInfo::V6(info) => ControlMessage::Ipv6PacketInfo(info),
+        });
+        let control: Vec<_> = segmentation.into_iter().chain(source).collect();
+        let destination = SockaddrStorage::from(route.remote);
+        socket::sendmsg(descriptor, &buffers, &control, MsgFlags::empty(), Some(&destination))
     }
 
     /// Returns `None` if the queue is empty, or held an ICMP error.
@@ -118,18 +164,25 @@ impl Socket {
         )
         .ok()?;
         let address = message.address?;
-        let source = match address.as_sockaddr_in() {
+        let remote = match address.as_sockaddr_in() {
             Some(address) => SocketAddr::from(*address),
             None => SocketAddr::from(*address.as_sockaddr_in6()?),
         };
         let mut segment_bytes = message.bytes;
         let mut new_overflow_count = 0;
+        let mut local_ip = self.route.and_then(|route| route.local_ip);
         let mut age = Duration::ZERO;
         for control_message in message.cmsgs().into_iter().flatten() {
             match control_message {
                 ControlMessageOwned::UdpGroSegments(size_bytes) => segment_bytes = size_bytes as usize,
                 ControlMessageOwned::ScmTimestampns(time) => {
                     age = (SystemTime::UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default();
+                }
+                ControlMessageOwned::Ipv4PacketInfo(info) => {
+                    local_ip = Some(Ipv4Addr::from(u32::from_be(info.ipi_addr.s_addr)).into());
+                }
+                ControlMessageOwned::Ipv6PacketInfo(info) => {
+                    local_ip = Some(Ipv6Addr::from(info.ipi6_addr.s6_addr).into());
                 }
                 ControlMessageOwned::RxqOvfl(count) => {
                     new_overflow_count = count.wrapping_sub(self.overflow_count);
@@ -140,7 +193,7 @@ impl Socket {
         }
         let now = Instant::now();
         Some(Received {
-            source,
+            route: Route { local_ip, remote },
             arrived_at: now.checked_sub(age).unwrap_or(now),
             size_bytes: message.bytes,
             segment_bytes: segment_bytes.max(1),
@@ -161,7 +214,8 @@ fn create_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSock
     let socket = socket::socket(family, SockType::Datagram, flags, None)?;
     setsockopt(&socket, sockopt::RcvBuf, &buffer_bytes)?;
     setsockopt(&socket, sockopt::SndBuf, &buffer_bytes)?;
-    setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+    // Without receive offload, a read returns one packet.
+    let _ = setsockopt(&socket, sockopt::UdpGroSegment, &true);
     setsockopt(&socket, sockopt::RxqOvfl, &1)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     // MTU probes must be dropped, not fragmented.
@@ -170,4 +224,23 @@ fn create_socket(address: SocketAddr, buffer_bytes: usize) -> io::Result<UdpSock
         setsockopt(&socket, Ipv6MtuDiscover, &libc::IPV6_PMTUDISC_PROBE)?;
     }
     Ok(socket.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    sockopt_impl!(NoChecksum, SetOnly, libc::SOL_SOCKET, libc::SO_NO_CHECK, bool);
+
+    #[test]
+    fn packets_leave_one_by_one_if_the_kernel_refuses_to_segment() {
+        let receiver = UdpSocket::bind("127.0.0.1:0").unwrap();
+        receiver.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        let route = Route { local_ip: None, remote: receiver.local_addr().unwrap() };
+        let sender = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
+        setsockopt(&sender, NoChecksum, &true).unwrap();
+        assert_eq!(sender.send_once(route, &[0; 250], Some(100)), Err(Errno::EINVAL));
+        sender.send(route, &[0; 250], Some(100));
+        assert_eq!([(); 3].map(|()| receiver.recv(&mut [0; 300]).unwrap()), [100, 100, 50]);
+    }
 }

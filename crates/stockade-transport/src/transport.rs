@@ -24,7 +24,7 @@ use crate::{
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     scheduler::{Scheduler, create_budget},
     shard::ShardEncoder,
-    socket::Socket,
+    socket::{Route, Socket},
     tls::Identity,
 };
 
@@ -303,8 +303,8 @@ impl Transport {
             let index = usize::from(index);
             let peer = &mut self.peers[index];
             peer.handle_packets(&received, packets, &mut self.context, now);
-            if let Some(address) = peer.authenticated_address.take() {
-                self.connect_socket(index, address, true, now);
+            if let Some(route) = peer.authenticated_route.take() {
+                self.connect_socket(index, route, true, now);
             }
         }
         Some(received.size_bytes)
@@ -336,23 +336,26 @@ impl Transport {
     fn start_dials(&mut self, now: Instant) {
         for index in 0..self.peers.len() {
             if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
-                self.connect_socket(index, address, false, now);
-                self.peers[index].dial_peer(address, &mut self.context, now);
+                // A socket keeps its first source address, and the host's addresses may have changed since.
+                self.close_socket(index);
+                let route = Route { local_ip: None, remote: address };
+                self.connect_socket(index, route, false, now);
+                self.peers[index].dial_peer(route, &mut self.context, now);
             }
         }
     }
 
-    /// Connects a member's socket to `address`. One address has one socket: a member that authenticated from it
+    /// Connects a member's socket to `route`. One route has one socket: a member that authenticated from it
     /// takes it from a member that only advertises it.
-    fn connect_socket(&mut self, index: usize, address: SocketAddr, is_authenticated: bool, now: Instant) {
-        match self.peers.iter().position(|peer| peer.account.get_socket_to(address).is_some()) {
+    fn connect_socket(&mut self, index: usize, route: Route, is_authenticated: bool, now: Instant) {
+        match self.peers.iter().position(|peer| peer.account.get_socket_for(route).is_some()) {
             Some(owner_index) if owner_index == index || !is_authenticated => return,
             Some(owner_index) => self.close_socket(owner_index),
             None => {}
         }
         self.close_socket(index);
         let peer = &mut self.peers[index];
-        let result = Socket::connect(self.local_address, address, self.context.limits.socket_buffer_bytes)
+        let result = Socket::connect(self.local_address, route, self.context.limits.socket_buffer_bytes)
             .and_then(|socket| {
                 self.poller.register_socket(&socket, peer.account.id.to_index()).map(|()| socket)
             });

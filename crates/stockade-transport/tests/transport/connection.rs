@@ -171,6 +171,34 @@ fn member_connects_from_an_unadvertised_address_to_a_host_name() {
     }
 }
 
+/// Loopback has all of 127.0.0.0/8, and the kernel chooses 127.0.0.1 as the source.
+#[test]
+fn members_with_a_wildcard_listen_address_connect_at_their_secondary_addresses() {
+    let has_ipv6 = UdpSocket::bind("[::]:0").is_ok();
+    let listen_addresses = ["0.0.0.0:0", "0.0.0.0:0", if has_ipv6 { "[::]:0" } else { "0.0.0.0:0" }];
+    let mut replicas = Vec::new();
+    let mut addresses = Vec::new();
+    for (index, listen_address) in listen_addresses.into_iter().cycle().take(6).enumerate() {
+        let listen_address = listen_address.parse().unwrap();
+        let replica =
+            Replica::bind(TransportConfig { listen_address, ..create_config(index, &Limits::default()) });
+        addresses.push(([127, 0, 0, 1 + index as u8], replica.transport.get_local_address().port()).into());
+        replicas.push(replica);
+    }
+    let mut group = Group { replicas, members: create_members(&addresses), relay: None };
+    group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
+    group.run_until(|group| group.is_connected());
+    group.run_for(Duration::from_millis(100), |_| {});
+    for (left, right) in (0..6).flat_map(|left| (0..left).map(move |right| (left, right))) {
+        let received_packets = group.get_stats(left, right).received_packets;
+        group.exchange_frames(left, right);
+        assert!(
+            group.get_stats(left, right).received_packets > received_packets,
+            "the link has no socket of its own"
+        );
+    }
+}
+
 #[test]
 fn advertising_the_address_of_another_member_does_not_capture_its_socket() {
     let mut group = create_unconnected_pair();

@@ -26,7 +26,7 @@ fn create_unlimited() -> Limits {
 #[test]
 fn datagram_flood_is_limited_and_leaves_other_members_alone() {
     let start = Instant::now();
-    let limits = Limits { peer_packets_per_s: 200, peer_datagrams_per_s: 100, ..Limits::default() };
+    let limits = Limits { peer_packets_per_s: 400, peer_datagrams_per_s: 300, ..Limits::default() };
     let mut group = Group::connect(&[&limits, &limits, &create_unlimited()], None);
     let frame = create_frame(0, 100);
     group.run_until(|group| {
@@ -37,9 +37,9 @@ fn datagram_flood_is_limited_and_leaves_other_members_alone() {
         group.get_stats(0, 2).read_pauses > 20
     });
     let elapsed_s = start.elapsed().as_secs_f64();
-    assert!(group.get_frames(0, Channel::Datagram).len() as f64 <= 100.0 * (elapsed_s + 2.0));
+    assert!(group.get_frames(0, Channel::Datagram).len() as f64 <= 300.0 * (elapsed_s + 2.0));
     let flooder = group.get_stats(0, 2);
-    assert!(flooder.received_packets as f64 <= 2000.0 + 200.0 * elapsed_s, "{flooder:?}");
+    assert!(flooder.received_packets as f64 <= 2000.0 + 400.0 * elapsed_s, "{flooder:?}");
     assert!(flooder.quota_drops > 0);
     group.exchange_frames(0, 1);
     assert_eq!(group.get_stats(0, 1).read_pauses, 0);
