@@ -13,7 +13,7 @@ use std::{
 use stockade_replica::{Protocol, Replica, ReplicaConfig, StartError};
 use stockade_storage::{Storage, StorageError};
 use stockade_transport::{Transport, TransportConfig, TransportError};
-use stockade_types::{EpochChainError, FORMAT_VERSION};
+use stockade_types::{EpochChainError, WIRE_VERSION};
 use tokio::{
     signal::unix::{SignalKind, signal},
     sync::watch,
@@ -140,7 +140,7 @@ pub fn run_wrapped_service<P: Protocol>(
         local_id: config.replica,
         secret_key: key.to_seed(),
         group_id: config.group_id.0,
-        protocol_version: FORMAT_VERSION.into(),
+        wire_version: WIRE_VERSION,
         listen_address: config.peer_listen_address,
         limits,
     })?;

@@ -18,9 +18,9 @@ pub struct TransportConfig {
     pub local_id: ReplicaId,
     /// Seed of the local Ed25519 member key.
     pub secret_key: [u8; 32],
-    /// Peers with another `group_id` or `protocol_version` fail the handshake.
+    /// Peers with another `group_id` or `wire_version` fail the handshake. Replicas use [`stockade_types::WIRE_VERSION`].
     pub group_id: [u8; 32],
-    pub protocol_version: u32,
+    pub wire_version: u32,
     /// Port 0 selects a free port; see [`Transport::get_local_address`](crate::Transport::get_local_address).
     pub listen_address: SocketAddr,
     pub limits: Limits,

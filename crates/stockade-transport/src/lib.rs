@@ -16,7 +16,7 @@
 //!         local_id: id,
 //!         secret_key: key.to_seed(),
 //!         group_id: [7; 32],
-//!         protocol_version: 1,
+//!         wire_version: stockade_types::WIRE_VERSION,
 //!         listen_address: "127.0.0.1:0".parse()?,
 //!         limits: Limits::default(),
 //!     })?;

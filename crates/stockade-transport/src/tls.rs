@@ -49,7 +49,7 @@ impl Identity {
         Self {
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key)),
-            alpn: [ALPN_PREFIX, &config.protocol_version.to_be_bytes(), &config.group_id].concat(),
+            alpn: [ALPN_PREFIX, &config.wire_version.to_be_bytes(), &config.group_id].concat(),
         }
     }
 

@@ -104,7 +104,7 @@ impl Transport {
             receive_buffer: vec![0; 1 << 16].into(),
             context: Context {
                 local_id: config.local_id,
-                wire_version: config.protocol_version,
+                wire_version: config.wire_version,
                 listen_socket,
                 events: VecDeque::new(),
                 packet_buffer: Vec::new(),

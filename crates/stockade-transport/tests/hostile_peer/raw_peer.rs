@@ -53,7 +53,7 @@ fn create_config(index: u8, limits: &Limits) -> TransportConfig {
         local_id: ReplicaId::from_index(index.into()),
         secret_key: [index; 32],
         group_id: [7; 32],
-        protocol_version: 1,
+        wire_version: 1,
         listen_address: "127.0.0.1:0".parse().unwrap(),
         limits: limits.clone(),
     }

@@ -60,7 +60,7 @@ fn wrong_key_group_or_version_gets_no_link() {
     configs[0].secret_key = [99; 32];
     configs[3].secret_key = [98; 32];
     configs[4].group_id = [8; 32];
-    configs[5].protocol_version = 2;
+    configs[5].wire_version = 2;
     let mut group = Group::start(configs, None);
     group.run_until(|group| group.has_link(1, 2));
     group.run_for(Duration::from_millis(700), |_| {});

@@ -17,7 +17,7 @@ pub fn create_config(index: usize, limits: &Limits) -> TransportConfig {
         local_id: ReplicaId::from_index(index),
         secret_key: [index as u8; 32],
         group_id: [7; 32],
-        protocol_version: 1,
+        wire_version: 1,
         listen_address: "127.0.0.1:0".parse().unwrap(),
         limits: limits.clone(),
     }

@@ -10,7 +10,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
 use stockade_transport::{Event, Limits, PeerConfig, Transport, TransportConfig};
-use stockade_types::{FORMAT_VERSION, MAX_PAYLOAD_BYTES};
+use stockade_types::{MAX_PAYLOAD_BYTES, WIRE_VERSION};
 
 use crate::harness::{Group, TIMEOUT, assert_command_fails, create_request, run_command};
 
@@ -81,7 +81,7 @@ fn try_to_connect(group: &Group, secret_key: [u8; 32], timeout: Duration) -> boo
         local_id: config.replica,
         secret_key,
         group_id: config.group_id.0,
-        protocol_version: FORMAT_VERSION.into(),
+        wire_version: WIRE_VERSION,
         listen_address: config.peer_listen_address,
         limits: Limits::default(),
     })
