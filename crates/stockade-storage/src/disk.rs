@@ -24,6 +24,7 @@ use crate::{STORAGE_FORMAT_VERSION, StorageConfig, StorageError, error::IoContex
 pub const SECTOR_BYTES: usize = 512;
 pub const PAGE_BYTES: usize = 4096;
 pub const LOG_DIRECTORY: &str = "log";
+pub const IDENTITY_FILE: &str = "identity";
 pub const BALLAST_FILE: &str = "ballast";
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const MAGIC: [u8; 8] = *b"STOCKADE";
@@ -32,6 +33,7 @@ const TEMPORARY_EXTENSION: &str = "tmp";
 pub struct Disk {
     pub directory: PathBuf,
     salt: u64,
+    pub is_read_only: bool,
     /// Set while the writer's thread runs. A start or a stop fails instead, so that neither hangs.
     pub waits_for_resources: AtomicBool,
     /// Set while a write waits for space.
@@ -78,30 +80,56 @@ pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
 }
 
 impl Disk {
+    fn new(directory: &Path, salt: u64, is_read_only: bool) -> Self {
+        let (waits_for_resources, is_full) = Default::default();
+        Self { directory: directory.to_owned(), salt, is_read_only, waits_for_resources, is_full }
+    }
+
     /// Checks the identity file against `config`. Creates it if the directory has no log.
     pub fn open(config: &StorageConfig) -> Result<Self, StorageError> {
-        let directory = config.directory.clone();
-        let path = directory.join("identity");
+        let directory = &config.directory;
+        let path = directory.join(IDENTITY_FILE);
         let content = match fs::read(&path) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
             Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Vec::new(),
             result => result.add_context("read", &path)?,
         };
-        let salt = match content.chunks_exact(PAGE_BYTES).find_map(|page| verify_identity(page, config)) {
-            Some(result) => result?,
+        let salt = match decode_identity(&content, directory, config.group_id)? {
+            Some((public_key, salt)) if public_key == config.public_key => salt,
+            Some((actual, _)) => {
+                return Err(StorageError::WrongKey {
+                    directory: directory.clone(),
+                    actual,
+                    expected: config.public_key,
+                });
+            }
             None if list_files(&directory.join(LOG_DIRECTORY))?.is_empty() => RandomState::new().hash_one(()),
             None => return Err(StorageError::IdentityDamaged { path }),
         };
-        let expected_content = encode_identity(STORAGE_FORMAT_VERSION, config, salt);
-        if content != expected_content {
-            create_durably(&path, |file| file.write_all_at(&expected_content, 0))?;
+        let disk = Self::new(directory, salt, false);
+        if content != encode_identity(STORAGE_FORMAT_VERSION, config, salt) {
+            disk.write_identity(config)?;
         }
-        Ok(Self {
-            directory,
-            salt,
-            waits_for_resources: AtomicBool::new(false),
-            is_full: AtomicBool::new(false),
-        })
+        Ok(disk)
+    }
+
+    /// Opens the directory of any member of `group_id`.
+    pub fn open_read_only(directory: &Path, group_id: Digest) -> Result<Self, StorageError> {
+        let path = directory.join(IDENTITY_FILE);
+        let identity = decode_identity(&fs::read(&path).add_context("read", &path)?, directory, group_id)?;
+        let (_, salt) = identity.ok_or(StorageError::IdentityDamaged { path })?;
+        Ok(Self::new(directory, salt, true))
+    }
+
+    /// Returns a writable disk on which copies of this one's files are valid.
+    pub fn to_copy(&self, directory: &Path) -> Self {
+        Self::new(directory, self.salt, false)
+    }
+
+    /// Binds the directory to the group and the key of `config`.
+    pub fn write_identity(&self, config: &StorageConfig) -> Result<(), StorageError> {
+        let content = encode_identity(STORAGE_FORMAT_VERSION, config, self.salt);
+        create_durably(&self.directory.join(IDENTITY_FILE), |file| file.write_all_at(&content, 0)).map(drop)
     }
 
     /// Like [`Self::open`], but a log without an identity is renamed, so that the replica rejoins with an empty one.
@@ -195,24 +223,27 @@ pub fn encode_identity(version: u16, config: &StorageConfig, salt: u64) -> Vec<u
     [&xxh3_64(&content).to_le_bytes()[..], &content].concat().repeat(2)
 }
 
-/// Returns the salt, or `None` if this copy is damaged.
-fn verify_identity(page: &[u8], config: &StorageConfig) -> Option<Result<u64, StorageError>> {
-    let (checksum, mut content) = page.split_first_chunk()?;
-    if u64::from_le_bytes(*checksum) != xxh3_64(content) {
-        return None;
+/// Returns the public key and the salt, or `None` if both copies are damaged.
+fn decode_identity(
+    content: &[u8],
+    directory: &Path,
+    expected_group_id: Digest,
+) -> Result<Option<(PublicKey, u64)>, StorageError> {
+    let decode_page = |page: &[u8]| {
+        let (checksum, mut content) = page.split_first_chunk()?;
+        (u64::from_le_bytes(*checksum) == xxh3_64(content)).then_some(())?;
+        <([u8; 8], u16, Digest, PublicKey, u64)>::deserialize(&mut content).ok()
+    };
+    let directory = directory.to_owned();
+    match content.chunks_exact(PAGE_BYTES).find_map(decode_page) {
+        Some((_, version, ..)) if version != STORAGE_FORMAT_VERSION => {
+            Err(StorageError::UnsupportedVersion { directory, version })
+        }
+        Some((_, _, actual, ..)) if actual != expected_group_id => {
+            Err(StorageError::WrongGroup { directory, actual, expected: expected_group_id })
+        }
+        identity => Ok(identity.map(|(.., public_key, salt)| (public_key, salt))),
     }
-    let (_, version, group_id, public_key, salt) =
-        <([u8; 8], u16, Digest, PublicKey, u64)>::deserialize(&mut content).ok()?;
-    let directory = config.directory.clone();
-    Some(if version != STORAGE_FORMAT_VERSION {
-        Err(StorageError::UnsupportedVersion { directory, version })
-    } else if group_id != config.group_id {
-        Err(StorageError::WrongGroup { directory, actual: group_id, expected: config.group_id })
-    } else if public_key != config.public_key {
-        Err(StorageError::WrongKey { directory, actual: public_key, expected: config.public_key })
-    } else {
-        Ok(salt)
-    })
 }
 
 /// Opens `path` for reading and writing. A new file is accessible only to its owner.

@@ -18,7 +18,10 @@ pub enum StorageError {
     AlreadyInitialized { directory: PathBuf },
     #[error("data directory {directory} belongs to group {actual}, not to group {expected}")]
     WrongGroup { directory: PathBuf, actual: Digest, expected: Digest },
-    #[error("data directory {directory} belongs to public_key {actual}, not to public_key {expected}")]
+    #[error(
+        "data directory {directory} belongs to public_key {actual}, not to public_key {expected}; after a key \
+         rotation, run `stockade replica adopt-key`"
+    )]
     WrongKey { directory: PathBuf, actual: PublicKey, expected: PublicKey },
     #[error(
         "data directory {directory} has format version {version}, but this program reads only version \
@@ -29,6 +32,10 @@ pub enum StorageError {
     IdentityDamaged { path: PathBuf },
     #[error("{path} was deleted, moved or replaced while the replica used its data directory")]
     Detached { path: PathBuf },
+    #[error(
+        "data directory {directory} already holds blocks up to height {stored_height}; move it away first"
+    )]
+    NotEmpty { directory: PathBuf, stored_height: u64 },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]
     HeightGap { height: u64, stored_height: u64 },
     #[error("{kind} of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes")]

@@ -14,6 +14,7 @@ use stockade_types::{FinalBlock, encode};
 use crate::{
     StorageError,
     disk::{self, Disk},
+    error::IoContext,
     record::Location,
 };
 
@@ -47,7 +48,11 @@ pub struct HeightIndex {
 impl HeightIndex {
     pub fn open(disk: Arc<Disk>) -> Result<Self, StorageError> {
         let path = disk.directory.join("heights");
-        let file = disk::open_or_create(&path)?;
+        let file = if disk.is_read_only {
+            File::open(&path).add_context("open", &path)?
+        } else {
+            disk::open_or_create(&path)?
+        };
         disk::reload_file(&file, &path)?;
         Ok(Self { file, disk, path, write_lock: Mutex::new(()) })
     }

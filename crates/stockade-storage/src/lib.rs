@@ -27,6 +27,7 @@ mod appender;
 mod block_store;
 mod commit;
 mod config;
+mod copy;
 mod disk;
 mod earlier_log;
 mod error;
@@ -48,12 +49,13 @@ mod writer;
 use std::sync::{Arc, atomic::Ordering};
 
 pub use config::StorageConfig;
+pub use copy::{LogCopy, copy_log, open_copy};
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
-use stockade_types::{RecoveredState, SigningState};
+use stockade_types::{PublicKey, RecoveredState, SigningState};
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
 use crate::{
@@ -98,6 +100,15 @@ struct Shared {
 }
 
 impl Shared {
+    fn new(
+        config: StorageConfig,
+        blocks: Arc<BlockStore>,
+        on_event: Box<dyn Fn(StorageEvent) + Send + Sync>,
+    ) -> Result<Self, StorageError> {
+        let (ids, space) = (IdIndex::open(blocks.clone())?, SpaceMonitor::new(&config));
+        Ok(Self { config, blocks, ids, space, on_event })
+    }
+
     fn update_space(&self) {
         let used_bytes = self.blocks.get_used_bytes() + self.ids.get_used_bytes();
         self.space.update_usage(used_bytes, self.blocks.disk.is_full.load(Ordering::Relaxed), &self.on_event);
@@ -117,18 +128,30 @@ pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
     Appender::new(blocks, segment_bytes, Manifest::default(), signing_state, earlier_log).map(drop)
 }
 
+/// Binds a directory that belongs to one of `former_keys` to `config.public_key`, and returns whether it did. The log
+/// and the signing state are unchanged.
+pub fn rebind_key(config: &StorageConfig, former_keys: &[PublicKey]) -> Result<bool, StorageError> {
+    let _lock = disk::lock_directory(&config.directory)?;
+    match Disk::open_or_replace(config) {
+        Err(StorageError::WrongKey { actual, .. }) if former_keys.contains(&actual) => {
+            Disk::open(&StorageConfig { public_key: actual, ..config.clone() })?
+                .write_identity(config)
+                .map(|()| true)
+        }
+        result => result.map(|_| false),
+    }
+}
+
 /// Locks and recovers a directory. A missing or empty directory is created, without a signing state.
 pub fn open(
     config: &StorageConfig,
     on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
 ) -> Result<Storage, StorageError> {
     let lock = disk::lock_directory(&config.directory)?;
-    let space = SpaceMonitor::new(config);
+    SpaceMonitor::new(config).prepare_ballast();
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, appender) = recovery::recover_log(&blocks, config)?;
-    let ids = IdIndex::open(blocks.clone())?;
-    let shared =
-        Arc::new(Shared { config: config.clone(), blocks, ids, space, on_event: Box::new(on_event) });
+    let shared = Arc::new(Shared::new(config.clone(), blocks, Box::new(on_event))?);
     shared.update_space();
     let writer = Writer::start(shared.clone(), appender, lock)?;
     Ok(Storage { recovered, replay, writer, reader: Reader::new(shared) })

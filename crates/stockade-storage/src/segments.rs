@@ -28,12 +28,27 @@ use crate::{
 pub const MAX_OPEN_SEGMENTS: usize = 16;
 const EXTENSION: &str = ".segment";
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Segment {
     /// Position of the first byte.
     pub base: u64,
     /// The greatest height in the preceding segments. In the earlier log, the lowest height that was stored before.
     pub previous_height: u64,
+}
+
+impl Segment {
+    pub fn get_file_name(self) -> String {
+        format!("{:020}-{}{EXTENSION}", self.base, self.previous_height)
+    }
+}
+
+/// Returns the segments among the file `names`, in ascending order.
+pub fn parse_segment_names(names: impl IntoIterator<Item = String>) -> Vec<Segment> {
+    let numbers = names.into_iter().filter_map(|name| disk::parse_file_name(&name, EXTENSION));
+    let mut segments: Vec<_> =
+        numbers.map(|[base, previous_height]| Segment { base, previous_height }).collect();
+    segments.sort_unstable();
+    segments
 }
 
 #[derive(Default)]
@@ -55,15 +70,12 @@ pub struct Segments {
 impl Segments {
     pub fn open(disk: Arc<Disk>, directory_name: &str) -> Result<Self, StorageError> {
         let directory = disk.directory.join(directory_name);
-        let segments = (disk::list_files(&directory)?.iter())
-            .filter_map(|name| disk::parse_file_name(name, EXTENSION))
-            .map(|[base, previous_height]| Segment { base, previous_height })
-            .collect();
+        let segments = parse_segment_names(disk::list_files(&directory)?);
         Ok(Self { disk, directory, table: Mutex::new(Table { segments, ..Table::default() }) })
     }
 
-    pub fn get_path(&self, Segment { base, previous_height }: Segment) -> PathBuf {
-        self.directory.join(format!("{base:020}-{previous_height}{EXTENSION}"))
+    pub fn get_path(&self, segment: Segment) -> PathBuf {
+        self.directory.join(segment.get_file_name())
     }
 
     pub fn list_segments(&self) -> Vec<Segment> {

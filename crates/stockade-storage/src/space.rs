@@ -35,12 +35,14 @@ pub struct SpaceMonitor {
 }
 
 impl SpaceMonitor {
-    /// Deletes or creates the ballast file, according to the free space.
     pub fn new(config: &StorageConfig) -> Self {
         let ballast_path = config.directory.join(disk::BALLAST_FILE);
-        let monitor = Self { config: config.clone(), ballast_path, usage: Mutex::default() };
-        monitor.adjust_ballast(monitor.read_free_bytes().unwrap_or(u64::MAX));
-        monitor
+        Self { config: config.clone(), ballast_path, usage: Mutex::default() }
+    }
+
+    /// Deletes or creates the ballast file, according to the free space.
+    pub fn prepare_ballast(&self) {
+        self.read_free_bytes().map(|free_bytes| self.adjust_ballast(free_bytes));
     }
 
     pub fn get_usage(&self) -> DiskUsage {
@@ -128,6 +130,7 @@ mod tests {
         let directory = tempfile::tempdir().unwrap();
         let defaults = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
         let monitor = SpaceMonitor::new(&StorageConfig { reserve_bytes: 4 << 20, ..defaults });
+        monitor.prepare_ballast();
         for (free_bytes, is_expected) in [(2 << 20, true), (1000, false), (2 << 20, false), (5 << 20, true)] {
             monitor.adjust_ballast(free_bytes);
             let is_allocated =

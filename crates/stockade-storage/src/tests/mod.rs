@@ -1,5 +1,6 @@
 //! Seeded tests against a generated history, with injected faults and mutated files.
 
+mod copy;
 mod crash;
 mod damage;
 mod earlier_log;

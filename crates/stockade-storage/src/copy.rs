@@ -1,0 +1,173 @@
+//! Copies the log of a data directory that may be in use, and opens such a copy for reading.
+//!
+//! Invariants: the source is neither locked nor written. A copy is the log as of one commit, and has no signing state,
+//! so a replica that starts on it rejoins. Its identity file is written last, so an interrupted copy is no log.
+//! Memory: the list of segments.
+
+use std::{
+    fs::{self, File},
+    io::{self, Read},
+    os::unix::fs::FileExt,
+    path::Path,
+    sync::Arc,
+};
+
+use stockade_types::{Digest, PublicKey, RecoveredState, SigningState};
+
+use crate::{
+    Reader, Replay, Shared, StorageConfig, StorageError,
+    block_store::BlockStore,
+    commit::{self, COMMIT_AREA_BYTES, Commit},
+    disk::{self, Disk, IDENTITY_FILE, LOG_DIRECTORY, SECTOR_BYTES},
+    earlier_log::EARLIER_LOG_DIRECTORY,
+    error::IoContext,
+    id_index::IdIndex,
+    recovery::recover_log,
+    segments::{Segment, parse_segment_names},
+};
+
+/// A read that overlaps two syncs finds no complete commit, and is repeated.
+const COMMIT_READ_ATTEMPTS: usize = 8;
+
+/// A copy that is open for reading. Several processes may read one copy.
+pub struct LogCopy {
+    pub recovered: RecoveredState,
+    /// The final blocks from `recovered.checkpoint.replay_from_height`, or else from height 1.
+    pub replay: Replay,
+    pub reader: Reader,
+}
+
+/// Opens a result of [`copy_log`] without writing to it.
+pub fn open_copy(directory: &Path, group_id: Digest) -> Result<LogCopy, StorageError> {
+    let config = StorageConfig::new(directory, group_id, PublicKey([0; 32]));
+    let blocks = Arc::new(BlockStore::open(Disk::open_read_only(directory, group_id)?)?);
+    if blocks.segments.list_segments().is_empty() {
+        return Err(io::ErrorKind::NotFound).add_context("find a segment in", &directory.join(LOG_DIRECTORY));
+    }
+    let (recovered, replay, _) = recover_log(&blocks, &config)?;
+    let reader = Reader::new(Arc::new(Shared::new(config, blocks, Box::new(drop))?));
+    Ok(LogCopy { recovered, replay, reader })
+}
+
+/// Copies the log in `source_directory` to `target`, which must hold no block, and binds it to `target.public_key`.
+/// Returns the signing state of the copied commit.
+pub fn copy_log(
+    source_directory: &Path,
+    target: &StorageConfig,
+) -> Result<Option<SigningState>, StorageError> {
+    let source = Disk::open_read_only(source_directory, target.group_id)?;
+    let _lock = disk::lock_directory(&target.directory)?;
+    clear_empty_log(target)?;
+    copy_segments(&source, &target.directory, EARLIER_LOG_DIRECTORY)?;
+    let signing_state = copy_segments(&source, &target.directory, LOG_DIRECTORY)?;
+
+    let blocks = Arc::new(BlockStore::open(source.to_copy(&target.directory))?);
+    for segments in [&blocks.earlier_segments, &blocks.segments] {
+        segments.set_end_position(u64::MAX);
+        // A later record of a height is a repair.
+        segments
+            .list_segments()
+            .into_iter()
+            .try_for_each(|segment| blocks.index_segment(segment, |_, _| true).map(drop))?;
+    }
+    recover_log(&blocks, target)?;
+    blocks.heights.sync_entries()?;
+    IdIndex::open(blocks.clone())?;
+    blocks.disk.write_identity(target)?;
+    Ok(signing_state)
+}
+
+/// Deletes the identity and the log of a directory without blocks.
+fn clear_empty_log(config: &StorageConfig) -> Result<(), StorageError> {
+    let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
+    recover_log(&blocks, config)?;
+    let (directory, stored_height) = (&config.directory, blocks.get_extent().stored_height);
+    if stored_height > 0 {
+        return Err(StorageError::NotEmpty { directory: directory.clone(), stored_height });
+    }
+    for path in [LOG_DIRECTORY, EARLIER_LOG_DIRECTORY].map(|name| directory.join(name)) {
+        fs::remove_dir_all(&path).add_context("delete", &path)?;
+    }
+    let path = directory.join(IDENTITY_FILE);
+    fs::remove_file(&path).add_context("delete", &path)
+}
+
+fn list_segments(directory: &Path) -> Result<Vec<Segment>, StorageError> {
+    let entries = match fs::read_dir(directory) {
+        // Release 171778e has no earlier log.
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        result => result
+            .and_then(|entries| entries.collect::<io::Result<Vec<_>>>())
+            .add_context("list", directory)?,
+    };
+    Ok(parse_segment_names(entries.into_iter().filter_map(|entry| entry.file_name().into_string().ok())))
+}
+
+/// Copies one log, and repeats the missing part whenever pruning deletes one of its segments meanwhile.
+fn copy_segments(
+    source: &Disk,
+    target_directory: &Path,
+    log_name: &str,
+) -> Result<Option<SigningState>, StorageError> {
+    let (source_log, target_log) = (source.directory.join(log_name), target_directory.join(log_name));
+    disk::create_directory(&target_log)?;
+    let mut finished_copies = std::collections::BTreeSet::new();
+    'attempts: loop {
+        let segments = list_segments(&source_log)?;
+        let mut signing_state = None;
+        for (index, &segment) in segments.iter().enumerate() {
+            let [source_path, target_path] =
+                [&source_log, &target_log].map(|log| log.join(segment.get_file_name()));
+            let file = match File::open(&source_path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && !source_path.is_symlink() => {
+                    continue 'attempts;
+                }
+                result => result.add_context("open", &source_path)?,
+            };
+            match segments.get(index + 1) {
+                Some(next) if finished_copies.insert((segment, *next)) => {
+                    let mut content = file.take(next.base - segment.base);
+                    disk::create_durably(&target_path, |mut output| {
+                        io::copy(&mut content, &mut output).map(drop)
+                    })?;
+                }
+                Some(_) => {}
+                None => {
+                    signing_state = copy_newest_segment(source, segment, (&file, &source_path), &target_path)?
+                }
+            }
+        }
+        // A listing that overlaps pruning can miss a segment, which the next listing reveals.
+        if list_segments(&source_log)?.starts_with(&segments) {
+            for pruned in
+                list_segments(&target_log)?.into_iter().filter(|copy| segments.binary_search(copy).is_err())
+            {
+                let path = target_log.join(pruned.get_file_name());
+                fs::remove_file(&path).add_context("delete", &path)?;
+            }
+            return Ok(signing_state);
+        }
+    }
+}
+
+/// Copies the records of the newest commit, which no later write changes, under a commit without a signing state.
+fn copy_newest_segment(
+    source: &Disk,
+    segment: Segment,
+    (file, source_path): (&File, &Path),
+    target_path: &Path,
+) -> Result<Option<SigningState>, StorageError> {
+    let commit = (0..COMMIT_READ_ATTEMPTS).find_map(|_| commit::recover_commit(source, file, segment.base));
+    let file_length =
+        file.metadata().add_context("inspect", source_path)?.len().max(COMMIT_AREA_BYTES as u64);
+    let length = commit.as_ref().map_or(file_length, |commit| commit.synced_length);
+    let copied_commit = Commit { previous_length: length, synced_length: length, ..Commit::default() };
+    let commit_area = commit::encode_commit_area(source, segment.base, &copied_commit)?;
+    disk::create_durably(target_path, |mut output| {
+        io::copy(&mut file.take(length), &mut output)?;
+        // A file that ends at its synced length would have a successor.
+        output.set_len(length + SECTOR_BYTES as u64)?;
+        output.write_all_at(&commit_area, 0)
+    })?;
+    Ok(commit.and_then(|commit| commit.signing_state))
+}
