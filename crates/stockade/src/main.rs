@@ -1,5 +1,7 @@
 //! The `stockade` command line. Results go to standard output; progress and errors go to standard error.
 
+mod adopt_key;
+mod backup;
 mod check;
 mod client;
 mod dev;
@@ -16,6 +18,7 @@ mod options;
 mod output;
 mod parameters;
 mod profile;
+mod recovery;
 mod replica_init;
 mod resources;
 mod run;
@@ -76,6 +79,8 @@ enum Command {
     Load(load::LoadArguments),
     Member(member::MemberArguments),
     Verify(verify::VerifyArguments),
+    Backup(backup::BackupArguments),
+    Recovery(recovery::RecoveryArguments),
 }
 
 #[derive(Subcommand)]
@@ -89,7 +94,8 @@ enum GroupCommand {
 
 #[derive(Subcommand)]
 enum ReplicaCommand {
-    Init(replica_init::ReplicaInitArguments),
+    Init(Box<replica_init::ReplicaInitArguments>),
+    AdoptKey(adopt_key::AdoptKeyArguments),
 }
 
 #[derive(Subcommand)]
@@ -110,7 +116,7 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Keygen(arguments) => setup::run_keygen(arguments),
         Command::Group(GroupCommand::Create(arguments)) => setup::run_group_create(arguments),
         Command::Replica(ReplicaCommand::Init(arguments)) => {
-            block_on(replica_init::run_replica_init(arguments))
+            block_on(replica_init::run_replica_init(*arguments))
         }
         Command::Group(GroupCommand::Update(arguments)) => {
             block_on(group_update::run_group_update(arguments))
@@ -128,6 +134,9 @@ fn run_command() -> anyhow::Result<ExitCode> {
         Command::Load(arguments) => block_on(load::run_load(arguments)),
         Command::Member(arguments) => block_on(member::run_member(arguments)),
         Command::Verify(arguments) => verify::run_verify(arguments),
+        Command::Backup(arguments) => backup::run_backup(arguments),
+        Command::Recovery(arguments) => recovery::run_recovery(arguments),
+        Command::Replica(ReplicaCommand::AdoptKey(arguments)) => adopt_key::run_adopt_key(arguments),
     };
     result.map(|()| ExitCode::SUCCESS)
 }

@@ -99,7 +99,7 @@ pub fn format_replicas(replicas: &[ReplicaId]) -> String {
 }
 
 /// Addresses are quoted, because another member chose them.
-fn describe_change(change: &Change, current: &Epoch) -> String {
+pub fn describe_change(change: &Change, current: &Epoch) -> String {
     match change {
         Change::Add { replica, public_key, peer_address, api_address } => {
             format!("add replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")

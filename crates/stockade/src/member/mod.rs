@@ -10,8 +10,8 @@ mod signer;
 use std::path::PathBuf;
 
 use anyhow::{Context, bail};
-use changes::{ChangeOptions, build_preview};
-pub use changes::{Preview, format_replicas};
+use changes::build_preview;
+pub use changes::{ChangeOptions, Preview, describe_change, format_replicas};
 use serde_json::json;
 pub use signer::{ApprovalOptions, Signer};
 use stockade_accountability::{AdoptedProposal, PendingProposal, ProposalReport};

@@ -5,6 +5,7 @@ mod bad_input;
 mod delay;
 mod dev;
 mod diagnosis;
+mod disaster;
 mod faults;
 mod fleet;
 mod harness;

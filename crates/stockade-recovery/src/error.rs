@@ -1,0 +1,91 @@
+//! The errors of backups and recoveries.
+
+use std::{
+    io,
+    path::{Path, PathBuf},
+};
+
+use stockade_accountability::ChangeError;
+use stockade_storage::{ReadError, StorageError};
+use stockade_types::{Digest, EpochChainError, ReplicaId};
+
+/// Why a backup or a recovery step failed.
+#[derive(Debug, thiserror::Error)]
+#[expect(missing_docs, reason = "each message documents its variant")]
+pub enum RecoveryError {
+    #[error("cannot {operation} {path}: {cause}")]
+    Io { operation: &'static str, path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("output directory {0} is not empty")]
+    OutputNotEmpty(PathBuf),
+    #[error("{path} is not an intact {kind} of format version 1")]
+    MalformedDocument { path: PathBuf, kind: &'static str },
+    #[error("backup {directory} is invalid at height {height}: {cause}")]
+    InvalidBackup { directory: PathBuf, height: u64, cause: String },
+    #[error("the logs in {first} and {second} have different blocks at height {height}")]
+    ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
+    #[error("a recovery needs at least one backup")]
+    NoBackup,
+    #[error(
+        "the group file has epoch {known_epoch}, but the longest backup ends in epoch {backup_epoch}; use a newer \
+         backup, or accept the loss of the later epochs with --discard-later-epochs"
+    )]
+    LaterEpochs { known_epoch: u64, backup_epoch: u64 },
+    #[error(
+        "this group file has epoch {epoch}, but the plan was made with epoch {plan_epoch}; plan again with this file"
+    )]
+    NewerGroupFile { epoch: u64, plan_epoch: u64 },
+    #[error("the plan is for group {actual}, not for group {expected}")]
+    OtherGroup { actual: Digest, expected: Digest },
+    #[error(
+        "backup {directory} ends at height {height}, and is not the log of height {plan_height} that the plan continues"
+    )]
+    WrongBackup { directory: PathBuf, height: u64, plan_height: u64 },
+    #[error("the plan is invalid: {0}")]
+    InvalidPlan(&'static str),
+    #[error("the plans are not copies of one plan")]
+    DifferentPlans,
+    #[error("the changes do not apply: {0}")]
+    Change(#[from] ChangeError),
+    #[error("the group's governance did not adopt the approved change; plan again with fewer changes")]
+    NotAdopted,
+    #[error(transparent)]
+    Epochs(#[from] EpochChainError),
+    #[error("the key of replica {replica} is not the key of a member that may sign in epoch {epoch}")]
+    NotSigner { replica: ReplicaId, epoch: u64 },
+    #[error(
+        "the key of replica {replica} is not the key of a member in epoch {epoch}; see key_file and `stockade group update`"
+    )]
+    NotMember { replica: ReplicaId, epoch: u64 },
+    #[error(
+        "data directory {directory} holds a block at height {height} that the plan lacks; back it up and plan again \
+         with that backup too, or move the directory away to discard the block"
+    )]
+    UncoveredBlock { directory: PathBuf, height: u64 },
+    #[error(
+        "this member has signed another closing block for epoch {0}, and two complete plans would fork the group; \
+         pass --force only if the other plan is destroyed"
+    )]
+    OtherPlanSigned(u64),
+    #[error("the plan has {signer_count} of {quorum} signatures in its current round; sign it first")]
+    Incomplete { signer_count: usize, quorum: usize },
+    #[error(
+        "data directory {directory} ends at height {height}, but the backup starts at height {first_height}; move the \
+         directory away, so that the backup replaces it"
+    )]
+    LogGap { directory: PathBuf, height: u64, first_height: u64 },
+}
+
+/// Adds the operation and the path to an I/O error.
+pub(crate) trait IoContext<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, RecoveryError>;
+}
+
+impl<T> IoContext<T> for io::Result<T> {
+    fn add_context(self, operation: &'static str, path: &Path) -> Result<T, RecoveryError> {
+        self.map_err(|cause| RecoveryError::Io { operation, path: path.to_owned(), cause })
+    }
+}

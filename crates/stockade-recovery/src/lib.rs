@@ -1,0 +1,30 @@
+//! Backups, and the offline recovery of a group that has lost more than `f` disks. `docs/recovery.md` is the runbook.
+//!
+//! A recovery does offline what the group would do online, so replicas and clients need no special case:
+//!
+//! 1. [`create_plan`] selects the longest certified log among [`Backup`]s, and the highest prepared chain above it.
+//! 2. A quorum approves an operator change that gives every member a new incarnation ([`sign_plan`]).
+//! 3. A quorum signs commit votes for the block that closes the epoch, and thereby gives up its signing state.
+//! 4. [`apply_plan`] appends those blocks to each member's log, and lets the disk vote in the new epoch.
+
+#![warn(missing_docs)]
+
+mod backup;
+mod chain_state;
+mod document;
+mod error;
+mod member;
+mod plan;
+mod recovery;
+mod snapshots;
+mod tail;
+#[cfg(test)]
+mod tests;
+mod verification;
+
+pub use backup::{Backup, create_backup, restore_backup};
+pub use error::RecoveryError;
+pub use member::{LocalMember, adopt_key, apply_plan, sign_plan};
+pub use plan::{Plan, create_plan};
+pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
+pub use verification::BackupReport;

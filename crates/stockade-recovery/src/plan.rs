@@ -1,0 +1,104 @@
+//! The plan: everything besides the longest backup from which each member computes the same recovery blocks.
+
+use std::path::Path;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{Change, Digest, EpochChain, ReplicaId, Signature};
+
+use crate::{
+    Backup, RecoveryError,
+    document::{read_document, write_document},
+    tail::{Candidates, StoredTail},
+};
+
+const PLAN_KIND: &str = "Stockade recovery plan";
+
+/// The part of a plan that signing does not change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlanContent {
+    pub group_id: Digest,
+    /// The height and the summary digest of the newest certified block.
+    pub base: (u64, Digest),
+    pub tail: StoredTail,
+    pub is_tail_complete: bool,
+    /// The newest epoch of the planner's group file.
+    pub known_epoch: u64,
+    /// The earliest time of the block that orders the approvals.
+    pub timestamp_ms: u64,
+    /// Applied after every member has got a new incarnation.
+    pub changes: Vec<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct PlanSignature {
+    pub signer: ReplicaId,
+    pub signature: Signature,
+    /// Whether the signer had its signing state, and the plan covered its votes. Only the report uses it.
+    pub has_intact_disk: bool,
+}
+
+/// A recovery plan with the signatures that it has collected.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Plan {
+    pub(crate) content: PlanContent,
+    /// In the order of adding, which determines the rounds.
+    pub(crate) signatures: Vec<PlanSignature>,
+}
+
+impl Plan {
+    /// Reads a plan. [`crate::Recovery::resume`] verifies it.
+    pub fn read_from(path: &Path) -> Result<Self, RecoveryError> {
+        read_document(path, PLAN_KIND)
+    }
+
+    /// Creates or replaces the file at `path` atomically.
+    pub fn write_to(&self, path: &Path) -> Result<(), RecoveryError> {
+        write_document(path, PLAN_KIND, self)
+    }
+}
+
+/// Returns an unsigned plan, and the backup that it continues: the first of those with the longest certified log.
+///
+/// `create_changes` gets that backup's epochs. `known_epochs` may go beyond them only with `discards_later_epochs`.
+pub fn create_plan<'a, E: From<RecoveryError>>(
+    backups: &'a [Backup],
+    known_epochs: &EpochChain,
+    discards_later_epochs: bool,
+    timestamp_ms: u64,
+    create_changes: impl FnOnce(&EpochChain) -> Result<Vec<Change>, E>,
+) -> Result<(Plan, &'a Backup), E> {
+    let longest = backups.iter().rev().max_by_key(|backup| backup.get_certified_height());
+    let longest = longest.ok_or(RecoveryError::NoBackup)?;
+    let state = longest.replay_certified_blocks()?;
+    let (head, membership) = (state.ledger.get_head(), state.epochs.get_newest());
+    let (known_epoch, backup_epoch) = (known_epochs.get_newest().epoch.number, membership.epoch.number);
+    let is_known = |epoch| {
+        state.epochs.get_membership(epoch).map(|stored| stored.epoch_digest)
+            == known_epochs.get_membership(epoch).map(|known| known.epoch_digest)
+    };
+    if !is_known(known_epoch) && !discards_later_epochs {
+        return Err(RecoveryError::LaterEpochs { known_epoch, backup_epoch }.into());
+    }
+    let mut candidates = Candidates::default();
+    for backup in backups {
+        let height = backup.get_certified_height();
+        if let [Ok(first), Ok(second)] = [longest, backup].map(|backup| backup.reader.read_block(height))
+            && first.summary != second.summary
+        {
+            let (first, second) = (longest.directory.clone(), backup.directory.clone());
+            return Err(RecoveryError::ConflictingLogs { first, second, height }.into());
+        }
+        candidates.add_disk(&backup.recovered, backup.prepared.clone());
+    }
+    let tail = candidates.select_tail(state.ledger.get_state(), membership);
+    let content = PlanContent {
+        group_id: membership.group_id,
+        base: (head.height, head.summary),
+        tail: tail.stored,
+        is_tail_complete: tail.is_complete,
+        known_epoch,
+        timestamp_ms,
+        changes: create_changes(&state.epochs)?,
+    };
+    Ok((Plan { content, signatures: Vec::new() }, longest))
+}

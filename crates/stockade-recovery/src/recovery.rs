@@ -1,0 +1,435 @@
+//! Computes a recovery's blocks from a backup and a plan, round by round. No I/O after the backup's replay.
+//!
+//! The blocks are the plan's tail, a block that orders a quorum's approvals, and the closing block. An epoch change that
+//! was already pending is completed first, which takes one more round.
+//! Invariant: the blocks are a function of the backup and the plan, and each signature is verified before it counts.
+//! Rationale: the approved change gives each member a new incarnation, so no statement on a lost disk is evidence
+//! against it. The approvals are in batches without a valid signature, which only the certified header authenticates,
+//! because a signature could conflict with a lost batch.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use serde::Serialize;
+use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
+use stockade_consensus::LedgerState;
+use stockade_types::{
+    Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
+    ChangeProposal, Class, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, FinalBlock, LaneId,
+    Member, MemberSet, Membership, Record, ReplicaId, SecretKey, Signature, encode,
+};
+
+use crate::{
+    Backup, Plan, RecoveryError,
+    chain_state::ChainState,
+    plan::PlanSignature,
+    tail::{BlockContent, Candidates, Tail},
+};
+
+/// The view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
+pub(crate) const RECOVERY_VIEW: u64 = 1 << 52;
+
+/// What a round's members sign.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RoundKind {
+    /// The operator change. It commits the signer to nothing.
+    Approval,
+    /// A closing block. The signer stops voting in the old epoch for good.
+    Commit,
+}
+
+/// The round that collects signatures now.
+#[derive(Debug, Serialize)]
+pub struct Round {
+    /// What is signed.
+    pub kind: RoundKind,
+    /// The epoch whose members sign.
+    pub epoch: u64,
+    /// The members that have signed.
+    pub signers: Vec<ReplicaId>,
+    /// The number of signatures that completes the round.
+    pub quorum: usize,
+}
+
+/// What a recovery keeps, and what it may lose.
+#[derive(Debug, Serialize)]
+pub struct RecoveryReport {
+    /// The newest block that has a certificate in the backup.
+    pub certified_height: u64,
+    /// The newest block that is kept. A service that has applied a later one must be reset.
+    pub kept_height: u64,
+    /// The time of that block.
+    pub kept_timestamp_ms: u64,
+    /// Every message below this index is kept, and any other that had a receipt is lost.
+    pub end_index: u64,
+    /// The signers so far whose disks were intact and hold no vote beyond the kept blocks.
+    pub intact_members: Vec<ReplicaId>,
+    /// With this many intact members, each quorum contains one.
+    pub required_intact_count: usize,
+    /// Whether no receipt has an index of `end_index` or more, provided that the intact members are honest.
+    pub is_lossless: bool,
+    /// The newest epoch of the planner's group file, if the backup does not reach it.
+    pub discarded_epoch: Option<u64>,
+    /// The changes besides the new incarnations.
+    pub changes: Vec<Change>,
+    /// `None` once the plan is complete.
+    pub round: Option<Round>,
+}
+
+enum Step {
+    /// The first signer is the proposer.
+    Approval,
+    /// The ledger has executed the closing block.
+    Commit(CommitStatement),
+    Complete,
+}
+
+/// A plan that is verified against its backup.
+pub struct Recovery {
+    plan: Plan,
+    state: ChainState,
+    /// The state that the backup ends with.
+    base: (Box<LedgerState>, Arc<Membership>),
+    /// The tail's blocks, for comparison with a signer's disk.
+    tail: Vec<BlockContent>,
+    unexecuted_blocks: VecDeque<BlockContent>,
+    blocks: Vec<(Arc<FinalBlock>, Vec<Arc<Batch>>)>,
+    step: Step,
+    /// The index in the plan of the current round's first signature.
+    round_start: usize,
+    is_change_ordered: bool,
+}
+
+impl Recovery {
+    /// Replays `backup`, and verifies the plan's blocks and signatures.
+    pub fn resume(backup: &Backup, plan: Plan) -> Result<Self, RecoveryError> {
+        let Plan { content, signatures } = plan;
+        let (actual, expected) = (content.group_id, backup.epochs.get_group_id());
+        if actual != expected {
+            return Err(RecoveryError::OtherGroup { actual, expected });
+        }
+        let state = backup.replay_certified_blocks()?;
+        let (head, membership) = (state.ledger.get_head(), state.epochs.get_newest().clone());
+        if (head.height, head.summary) != content.base {
+            let (directory, plan_height) = (backup.directory.clone(), content.base.0);
+            return Err(RecoveryError::WrongBackup { directory, height: head.height, plan_height });
+        }
+        let tail = Candidates::from_stored(expected, &content.tail)
+            .select_tail(state.ledger.get_state(), &membership);
+        if tail.stored != content.tail {
+            return Err(RecoveryError::InvalidPlan("its unfinalized blocks are not a prepared chain"));
+        }
+        let mut recovery = Self {
+            plan: Plan { content, signatures: Vec::new() },
+            base: (Box::new(state.ledger.get_state().clone()), membership),
+            state,
+            unexecuted_blocks: tail.blocks.iter().cloned().collect(),
+            tail: tail.blocks,
+            blocks: Vec::new(),
+            step: Step::Complete,
+            round_start: 0,
+            is_change_ordered: false,
+        };
+        recovery.start_next_round()?;
+        for signature in signatures {
+            if !recovery.add_signature(signature)? {
+                return Err(RecoveryError::InvalidPlan("a signature does not verify"));
+            }
+        }
+        Ok(recovery)
+    }
+
+    /// Returns the plan with every signature that was added.
+    pub fn get_plan(&self) -> &Plan {
+        &self.plan
+    }
+
+    /// Returns the epochs so far; once the plan is complete, they end with the recovered one.
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.state.epochs
+    }
+
+    /// Adds the signatures of another copy of the plan that this one still needs.
+    pub fn merge_signatures(&mut self, other: &Plan) -> Result<(), RecoveryError> {
+        if other.content != self.plan.content {
+            return Err(RecoveryError::DifferentPlans);
+        }
+        other.signatures.iter().try_for_each(|&signature| self.add_signature(signature).map(drop))
+    }
+
+    pub(crate) fn get_blocks(&self) -> &[(Arc<FinalBlock>, Vec<Arc<Batch>>)] {
+        &self.blocks
+    }
+
+    /// Returns the epoch in which the backup ends.
+    pub fn get_base_membership(&self) -> &Membership {
+        &self.base.1
+    }
+
+    pub(crate) fn get_tail(&self) -> &[BlockContent] {
+        &self.tail
+    }
+
+    /// Returns the tail that the plan would have with the additional candidates of `add_candidates`.
+    pub(crate) fn reselect_tail(&self, add_candidates: impl FnOnce(&mut Candidates)) -> Tail {
+        let mut candidates = Candidates::from_stored(self.plan.content.group_id, &self.plan.content.tail);
+        add_candidates(&mut candidates);
+        candidates.select_tail(&self.base.0, &self.base.1)
+    }
+
+    /// Returns the block that the current round commits.
+    pub(crate) fn get_closing_block(&self) -> Option<BlockRef> {
+        if let Step::Commit(statement) = &self.step { Some(statement.block) } else { None }
+    }
+
+    fn get_round_signatures(&self) -> &[PlanSignature] {
+        &self.plan.signatures[self.round_start..]
+    }
+
+    /// Returns the current round, or `None` if the plan is complete.
+    pub fn get_round(&self) -> Option<Round> {
+        let kind = match self.step {
+            Step::Approval => RoundKind::Approval,
+            Step::Commit(_) => RoundKind::Commit,
+            Step::Complete => return None,
+        };
+        let membership = self.state.epochs.get_newest();
+        let signers = self.get_round_signatures().iter().map(|signature| signature.signer).collect();
+        Some(Round { kind, epoch: membership.epoch.number, signers, quorum: membership.thresholds.quorum })
+    }
+
+    /// Returns the members whose records count.
+    fn get_unconvicted_members(&self) -> MemberSet {
+        let sanctions = self.state.governance.list_sanctions().into_iter();
+        let convictions = sanctions.filter(|sanction| sanction.class != Class::Statistical);
+        self.state.epochs.get_newest().members - convictions.map(|sanction| sanction.replica).collect()
+    }
+
+    fn get_approval_timestamp_ms(&self) -> u64 {
+        // The step also refills the lanes' budgets for signature checks.
+        let earliest_ms = self.state.ledger.get_head().timestamp_ms.saturating_add(PROPOSAL_INTERVAL_MS);
+        self.plan.content.timestamp_ms.max(earliest_ms)
+    }
+
+    fn create_proposal(&self, proposer: ReplicaId) -> ChangeProposal {
+        let epoch = &self.state.epochs.get_newest().epoch;
+        // Reinstating also lifts a conviction, which only an explicit change may do.
+        let reinstatements =
+            self.get_unconvicted_members().iter().map(|replica| Change::Reinstate { replica });
+        // Without it, the order would be rotated to the leader of `RECOVERY_VIEW`.
+        let leader_order = Change::SetLeaderOrder { leader_order: epoch.leader_order.clone() };
+        let changes = reinstatements.chain([leader_order]).chain(self.plan.content.changes.clone()).collect();
+        ChangeProposal {
+            base_epoch: epoch.number,
+            proposer,
+            created_at_ms: self.get_approval_timestamp_ms(),
+            changes,
+        }
+    }
+
+    fn create_approval_statement(&self, approver: ReplicaId) -> ApprovalStatement {
+        let proposer = self.get_round_signatures().first().map_or(approver, |first| first.signer);
+        ApprovalStatement { approver, proposal: self.create_proposal(proposer) }
+    }
+
+    /// Returns the signature of `key` for the current round, if there is one.
+    pub(crate) fn create_signature(&self, signer: ReplicaId, key: &SecretKey) -> Option<Signature> {
+        let group_id = self.plan.content.group_id;
+        match &self.step {
+            Step::Approval => Some(key.sign_statement(group_id, &self.create_approval_statement(signer))),
+            Step::Commit(statement) => Some(key.sign_statement(group_id, statement)),
+            Step::Complete => None,
+        }
+    }
+
+    /// Returns whether the current round lacks `signature` and accepts it.
+    pub(crate) fn accepts_signature(&self, &PlanSignature { signer, signature, .. }: &PlanSignature) -> bool {
+        let membership = self.state.epochs.get_newest();
+        self.get_round_signatures().iter().all(|other| other.signer != signer)
+            && match &self.step {
+                Step::Approval => {
+                    self.get_unconvicted_members().contains(signer)
+                        && membership.verify_statement(
+                            signer,
+                            &self.create_approval_statement(signer),
+                            &signature,
+                        )
+                }
+                Step::Commit(statement) => membership.verify_statement(signer, statement, &signature),
+                Step::Complete => false,
+            }
+    }
+
+    /// Returns whether the signature was accepted. The one that completes a quorum starts the next round.
+    pub(crate) fn add_signature(&mut self, signature: PlanSignature) -> Result<bool, RecoveryError> {
+        if !self.accepts_signature(&signature) {
+            return Ok(false);
+        }
+        self.plan.signatures.push(signature);
+        if self.get_round_signatures().len() == self.state.epochs.get_newest().thresholds.quorum {
+            match self.step {
+                Step::Commit(statement) => self.commit_closing_block(statement)?,
+                _ => self.order_approvals()?,
+            }
+            self.round_start = self.plan.signatures.len();
+            self.start_next_round()?;
+        }
+        Ok(true)
+    }
+
+    /// Returns the next header, with a cut that orders `batches`, of which each lane has at most one.
+    fn create_header(&self, timestamp_ms: u64, batches: &[Arc<Batch>]) -> BlockHeader {
+        let (head, membership) = (self.state.ledger.get_head(), self.state.epochs.get_newest());
+        let elapsed_ms = timestamp_ms - head.timestamp_ms;
+        let drained_bytes =
+            membership.epoch.parameters.capacity_bytes_per_s.saturating_mul(elapsed_ms) / 1_000;
+        let added_bytes: u64 = batches.iter().map(|batch| batch.charge_bytes).sum();
+        BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: membership.group_id,
+            epoch: membership.epoch.number,
+            view: RECOVERY_VIEW,
+            height: head.height + 1,
+            parent: head.digest,
+            timestamp_ms,
+            backlog_bytes: head.backlog_bytes.saturating_sub(drained_bytes) + added_bytes,
+            cut: batches.iter().map(|batch| batch.to_tip()).collect(),
+            next_epoch: None,
+        }
+    }
+
+    fn execute_block(&mut self, header: &BlockHeader, batches: &[Arc<Batch>]) {
+        let parameters = &self.state.epochs.get_newest().epoch.parameters;
+        self.state.ledger.execute_block(header, header.compute_digest(), batches, parameters);
+    }
+
+    /// Makes the executed block final. Only a closing block has a certificate.
+    fn finalize_block(
+        &mut self,
+        certificate: Option<Certificate>,
+        batches: Vec<Arc<Batch>>,
+    ) -> Result<(), RecoveryError> {
+        let next_epoch = self.state.governance.get_pending_epoch().filter(|_| certificate.is_some()).cloned();
+        let delivered = self.state.ledger.finalize_block(certificate.map(Arc::new), next_epoch);
+        let block = delivered.expect("the caller has executed a block").block;
+        self.state.apply_governance(&block)?;
+        self.blocks.push((block, batches));
+        Ok(())
+    }
+
+    /// Finalizes blocks until one needs signatures.
+    fn start_next_round(&mut self) -> Result<(), RecoveryError> {
+        while let Some((header, batches)) =
+            self.unexecuted_blocks.pop_front_if(|(header, _)| header.next_epoch.is_none())
+        {
+            self.execute_block(&header, &batches);
+            self.finalize_block(None, batches)?;
+        }
+        let membership = self.state.epochs.get_newest().clone();
+        let has_closed = self.blocks.last().is_some_and(|(block, _)| block.next_epoch.is_some());
+        let pending_digest = self.state.governance.get_pending_epoch().map(|epoch| epoch.compute_digest());
+        let prepared_header = self.unexecuted_blocks.pop_front().map(|(header, _)| header);
+        if prepared_header
+            .as_ref()
+            .is_some_and(|header| header.next_epoch != pending_digest || !header.cut.is_empty())
+        {
+            return Err(RecoveryError::InvalidPlan("its closing block does not name the pending epoch"));
+        }
+        self.step = if self.is_change_ordered && has_closed {
+            Step::Complete
+        } else if pending_digest.is_some() {
+            let interval_ms = membership.epoch.parameters.block_interval_ms;
+            let timestamp_ms = self.state.ledger.get_head().timestamp_ms.saturating_add(interval_ms);
+            let header = prepared_header.unwrap_or_else(|| BlockHeader {
+                next_epoch: pending_digest,
+                ..self.create_header(timestamp_ms, &[])
+            });
+            self.execute_block(&header, &[]);
+            let head = self.state.ledger.get_executed_head();
+            let block = BlockRef {
+                epoch: header.epoch,
+                view: RECOVERY_VIEW,
+                height: head.height,
+                digest: head.digest,
+            };
+            Step::Commit(CommitStatement { block, summary: Some(head.summary) })
+        } else {
+            let proposal = self.create_proposal(membership.get_leader(0));
+            proposal.check_new_keys().map_err(ChangeError::from)?;
+            apply_changes(&self.state.epochs, &membership, &proposal.changes)?;
+            Step::Approval
+        };
+        Ok(())
+    }
+
+    /// Orders one approval per lane. The proposer's is in the first lane, since it opens the proposal.
+    fn order_approvals(&mut self) -> Result<(), RecoveryError> {
+        let (membership, placeholder_key) =
+            (self.state.epochs.get_newest().clone(), SecretKey::from_seed([0; 32]));
+        let seal_batch = |(&PlanSignature { signer, signature, .. }, owner): (_, &Member)| {
+            let record =
+                Record::Approval(Approval { statement: self.create_approval_statement(signer), signature });
+            let parent = self.state.ledger.get_state().lane_tips[LaneId::main_of(owner.replica).to_index()];
+            let content = BatchContent::Record(encode(&record).into());
+            Arc::new(Batch::seal(membership.group_id, &placeholder_key, owner.incarnation, parent, content))
+        };
+        let batches: Vec<_> =
+            self.get_round_signatures().iter().zip(&membership.epoch.members).map(seal_batch).collect();
+        let changes = self.create_proposal(membership.get_leader(0)).changes;
+        let expected_epoch = apply_changes(&self.state.epochs, &membership, &changes)?;
+        self.execute_block(&self.create_header(self.get_approval_timestamp_ms(), &batches), &batches);
+        self.finalize_block(None, batches)?;
+        self.is_change_ordered = true;
+        (self.state.governance.get_pending_epoch() == Some(&expected_epoch))
+            .then_some(())
+            .ok_or(RecoveryError::NotAdopted)
+    }
+
+    fn commit_closing_block(&mut self, statement: CommitStatement) -> Result<(), RecoveryError> {
+        let mut signatures: Vec<_> = (self.get_round_signatures().iter())
+            .map(|&PlanSignature { signer, signature, .. }| CommitSignature {
+                signer,
+                attests_summary: true,
+                signature,
+            })
+            .collect();
+        signatures.sort_by_key(|signature| signature.signer);
+        let summary = self.state.ledger.get_executed_head().summary;
+        self.finalize_block(Some(Certificate { block: statement.block, summary, signatures }), Vec::new())
+    }
+
+    /// Returns what the plan keeps, and what its signers so far show about the rest.
+    pub fn build_report(&self) -> RecoveryReport {
+        let (content, (base, membership)) = (&self.plan.content, &self.base);
+        let intact_signatures = self.plan.signatures.iter().filter(|signature| signature.has_intact_disk);
+        let intact_members: MemberSet = intact_signatures.map(|signature| signature.signer).collect();
+        let count_required =
+            |membership: &Membership| membership.members.len() - membership.thresholds.quorum + 1;
+        // If the tail closes its epoch, lost disks may have continued in the next one.
+        let last_epoch = self
+            .tail
+            .last()
+            .filter(|(header, _)| header.next_epoch.is_some())
+            .map(|(header, _)| header.epoch + 1);
+        let meets_every_quorum = [membership.epoch.number].into_iter().chain(last_epoch).all(|epoch| {
+            let membership = self.state.epochs.get_membership(epoch);
+            membership.is_some_and(|membership| {
+                (intact_members & membership.members).len() >= count_required(membership)
+            })
+        });
+        let discarded_epoch = Some(content.known_epoch).filter(|&epoch| epoch > membership.epoch.number);
+        let last_header = self.tail.last().map(|(header, _)| header);
+        RecoveryReport {
+            certified_height: base.head.height,
+            kept_height: last_header.map_or(base.head.height, |header| header.height),
+            kept_timestamp_ms: last_header.map_or(base.head.timestamp_ms, |header| header.timestamp_ms),
+            end_index: self.state.ledger.get_head().message_count,
+            intact_members: intact_members.iter().collect(),
+            required_intact_count: count_required(membership),
+            is_lossless: meets_every_quorum && content.is_tail_complete && discarded_epoch.is_none(),
+            discarded_epoch,
+            changes: content.changes.clone(),
+            round: self.get_round(),
+        }
+    }
+}

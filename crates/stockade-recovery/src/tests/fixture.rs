@@ -1,0 +1,176 @@
+//! Builds valid chains, and the disks of a group of four members.
+
+use std::{path::PathBuf, sync::Arc};
+
+use stockade_storage::StorageConfig;
+use stockade_types::{testing::TestGroup, *};
+use tempfile::TempDir;
+
+use crate::{chain_state::ChainState, *};
+
+pub struct TestBlock {
+    pub block: Arc<FinalBlock>,
+    pub batches: Vec<Arc<Batch>>,
+}
+
+impl TestBlock {
+    pub fn to_batch_records(&self) -> Vec<LogRecord> {
+        self.batches.iter().cloned().map(LogRecord::Batch).collect()
+    }
+
+    pub fn to_proposal_record(&self) -> LogRecord {
+        let (header, digest) = (self.block.header.clone(), self.block.summary.block);
+        LogRecord::Proposal(Arc::new(Proposal {
+            view: header.view,
+            header,
+            signature: Signature([0; 64]),
+            digest,
+        }))
+    }
+}
+
+/// Returns the records of a disk on which `final_blocks` are final and `prepared_blocks` are held completely.
+pub fn list_records(final_blocks: &[TestBlock], prepared_blocks: &[TestBlock]) -> Vec<LogRecord> {
+    let final_records = (final_blocks.iter()).flat_map(|block| {
+        block.to_batch_records().into_iter().chain([LogRecord::Final(block.block.clone())])
+    });
+    let prepared_records = prepared_blocks
+        .iter()
+        .flat_map(|block| block.to_batch_records().into_iter().chain([block.to_proposal_record()]));
+    final_records.chain(prepared_records).collect()
+}
+
+pub fn create_content(group_id: Digest, payload: &str) -> BatchContent {
+    BatchContent::Messages(vec![Message::new(group_id, &[], 100_000, payload.as_bytes()).unwrap()])
+}
+
+pub struct Fixture {
+    pub group: TestGroup,
+    pub directory: TempDir,
+}
+
+impl Fixture {
+    pub fn new() -> Self {
+        Self { group: TestGroup::new(4), directory: tempfile::tempdir().unwrap() }
+    }
+
+    /// Returns one block per `(view, content)`, a second apart. `None` closes the epoch.
+    pub fn build_chain(&self, contents: Vec<(u64, Option<BatchContent>)>) -> Vec<TestBlock> {
+        let (group, group_id) = (&self.group, self.group.membership.group_id);
+        let mut state =
+            ChainState::replay(&group.membership, &RecoveredState::default(), std::iter::empty()).unwrap();
+        let build_block = |(view, content): (u64, Option<BatchContent>)| {
+            let (head, parent) = (state.ledger.get_head(), state.ledger.get_state().lane_tips[0]);
+            let next_epoch = state.governance.get_pending_epoch().filter(|_| content.is_none()).cloned();
+            let batches = Vec::from_iter(
+                content.map(|content| Arc::new(Batch::seal(group_id, &group.keys[0], 0, parent, content))),
+            );
+            let header = BlockHeader {
+                format_version: FORMAT_VERSION,
+                group_id,
+                epoch: 0,
+                view,
+                height: head.height + 1,
+                parent: head.digest,
+                timestamp_ms: head.timestamp_ms + 1_000,
+                backlog_bytes: 0,
+                cut: batches.iter().map(|batch| batch.to_tip()).collect(),
+                next_epoch: next_epoch.as_ref().map(Epoch::compute_digest),
+            };
+            let block = BlockRef { epoch: 0, view, height: header.height, digest: header.compute_digest() };
+            state.ledger.execute_block(&header, block.digest, &batches, &group.membership.epoch.parameters);
+            let certificate = group.create_certificate(block, state.ledger.get_executed_head().summary);
+            let block = state.ledger.finalize_block(Some(Arc::new(certificate)), next_epoch).unwrap().block;
+            state.apply_governance(&block).unwrap();
+            TestBlock { block, batches }
+        };
+        contents.into_iter().map(build_block).collect()
+    }
+
+    /// Returns one block with one message per `(view, payload)`.
+    pub fn build_message_chain(&self, payloads: &[(u64, &str)]) -> Vec<TestBlock> {
+        let group_id = self.group.membership.group_id;
+        self.build_chain(
+            payloads.iter().map(|&(view, payload)| (view, Some(create_content(group_id, payload)))).collect(),
+        )
+    }
+
+    pub fn get_member(&self, index: usize) -> LocalMember {
+        let (key, known_epochs) = (self.group.keys[index].clone(), self.group.epochs.clone());
+        let directory = self.directory.path().join(format!("data-{index}"));
+        let storage = StorageConfig::new(directory, known_epochs.get_group_id(), key.get_public_key());
+        let storage = StorageConfig { reserve_bytes: 0, segment_bytes: 1 << 20, ..storage };
+        LocalMember { replica: ReplicaId::from_index(index), key, storage, known_epochs }
+    }
+
+    pub fn get_backup_directory(&self, index: usize) -> PathBuf {
+        self.directory.path().join(format!("backup-{index}"))
+    }
+
+    /// Writes the disk of the voting member at `index`, and returns its backup.
+    pub fn write_disk(&self, index: usize, records: Vec<LogRecord>, prepared: Option<&TestBlock>) -> Backup {
+        let sign_block = |block: BlockRef| {
+            let sign_statement = |index: usize| {
+                let signature = self.group.keys[index]
+                    .sign_statement(self.group.membership.group_id, &PrepareStatement { block });
+                (ReplicaId::from_index(index), signature)
+            };
+            Arc::new(PrepareCertificate { block, signatures: (0..3).map(sign_statement).collect() })
+        };
+        let prepared =
+            prepared.map(|prepared| sign_block(prepared.block.certificate.as_ref().unwrap().block));
+        let config = self.get_member(index).storage;
+        let writer = stockade_storage::open(&config, drop).unwrap().writer;
+        records.into_iter().for_each(|record| writer.append(record));
+        writer.sync(0, Some(SigningState { incarnation: Some(0), prepared, ..SigningState::default() }));
+        drop(writer);
+        create_backup(&config, &self.get_backup_directory(index)).unwrap();
+        Backup::open(&self.get_backup_directory(index), &self.group.epochs).unwrap()
+    }
+
+    pub fn plan_recovery<'a>(&self, backups: &'a [Backup], timestamp_ms: u64) -> (Recovery, &'a Backup) {
+        let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
+        let (plan, backup) =
+            create_plan(backups, &self.group.epochs, false, timestamp_ms, create_changes).unwrap();
+        (Recovery::resume(backup, plan).unwrap(), backup)
+    }
+
+    pub fn sign_as(
+        &self,
+        indexes: &[usize],
+        recovery: &mut Recovery,
+        backup: &Backup,
+    ) -> Result<(), RecoveryError> {
+        indexes.iter().try_for_each(|&index| {
+            assert!(sign_plan(recovery, backup, &self.get_member(index), Digest([9; 32]), false)?);
+            Ok(())
+        })
+    }
+
+    pub fn read_signing_state(&self, index: usize) -> SigningState {
+        stockade_storage::open(&self.get_member(index).storage, drop)
+            .unwrap()
+            .recovered
+            .signing_state
+            .unwrap()
+    }
+
+    /// Applies the plan to every member, and checks that each log is valid and starts with `expected_blocks`.
+    pub fn check_recovery(&self, recovery: &Recovery, backup: &Backup, expected_blocks: &[TestBlock]) {
+        let epoch = recovery.get_epochs().get_newest().epoch.number;
+        for index in 0..4 {
+            assert!(apply_plan(recovery, backup, &self.get_member(index)).unwrap());
+            assert_eq!(self.read_signing_state(index), SigningState { epoch, ..SigningState::default() });
+            let directory = self.get_backup_directory(10 + index);
+            create_backup(&self.get_member(index).storage, &directory).unwrap();
+            let recovered = Backup::open(&directory, &self.group.epochs).unwrap();
+            let report = recovered.verify().unwrap();
+            assert_eq!((report.epoch, report.certified_height), (epoch, expected_blocks.len() as u64 + 2));
+            assert_eq!(report.damaged_heights, []);
+            for TestBlock { block, .. } in expected_blocks {
+                assert_eq!(recovered.reader.read_block(block.header.height).unwrap().summary, block.summary);
+                recovered.epochs.verify_certificate(block.certificate.as_ref().unwrap()).unwrap();
+            }
+        }
+    }
+}

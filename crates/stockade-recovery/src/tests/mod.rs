@@ -1,0 +1,5 @@
+//! Recoveries from constructed disks. `crates/stockade/tests/processes/disaster.rs` uses running groups.
+
+mod backups;
+mod fixture;
+mod plans;

@@ -1,0 +1,132 @@
+//! Which blocks a plan keeps, and who may sign it.
+
+use stockade_types::*;
+
+use super::fixture::*;
+use crate::*;
+
+const TWO_ROUNDS: [usize; 6] = [0, 1, 2, 0, 1, 2];
+
+#[test]
+fn keeps_the_highest_prepared_chain_with_batches_from_several_disks() {
+    let fixture = Fixture::new();
+    let fork = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "x"), (0, "y"), (0, "z")]);
+    // The repeated message is skipped only if the deduplication table was rebuilt.
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (1, "a"), (1, "c")]);
+    let longer_records = [list_records(&fork[..2], &fork[2..]), chain[3].to_batch_records()].concat();
+    let shorter_records =
+        [list_records(&chain[..1], &chain[1..3]), vec![chain[3].to_proposal_record()]].concat();
+    let backups = [
+        fixture.write_disk(1, shorter_records, chain.last()),
+        fixture.write_disk(0, longer_records, fork.last()),
+    ];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[0], &mut recovery, backup).unwrap();
+    assert!(!recovery.build_report().is_lossless, "one disk misses a quorum of the three others");
+    fixture.sign_as(&TWO_ROUNDS[1..], &mut recovery, backup).unwrap();
+    let report = recovery.build_report();
+    assert_eq!(
+        (report.certified_height, report.kept_height, report.end_index, report.is_lossless),
+        (2, 4, 3, true)
+    );
+    fixture.check_recovery(&recovery, backup, &chain);
+}
+
+#[test]
+fn reports_a_possible_loss_if_a_prepared_batch_survives_nowhere() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
+    let records = [list_records(&chain[..1], &chain[1..2]), vec![chain[2].to_proposal_record()]].concat();
+    let backups = [0, 1].map(|index| fixture.write_disk(index, records.clone(), chain.last()));
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let report = recovery.build_report();
+    assert_eq!((report.end_index, report.is_lossless), (2, false));
+    fixture.check_recovery(&recovery, backup, &chain[..2]);
+}
+
+#[test]
+fn refuses_to_sign_or_apply_on_a_disk_that_holds_more_than_the_plan() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b")]);
+    let backups = [fixture.write_disk(0, list_records(&chain[..1], &[]), None)];
+    fixture.write_disk(1, list_records(&chain[..1], &chain[1..]), chain.last());
+    fixture.write_disk(2, list_records(&chain, &[]), None);
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    for index in [1, 2] {
+        let error = fixture.sign_as(&[index], &mut recovery, backup).unwrap_err();
+        assert!(matches!(error, RecoveryError::UncoveredBlock { height: 2, .. }), "{error}");
+    }
+    let [data, moved_data] = [2, 9].map(|index| fixture.directory.path().join(format!("data-{index}")));
+    std::fs::rename(&data, &moved_data).unwrap();
+    std::fs::remove_dir_all(fixture.get_member(1).storage.directory).unwrap();
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    std::fs::remove_dir_all(&data).and_then(|()| std::fs::rename(&moved_data, &data)).unwrap();
+    let error = apply_plan(&recovery, backup, &fixture.get_member(2)).unwrap_err();
+    assert!(matches!(error, RecoveryError::UncoveredBlock { height: 2, .. }), "{error}");
+}
+
+#[test]
+fn completes_a_pending_epoch_change_first_with_its_prepared_closing_block() {
+    for is_closing_prepared in [false, true] {
+        let fixture = Fixture::new();
+        let (group, replica) = (&fixture.group, ReplicaId::from_index(3));
+        let rejoin = Record::create_rejoin(&group.keys[3], &group.membership, replica, Digest([1; 32]));
+        let contents =
+            [BatchContent::Record(encode(&rejoin).into()), create_content(group.membership.group_id, "a")];
+        let chain = fixture
+            .build_chain(contents.into_iter().map(Some).chain([None]).map(|content| (0, content)).collect());
+        let prepared = &chain[2..2 + usize::from(is_closing_prepared)];
+        let backups = [fixture.write_disk(0, list_records(&chain[..2], prepared), prepared.last())];
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&[[0, 1, 2]; 3].concat(), &mut recovery, backup).unwrap();
+        let proofs = recovery.get_epochs().get_proofs();
+        assert_eq!((proofs.len(), Some(&proofs[0].epoch)), (2, chain[2].block.next_epoch.as_ref()));
+        if is_closing_prepared {
+            fixture.check_recovery(&recovery, backup, &chain);
+        }
+    }
+}
+
+#[test]
+fn ends_voting_before_it_signs_a_closing_block_and_signs_only_one() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let [(mut first, backup), (mut second, _)] =
+        [10_000, 20_000].map(|time_ms| fixture.plan_recovery(&backups, time_ms));
+    for recovery in [&mut first, &mut second] {
+        fixture.sign_as(&[0, 1, 2], recovery, backup).unwrap();
+    }
+    assert_eq!(fixture.read_signing_state(0).incarnation, Some(0));
+    fixture.sign_as(&[0], &mut first, backup).unwrap();
+    let state = fixture.read_signing_state(0);
+    assert_eq!((state.incarnation, state.rejoin_nonce), (None, Some(Digest([9; 32]))));
+    let error = fixture.sign_as(&[0], &mut second, backup).unwrap_err();
+    assert!(matches!(error, RecoveryError::OtherPlanSigned(0)), "{error}");
+    assert!(sign_plan(&mut second, backup, &fixture.get_member(0), Digest::ZERO, true).unwrap());
+    assert!(matches!(first.merge_signatures(second.get_plan()), Err(RecoveryError::DifferentPlans)));
+}
+
+#[test]
+fn merges_copies_that_members_signed_in_parallel_and_refuses_other_keys() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a")]);
+    let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    let impostor = LocalMember { key: SecretKey::from_seed([5; 32]), ..fixture.get_member(1) };
+    let error = sign_plan(&mut recovery, backup, &impostor, Digest::ZERO, false).unwrap_err();
+    assert!(matches!(error, RecoveryError::NotSigner { .. }), "{error}");
+    fixture.sign_as(&[2], &mut recovery, backup).unwrap();
+    for indexes in [[0, 1, 3], [3, 2, 1]] {
+        let plan = recovery.get_plan().clone();
+        for index in indexes {
+            let mut copy = Recovery::resume(backup, plan.clone()).unwrap();
+            fixture.sign_as(&[index], &mut copy, backup).unwrap();
+            recovery.merge_signatures(copy.get_plan()).unwrap();
+        }
+    }
+    let mut forged = recovery.get_plan().clone();
+    forged.signatures[4].signer = ReplicaId::from_index(0);
+    assert!(matches!(Recovery::resume(backup, forged), Err(RecoveryError::InvalidPlan(_))));
+    fixture.check_recovery(&recovery, backup, &chain);
+}

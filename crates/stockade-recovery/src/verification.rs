@@ -1,0 +1,128 @@
+//! Verifies a backup against the group's signatures.
+//!
+//! Invariant: a block counts as verified only if a certificate covers its summary, the summary covers its header and
+//! message ids, and the header covers its batches. Unreadable data is reported as damage; false data is an error.
+//! Memory: one block with its batches.
+
+use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+
+use serde::Serialize;
+use stockade_storage::Reader;
+use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, HistoryReader, MerkleTree};
+
+use crate::{Backup, RecoveryError, snapshots::verify_snapshots};
+
+/// What a backup holds.
+#[derive(Debug, Serialize)]
+pub struct BackupReport {
+    /// The lowest height that is not pruned.
+    pub first_height: u64,
+    /// The height of the newest block that has a certificate.
+    pub certified_height: u64,
+    /// The index of the first message that is not pruned.
+    pub first_index: u64,
+    /// The index after the last certified message.
+    pub end_index: u64,
+    /// The time of the newest certified block.
+    pub timestamp_ms: u64,
+    /// The newest epoch that the backup proves.
+    pub epoch: u64,
+    /// The blocks that are unreadable, or whose certificate is.
+    pub damaged_heights: Vec<RangeInclusive<u64>>,
+    /// The heights of the intact snapshots.
+    pub snapshot_heights: Vec<u64>,
+    /// The heights of the snapshots that do not match their manifests.
+    pub damaged_snapshot_heights: Vec<u64>,
+}
+
+/// Returns the batches of `block`, or `None` if one is unreadable.
+pub fn read_batches(reader: &Reader, block: &FinalBlock) -> Option<Vec<Arc<Batch>>> {
+    let encodings = reader.read_batches(block.header.height, 0..block.batches.len())?.into_iter();
+    encodings.map(|encoding| Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)).collect()
+}
+
+/// Checks everything that the block's summary implies.
+fn verify_content(block: &FinalBlock, batches: &[Arc<Batch>], group_id: Digest) -> Result<(), &'static str> {
+    let FinalBlock { header, summary, messages, .. } = block;
+    let root = MerkleTree::from_leaves(messages.iter().map(|message| message.id).collect()).get_root();
+    if (header.group_id, header.compute_digest(), messages.len(), root)
+        != (group_id, summary.block, summary.message_count as usize, summary.root)
+    {
+        return Err("the header or the message ids differ from the summary");
+    }
+    let mut expected_digests: BTreeMap<_, _> = header.cut.iter().map(|tip| (tip.lane, tip.digest)).collect();
+    let is_linked = |batch: &Arc<Batch>| {
+        expected_digests.insert(batch.header.lane, batch.header.parent) == Some(batch.digest)
+    };
+    let records = batches.iter().filter(|batch| batch.header.kind == BatchKind::Record);
+    if !batches.iter().rev().all(is_linked)
+        || !batches.iter().map(|batch| batch.to_tip()).eq(block.batches.iter().copied())
+        || !header.cut.iter().all(|tip| block.batches.contains(tip))
+        || !records
+            .map(|batch| (batch.header.lane.get_owner(), batch.get_body()))
+            .eq(block.records.iter().cloned())
+    {
+        return Err("the batches or the records differ from the header");
+    }
+    Ok(())
+}
+
+impl Backup {
+    /// Returns the block at `height`, or `None` if part of it is unreadable.
+    fn read_checked_block(&self, height: u64) -> Result<Option<Arc<FinalBlock>>, RecoveryError> {
+        let Ok(block) = self.reader.read_block(height) else { return Ok(None) };
+        let Some(batches) = read_batches(&self.reader, &block) else { return Ok(None) };
+        verify_content(&block, &batches, self.epochs.get_group_id())
+            .map_err(|cause| self.report_invalid(height, cause))?;
+        let Ok(messages) = self.reader.read_messages(height, 0..usize::MAX, usize::MAX) else {
+            return Ok(None);
+        };
+        if !messages
+            .iter()
+            .map(|message| message.get_expiry_ms())
+            .eq(block.messages.iter().map(|entry| entry.expires_at_ms))
+        {
+            return Err(self.report_invalid(height, "an expiry differs from its message"));
+        }
+        Ok(Some(block))
+    }
+
+    /// Reads the whole backup, and verifies each block, certificate, epoch and snapshot.
+    pub fn verify(&self) -> Result<BackupReport, RecoveryError> {
+        let (first_height, certified_height) = (self.reader.get_first_height(), self.get_certified_height());
+        let mut damaged_heights: Vec<RangeInclusive<u64>> = Vec::new();
+        let mut add_damage = |heights: RangeInclusive<u64>| {
+            let adjacent = damaged_heights.pop_if(|last| last.end() + 1 == *heights.start());
+            damaged_heights.push(*adjacent.as_ref().unwrap_or(&heights).start()..=*heights.end());
+        };
+        let mut summaries = Vec::new();
+        for height in first_height..=certified_height {
+            let Some(block) = self.read_checked_block(height)? else {
+                add_damage(height - std::mem::take(&mut summaries).len() as u64..=height);
+                continue;
+            };
+            summaries.push(block.summary);
+            if let Some(certificate) = block.certificate.as_deref().cloned() {
+                let proof = BlockProof { summaries: std::mem::take(&mut summaries), certificate };
+                proof.verify(&self.epochs).map_err(|error| self.report_invalid(height, error))?;
+            }
+        }
+        if self.reader.get_final_height() < self.reader.get_stored_height() {
+            add_damage(certified_height + 1..=self.reader.get_stored_height());
+        }
+        let (intact_snapshots, damaged_snapshots): (Vec<_>, Vec<_>) =
+            verify_snapshots(&self.directory)?.into_iter().partition(|&(_, is_intact)| is_intact);
+        let head = self.replay_certified_blocks()?.ledger.get_head();
+        Ok(BackupReport {
+            first_height,
+            certified_height,
+            first_index: self.reader.get_first_index(),
+            end_index: head.message_count,
+            timestamp_ms: head.timestamp_ms,
+            epoch: self.epochs.get_newest().epoch.number,
+            damaged_heights,
+            snapshot_heights: intact_snapshots.into_iter().map(|(height, _)| height).collect(),
+            damaged_snapshot_heights: damaged_snapshots.into_iter().map(|(height, _)| height).collect(),
+        })
+    }
+}

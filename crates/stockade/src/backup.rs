@@ -1,0 +1,149 @@
+//! `backup create`, `backup verify` and `backup restore`.
+
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use stockade_node::{NodeConfig, read_key_file};
+use stockade_recovery::{Backup, BackupReport, LocalMember, create_backup, restore_backup};
+use stockade_types::{EpochChain, GroupFile, PublicKey};
+
+use crate::{options::GroupOption, output::OutputFormat};
+
+const CREATE_EXAMPLE: &str =
+    "Example:\n  stockade backup create --config config.toml --output-directory backup-1";
+
+/// Back up a replica's log, verify a backup, or restore one
+#[derive(clap::Args)]
+#[command(after_help = CREATE_EXAMPLE)]
+pub struct BackupArguments {
+    #[command(subcommand)]
+    command: BackupCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum BackupCommand {
+    /// Copy the log and the snapshots of a running or stopped replica, and verify the copy
+    #[command(after_help = CREATE_EXAMPLE)]
+    Create {
+        /// The replica's configuration file
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// A new or empty directory
+        #[arg(long, value_name = "DIR")]
+        output_directory: PathBuf,
+        #[command(flatten)]
+        format: OutputFormat,
+    },
+    /// Verify every block, certificate and snapshot of a backup offline
+    #[command(after_help = "Example:\n  stockade backup verify --group group.toml --backup backup-1")]
+    Verify {
+        #[command(flatten)]
+        group: GroupOption,
+        /// The backup's directory
+        #[arg(long, value_name = "DIR")]
+        backup: PathBuf,
+        #[command(flatten)]
+        format: OutputFormat,
+    },
+    /// Fill an empty data directory from any member's backup; the replica then catches up and rejoins
+    #[command(after_help = "Example:\n  stockade backup restore --config config.toml --backup backup-1")]
+    Restore {
+        /// The configuration file of the replica to restore
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        /// The backup's directory
+        #[arg(long, value_name = "DIR")]
+        backup: PathBuf,
+        #[command(flatten)]
+        format: OutputFormat,
+    },
+}
+
+fn read_config_and_epochs(config_path: &Path) -> anyhow::Result<(NodeConfig, EpochChain)> {
+    let config = NodeConfig::read_from(config_path)?;
+    let epochs = GroupFile::read_from(&config.group_file)?.epochs;
+    let (path, actual, expected) = (config.group_file.display(), epochs.get_group_id(), config.group_id);
+    ensure!(
+        actual == expected,
+        "group file {path} has group_id {actual}, but the configuration has {expected}"
+    );
+    Ok((config, epochs))
+}
+
+/// The group file need not list the key, which a recovery can introduce.
+pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMember)> {
+    let (config, known_epochs) = read_config_and_epochs(config_path)?;
+    let key = read_key_file(&config.key_file)?;
+    let storage = config.to_storage_config(key.get_public_key());
+    let member = LocalMember { replica: config.replica, key, storage, known_epochs };
+    Ok((config, member))
+}
+
+pub fn open_backup(directory: &Path, epochs: &EpochChain) -> anyhow::Result<Backup> {
+    Backup::open(directory, epochs).with_context(|| format!("--backup {}", directory.display()))
+}
+
+pub fn format_time(timestamp_ms: u64) -> String {
+    time::UtcDateTime::from_unix_timestamp((timestamp_ms / 1_000) as i64)
+        .map_or(format!("{timestamp_ms} ms"), |time| {
+            format!("{} {:02}:{:02}:{:02} UTC", time.date(), time.hour(), time.minute(), time.second())
+        })
+}
+
+/// Returns `None` for an intact backup.
+pub fn describe_damage(report: &BackupReport) -> Option<String> {
+    let ranges = report
+        .damaged_heights
+        .iter()
+        .map(|heights| format!("blocks {} to {}", heights.start(), heights.end()));
+    let snapshots =
+        report.damaged_snapshot_heights.iter().map(|height| format!("the snapshot at height {height}"));
+    Some(ranges.chain(snapshots).collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty())
+}
+
+/// Prints the report, and fails if the backup is damaged.
+fn verify_backup(directory: &Path, epochs: &EpochChain, format: OutputFormat) -> anyhow::Result<()> {
+    let report = open_backup(directory, epochs)?.verify()?;
+    let text = format!(
+        "Backup {} holds {} messages from index {}, in blocks {} to {}, and {} snapshots. It ends in epoch {} at {}",
+        directory.display(),
+        report.end_index - report.first_index,
+        report.first_index,
+        report.first_height,
+        report.certified_height,
+        report.snapshot_heights.len(),
+        report.epoch,
+        format_time(report.timestamp_ms),
+    );
+    format.print_result(&report, text)?;
+    describe_damage(&report).map_or(Ok(()), |damage| {
+        anyhow::bail!("backup {} is usable except for damage to {damage}", directory.display())
+    })
+}
+
+pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
+    match arguments.command {
+        BackupCommand::Create { config, output_directory, format } => {
+            // A backup needs no key, and is bound to none.
+            let (config, epochs) = read_config_and_epochs(&config)?;
+            let source = config.to_storage_config(PublicKey([0; 32]));
+            create_backup(&source, &output_directory)?;
+            verify_backup(&output_directory, &epochs, format)
+        }
+        BackupCommand::Verify { group, backup, format } => {
+            verify_backup(&backup, &group.read_epochs()?, format)
+        }
+        BackupCommand::Restore { config, backup, format } => {
+            let (_, member) = load_member(&config)?;
+            let backup = open_backup(&backup, &member.known_epochs)?;
+            let height = backup.verify()?.certified_height;
+            restore_backup(&backup, &member.storage)?;
+            let directory = &member.storage.directory;
+            format.print_result(
+                &json!({"data_directory": directory, "height": height}),
+                format_args!("Restored {} up to height {height}; start the replica", directory.display()),
+            )
+        }
+    }
+}

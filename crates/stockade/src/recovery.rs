@@ -1,0 +1,263 @@
+//! `recovery plan`, `sign`, `merge`, `show` and `apply`: restarts a group that has lost more than `f` disks.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use stockade_node::generate_seed;
+use stockade_recovery::{
+    Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan, sign_plan,
+};
+use stockade_types::{Digest, EpochChain, GroupFile};
+
+use crate::{
+    backup::{describe_damage, format_time, load_member, open_backup},
+    files::replace_file,
+    member::{ChangeOptions, describe_change, format_replicas},
+    options::GroupOption,
+    output::OutputFormat,
+};
+
+const EXAMPLE: &str = "Example, with every replica stopped:
+  stockade recovery plan --group group.toml --backup backup-0 --backup backup-1 --plan recovery.plan
+  stockade recovery sign --config config.toml --backup backup-0 --plan recovery.plan    # a quorum, twice
+  stockade recovery apply --config config.toml --backup backup-0 --plan recovery.plan   # every member";
+
+/// Restart a group that has lost more than f disks, from backups and a quorum's keys
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLE)]
+pub struct RecoveryArguments {
+    #[command(subcommand)]
+    command: RecoveryCommand,
+}
+
+#[derive(clap::Subcommand)]
+enum RecoveryCommand {
+    /// Verify the backups, select the longest log, and write an unsigned plan
+    #[command(after_help = EXAMPLE, mut_group("ChangeOptions", |group| group.required(false)))]
+    Plan(Box<PlanArguments>),
+    /// Print what a plan keeps and which signatures it needs
+    #[command(
+        after_help = "Example:\n  stockade recovery show --group group.toml --backup backup-0 --plan recovery.plan"
+    )]
+    Show {
+        #[command(flatten)]
+        group: GroupOption,
+        #[command(flatten)]
+        options: PlanOptions,
+    },
+    /// Add this member's signature to the plan's current round
+    #[command(after_help = EXAMPLE)]
+    Sign {
+        /// The configuration file of the stopped replica whose key signs
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[command(flatten)]
+        options: PlanOptions,
+        /// Sign although this member has signed the closing block of another plan, which must have been destroyed
+        #[arg(long)]
+        force: bool,
+    },
+    /// Add the signatures of copies that members signed in parallel
+    #[command(
+        after_help = "Example:\n  stockade recovery merge --group group.toml --backup backup-0 --plan recovery.plan copies/*"
+    )]
+    Merge {
+        #[command(flatten)]
+        group: GroupOption,
+        #[command(flatten)]
+        options: PlanOptions,
+        /// Signed copies of the plan
+        #[arg(value_name = "COPY", required = true)]
+        copies: Vec<PathBuf>,
+    },
+    /// Write the recovered log to this member's data directory, and the new epoch to its group file
+    #[command(after_help = EXAMPLE)]
+    Apply {
+        /// The configuration file of the stopped replica
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+        #[command(flatten)]
+        options: PlanOptions,
+    },
+}
+
+#[derive(clap::Args)]
+struct PlanArguments {
+    #[command(flatten)]
+    group: GroupOption,
+    /// A backup; give one of every surviving disk, made after its replica stopped
+    #[arg(long = "backup", value_name = "DIR", required = true, num_args = 1..)]
+    backups: Vec<PathBuf>,
+    /// The file to create
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    /// Continue from backups that end before the group file's newest epoch
+    #[arg(long)]
+    discard_later_epochs: bool,
+    #[command(flatten)]
+    format: OutputFormat,
+    #[command(flatten, next_help_heading = "Changes in the new epoch")]
+    changes: ChangeOptions,
+}
+
+#[derive(clap::Args)]
+struct PlanOptions {
+    /// The backup that `recovery plan` selected
+    #[arg(long, value_name = "DIR")]
+    backup: PathBuf,
+    /// The plan
+    #[arg(long, value_name = "FILE")]
+    plan: PathBuf,
+    #[command(flatten)]
+    format: OutputFormat,
+}
+
+impl PlanOptions {
+    fn resume_recovery(&self, epochs: &EpochChain) -> anyhow::Result<(Backup, Recovery)> {
+        let backup = open_backup(&self.backup, epochs)?;
+        let recovery = Recovery::resume(&backup, Plan::read_from(&self.plan)?)?;
+        Ok((backup, recovery))
+    }
+}
+
+fn describe_loss(report: &RecoveryReport) -> String {
+    let RecoveryReport { end_index, required_intact_count, intact_members, .. } = report;
+    let (intact_count, intact_members) = (intact_members.len(), format_replicas(intact_members));
+    if report.is_lossless {
+        return format!(
+            "Lost: no message with a receipt, provided that replicas {intact_members} are honest and signed on the \
+             disks on which they last ran"
+        );
+    }
+    format!(
+        "May be lost: every message with index {end_index} or more, which was saved after {}. Signers with an intact \
+         disk: {intact_count}; excluding a loss takes {required_intact_count}, and all data that they voted for",
+        format_time(report.kept_timestamp_ms)
+    )
+}
+
+fn describe_round(round: Option<&Round>) -> String {
+    let Some(Round { kind, epoch, signers, quorum }) = round else {
+        return "The plan is complete. Next: every member runs `stockade recovery apply`".into();
+    };
+    let subject = match kind {
+        RoundKind::Approval => "approve the new epoch",
+        RoundKind::Commit => "close the old epoch, and can never vote in it again",
+    };
+    let (missing_count, signers) = (quorum - signers.len(), format_replicas(signers));
+    format!(
+        "Next: {missing_count} more members of epoch {epoch} run `stockade recovery sign` to {subject} (signed: [{signers}])"
+    )
+}
+
+fn describe_recovery(recovery: &Recovery, report: &RecoveryReport) -> String {
+    let mut lines = vec![
+        format!(
+            "Kept: every message below index {}, in blocks up to height {}, of which {} were not yet stored as final",
+            report.end_index,
+            report.kept_height,
+            report.kept_height - report.certified_height
+        ),
+        describe_loss(report),
+    ];
+    lines.extend(report.discarded_epoch.map(|epoch| {
+        format!(
+            "Discarded: the epochs up to {epoch} that the backup lacks. Every client needs the new group file"
+        )
+    }));
+    let epoch = &recovery.get_base_membership().epoch;
+    lines.extend(report.changes.iter().map(|change| format!("Change: {}", describe_change(change, epoch))));
+    lines.push(describe_round(report.round.as_ref()));
+    lines.join("\n")
+}
+
+fn print_recovery(recovery: &Recovery, format: OutputFormat) -> anyhow::Result<()> {
+    let report = recovery.build_report();
+    format.print_result(&report, describe_recovery(recovery, &report))
+}
+
+fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
+    let PlanArguments { group, backups, plan: plan_path, discard_later_epochs, format, changes } = arguments;
+    ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
+    let epochs = group.read_epochs()?;
+    let backups = backups
+        .iter()
+        .map(|directory| open_backup(directory, &epochs))
+        .collect::<anyhow::Result<Vec<_>>>()?;
+    let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let create_changes = |epochs: &EpochChain| changes.into_changes(&epochs.get_newest().epoch);
+    let (plan, backup) = create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
+    let (backup_report, recovery) = (backup.verify()?, Recovery::resume(backup, plan)?);
+    recovery.get_plan().write_to(&plan_path)?;
+
+    let report = recovery.build_report();
+    let mut text = format!("Every member needs the plan and backup {}\n", backup.get_directory().display());
+    if let Some(damage) = describe_damage(&backup_report) {
+        text += &format!("Damaged in that backup, until a surviving disk supplies them: {damage}\n");
+    }
+    let mut result = json!(report);
+    (result["backup"], result["backup_report"]) =
+        (json!(backup.get_directory().to_string_lossy()), json!(backup_report));
+    format.print_result(&result, text + &describe_recovery(&recovery, &report))
+}
+
+fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
+    let (config, member) = load_member(config_path)?;
+    let (backup, recovery) = options.resume_recovery(&member.known_epochs)?;
+    backup.verify()?;
+    let is_changed = apply_plan(&recovery, &backup, &member)?;
+    let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
+    let (epoch, digest) = (epochs.get_newest().epoch.number, epochs.get_newest().epoch_digest);
+    if member.known_epochs.get_membership(epoch).is_none_or(|known| known.epoch_digest != digest) {
+        let path = fs::canonicalize(&config.group_file)?;
+        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
+    }
+    let report = recovery.build_report();
+    let text = match is_changed {
+        true => format!(
+            "Replica {replica} is ready for epoch {epoch}; start it. If its service has applied a block above height {} \
+             from before the recovery, reset the service first",
+            report.kept_height
+        ),
+        false => {
+            format!("Replica {replica} has already run in epoch {epoch}; its data directory is unchanged")
+        }
+    };
+    let mut result = json!(report);
+    (result["epoch"], result["is_changed"]) = (epoch.into(), is_changed.into());
+    options.format.print_result(&result, format_args!("{}\n{text}", describe_loss(&report)))
+}
+
+pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
+    match arguments.command {
+        RecoveryCommand::Plan(arguments) => run_plan(*arguments),
+        RecoveryCommand::Show { group, options } => {
+            print_recovery(&options.resume_recovery(&group.read_epochs()?)?.1, options.format)
+        }
+        RecoveryCommand::Sign { config, options, force } => {
+            let (_, member) = load_member(&config)?;
+            let (backup, mut recovery) = options.resume_recovery(&member.known_epochs)?;
+            if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
+                recovery.get_plan().write_to(&options.plan)?;
+            }
+            print_recovery(&recovery, options.format)
+        }
+        RecoveryCommand::Merge { group, options, copies } => {
+            let (_, mut recovery) = options.resume_recovery(&group.read_epochs()?)?;
+            for path in copies {
+                recovery
+                    .merge_signatures(&Plan::read_from(&path)?)
+                    .with_context(|| format!("COPY {}", path.display()))?;
+            }
+            recovery.get_plan().write_to(&options.plan)?;
+            print_recovery(&recovery, options.format)
+        }
+        RecoveryCommand::Apply { config, options } => run_apply(&config, &options),
+    }
+}

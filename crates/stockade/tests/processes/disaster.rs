@@ -1,0 +1,177 @@
+//! Backups, recovery from the loss of more than `f` disks, and key rotation that keeps the data directory.
+
+use std::{fs, sync::Mutex};
+
+use nix::sys::signal::Signal;
+use serde_json::{Value, json};
+
+use crate::harness::*;
+
+const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
+
+fn back_up_replica(group: &Group, replica: usize, name: &str) -> Value {
+    let arguments = format!("backup create --config replica-{replica}/config.toml --output-directory {name}");
+    run_json_command(group.get_path(), &arguments)
+}
+
+fn stop_all(group: &mut Group) {
+    for replica in 0..REPLICA_COUNT {
+        group.stop_replica(replica, Signal::SIGKILL);
+    }
+}
+
+fn delete_data(group: &Group, replica: usize) {
+    fs::remove_dir_all(group.get_path().join(format!("replica-{replica}/data"))).unwrap();
+}
+
+fn format_step(step: &str, replica: usize, backup: &str) -> String {
+    format!("recovery {step} --config replica-{replica}/config.toml {PLAN_OPTIONS} {backup}")
+}
+
+/// Signs both rounds with replicas 0 to 2, applies the plan to all replicas, and returns the last report.
+fn complete_recovery(group: &Group, backup: &str) -> Value {
+    for replica in [0, 1, 2, 0, 1, 2] {
+        assert_command_fails(group.get_path(), &format_step("apply", 3, backup), "sign it first");
+        run_command(group.get_path(), &format_step("sign", replica, backup));
+    }
+    let apply_plan = |replica| run_json_command(group.get_path(), &format_step("apply", replica, backup));
+    (0..REPLICA_COUNT).map(apply_plan).collect::<Vec<_>>().remove(0)
+}
+
+/// Checks that `reply` verifies offline with the group file, and that `log` has its message at its index.
+fn check_receipt(group: &Group, log: &[Value], reply: &Value) {
+    assert_eq!(log[reply["index"].as_u64().unwrap() as usize]["message_id"], reply["message_id"]);
+    fs::write(group.get_path().join("reply.json"), reply.to_string()).unwrap();
+    run_command(group.get_path(), "verify --group group.toml reply.json");
+}
+
+#[test]
+fn recovers_every_receipt_after_losing_half_of_the_disks_under_load() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    fs::copy(group.get_path().join("group.toml"), group.get_path().join("client.toml")).unwrap();
+    let replies = Mutex::new(Vec::new());
+    std::thread::scope(|scope| {
+        for replica in (0..REPLICA_COUNT).cycle().take(12) {
+            let (group, replies) = (&group, &replies);
+            scope.spawn(move || {
+                loop {
+                    match group.post_message(replica, &create_request(&[replica as u8; 300])) {
+                        (0, _) => return,
+                        (200, reply) => replies.lock().unwrap().push(reply),
+                        _ => {}
+                    }
+                }
+            });
+        }
+        // The replicas are killed also after a failure, since only that ends the submitting threads.
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            wait_until("100 messages are saved", || replies.lock().unwrap().len() >= 100);
+            assert!(back_up_replica(&group, 3, "running")["end_index"].as_u64() > Some(0));
+            assert_command_fails(
+                group.get_path(),
+                "backup restore --config replica-0/config.toml --backup running",
+                "in use",
+            );
+        }));
+        (0..REPLICA_COUNT).rev().for_each(|replica| group.signal_replica(replica, Signal::SIGKILL));
+        result.unwrap();
+    });
+    stop_all(&mut group);
+    [2, 3].into_iter().for_each(|replica| delete_data(&group, replica));
+    (0..2).for_each(|replica| drop(back_up_replica(&group, replica, &format!("backup-{replica}"))));
+    let arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} running backup-0 backup-1");
+    let backup = run_json_command(group.get_path(), &arguments)["backup"].as_str().unwrap().to_owned();
+    let report = complete_recovery(&group, &backup);
+    assert_eq!(
+        (&report["is_lossless"], &report["intact_members"]),
+        (&json!(true), &json!([0, 1])),
+        "{report}"
+    );
+
+    group.start_all();
+    let end_index = report["end_index"].as_u64().unwrap() as usize;
+    for replica in 0..REPLICA_COUNT {
+        assert_eq!(group.save_message(replica, &create_request(b"new"))["index"], end_index + replica);
+    }
+    let (log, replies) = (group.read_common_log(end_index + REPLICA_COUNT), replies.into_inner().unwrap());
+    for reply in &replies {
+        assert_eq!(log[reply["index"].as_u64().unwrap() as usize]["message_id"], reply["message_id"]);
+    }
+    let newest = replies.iter().max_by_key(|reply| reply["index"].as_u64()).unwrap();
+    check_receipt(&group, &log, newest);
+    let (status, reply) = group.get(3, &format!("/v1/messages/{}", newest["message_id"].as_str().unwrap()));
+    assert_eq!(status, 200, "{reply}");
+    check_receipt(&group, &log, &reply);
+    run_command(group.get_path(), "submit --group client.toml old-group-file");
+
+    // A replica that later starts empty verifies the recovery's blocks like any others.
+    group.stop_replica(1, Signal::SIGKILL);
+    assert_eq!(run_json_command(group.get_path(), &format_step("apply", 1, &backup))["is_changed"], false);
+    delete_data(&group, 1);
+    group.start_replica(1);
+    group.wait_until_ready();
+    assert!(group.read_common_log(log.len()) == log);
+    assert_eq!(group.get(0, "/v1/evidence").1["proofs"], json!([]));
+}
+
+#[test]
+fn recovers_from_an_old_backup_and_reports_what_is_lost() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let kept = group.save_message(0, &create_request(b"kept"));
+    let height = kept["height"].as_u64().unwrap();
+    wait_until("the block is synced", || group.get(0, "/v1/status").1["height"].as_u64() > Some(height + 1));
+    back_up_replica(&group, 0, "old");
+    group.save_message(0, &create_request(b"lost"));
+    group.adopt_changes("--parameter block_interval_ms=20", 3);
+    run_command(group.get_path(), "group update --group group.toml");
+    stop_all(&mut group);
+
+    let arguments =
+        format!("recovery plan --group group.toml --parameter block_interval_ms=5 {PLAN_OPTIONS} old");
+    assert_command_fails(group.get_path(), &arguments, "--discard-later-epochs");
+    let text = run_command(group.get_path(), &format!("{arguments} --discard-later-epochs"));
+    assert!(text.contains("May be lost: every message with index 1 or more"), "{text}");
+    assert_command_fails(group.get_path(), &format_step("sign", 0, "old"), "that the plan lacks");
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let report = complete_recovery(&group, "old");
+    assert_eq!((&report["is_lossless"], &report["discarded_epoch"]), (&json!(false), &json!(1)), "{report}");
+
+    group.start_all();
+    assert_eq!(group.save_message(2, &create_request(b"new"))["index"], 1);
+    assert_eq!(group.read_epochs().get_newest().epoch.parameters.block_interval_ms, 5);
+    check_receipt(&group, &group.read_common_log(2), &kept);
+}
+
+#[test]
+fn restores_one_replica_and_rotates_a_key_without_a_download() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"first"));
+    back_up_replica(&group, 0, "backup");
+    group.stop_replica(2, Signal::SIGKILL);
+    let arguments = "backup restore --config replica-2/config.toml --backup backup";
+    assert_command_fails(&path, arguments, "already holds blocks");
+    delete_data(&group, 2);
+    run_command(&path, arguments);
+    group.start_replica(2);
+    group.wait_until_ready();
+
+    let public_key =
+        run_json_command(&path, "keygen --output-file new.key")["public_key"].as_str().unwrap().to_owned();
+    group.adopt_changes(&format!("--rekey 3,{public_key}"), 3);
+    group.stop_replica(3, Signal::SIGKILL);
+    fs::rename(path.join("new.key"), path.join("replica-3/replica.key")).unwrap();
+    let arguments = "replica adopt-key --config replica-3/config.toml";
+    assert_command_fails(&path, arguments, "group update");
+    let epoch = run_json_command(&path, "group update --group group.toml")["epoch"].clone();
+    assert_command_fails(&path, "run --config replica-3/config.toml", "adopt-key");
+    for is_changed in [true, false] {
+        assert_eq!(run_json_command(&path, arguments)["is_changed"], is_changed);
+    }
+    assert_eq!(back_up_replica(&group, 3, "rotated")["end_index"], 1);
+    group.start_replica(3);
+    group.wait_until_ready();
+    assert_eq!(group.save_message(3, &create_request(b"second"))["index"], 1);
+    assert_eq!(group.get(3, "/v1/status").1["epoch"], epoch, "the replica rejoined");
+    group.read_common_log(2);
+}
