@@ -1,18 +1,95 @@
 # promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
 tests:
-  - name: one replica can neither frame a peer nor hide a stall
+  - name: a group whose replicas are all stopped is critical
     interval: 15s
     input_series:
-      - { series: 'stockade_ready{group="g",replica="0"}', values: 1x60 }
-      - { series: 'stockade_ready{group="g",replica="1"}', values: 1x60 }
-      - { series: 'stockade_ready{group="g",replica="2"}', values: 1x60 }
-      - { series: 'stockade_ready{group="g",replica="3"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 0x60 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 0x60 }
+      - { series: 'up{job="stockade",group="g",replica="2"}', values: 0x60 }
+      - { series: 'up{job="stockade",group="g",replica="3"}', values: 0x60 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: StockadeGroupStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "Group g finalizes no blocks, or its replicas are down. Run `stockade doctor`." }
+      - eval_time: 10m
+        alertname: StockadeGroupUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "At most a third of the replicas of group g can save messages. Run `stockade doctor`." }
+  - name: a replica with extra series cannot hide an outage
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="2"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="3"}', values: 1x60 }
       - { series: 'stockade_height{group="g",replica="0"}', values: 7x60 }
       - { series: 'stockade_height{group="g",replica="1"}', values: 7x60 }
       - { series: 'stockade_height{group="g",replica="2"}', values: 7x60 }
-      - { series: 'stockade_height{group="g",replica="3"}', values: 7+100x60 }
-      - { series: 'stockade_peer_voting{group="g",replica="3",peer="0"}', values: 0x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="a"}', values: 7+100x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="b"}', values: 7+100x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="c"}', values: 7+100x60 }
+      - { series: 'stockade_ready{group="g",replica="0"}', values: 0x60 }
+      - { series: 'stockade_ready{group="g",replica="1"}', values: 0x60 }
+      - { series: 'stockade_ready{group="g",replica="2"}', values: 0x60 }
+      - { series: 'stockade_ready{group="g",replica="3",severity="a"}', values: 1x60 }
+      - { series: 'stockade_ready{group="g",replica="3",severity="b"}', values: 1x60 }
+      - { series: 'stockade_ready{group="g",replica="3",severity="c"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="0",cause="disk_full"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="1",cause="disk_full"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="2",cause="disk_full"}', values: 1x60 }
+      - { series: 'stockade_disk_space_low{group="g",replica="0"}', values: 1x60 }
+      - { series: 'stockade_disk_space_low{group="g",replica="3",severity="a"}', values: 1x60 }
+      - { series: 'stockade_disk_space_low{group="g",replica="3",severity="b"}', values: 1x60 }
+      - { series: 'stockade_disk_space_low{group="g",replica="3",severity="c"}', values: 1x60 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: StockadeGroupStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "Group g finalizes no blocks, or its replicas are down. Run `stockade doctor`." }
+      - eval_time: 10m
+        alertname: StockadeGroupUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "At most a third of the replicas of group g can save messages. Run `stockade doctor`." }
+      - eval_time: 10m
+        alertname: StockadeGroupNotReady
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g", cause: "disk_full" }
+            exp_annotations: { summary: "More than a third of the replicas of group g cannot save messages: disk_full." }
+      - eval_time: 10m
+        alertname: StockadeDiskFull
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g", replica: "0" }
+            exp_annotations: { summary: "Replica 0 of group g is out of disk space." }
+          - exp_labels: { severity: critical, group: "g", replica: "3" }
+            exp_annotations: { summary: "Replica 3 of group g is out of disk space." }
+  - name: a replica with extra series cannot forge an outage or frame a peer
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="2"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="3"}', values: 1x60 }
+      - { series: 'stockade_height{group="g",replica="0"}', values: 7+1x60 }
+      - { series: 'stockade_height{group="g",replica="1"}', values: 7+1x60 }
+      - { series: 'stockade_height{group="g",replica="2"}', values: 7+1x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="a"}', values: 7x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="b"}', values: 7x60 }
+      - { series: 'stockade_height{group="g",replica="3",severity="c"}', values: 7x60 }
+      - { series: 'stockade_ready{group="g",replica="0"}', values: 1x60 }
+      - { series: 'stockade_ready{group="g",replica="1"}', values: 1x60 }
+      - { series: 'stockade_ready{group="g",replica="2"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="3",cause="no_quorum",severity="a"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="3",cause="no_quorum",severity="b"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="3",cause="no_quorum",severity="c"}', values: 1x60 }
+      - { series: 'stockade_peer_voting{group="g",replica="3",peer="0",severity="a"}', values: 0x60 }
+      - { series: 'stockade_peer_voting{group="g",replica="3",peer="0",severity="b"}', values: 0x60 }
+      - { series: 'stockade_peer_voting{group="g",replica="3",peer="0",severity="c"}', values: 0x60 }
       - { series: 'stockade_peer_voting{group="g",replica="0",peer="3"}', values: 0x60 }
       - { series: 'stockade_peer_voting{group="g",replica="1",peer="3"}', values: 0x60 }
       - { series: 'stockade_member_state{group="g",replica="0",member="3",state="active"}', values: 1x20 stale }
@@ -22,16 +99,39 @@ tests:
     alert_rule_test:
       - eval_time: 10m
         alertname: StockadeGroupStalled
-        exp_alerts:
-          - exp_labels: { severity: critical, group: g }
-            exp_annotations: { summary: "Group g finalizes no blocks. Run `stockade doctor`." }
+      - eval_time: 10m
+        alertname: StockadeGroupUnavailable
+      - eval_time: 10m
+        alertname: StockadeGroupNotReady
       - eval_time: 10m
         alertname: StockadePeerNotVoting
         exp_alerts:
-          - exp_labels: { severity: warning, group: g, peer: "3" }
+          - exp_labels: { severity: warning, group: "g", peer: "3" }
             exp_annotations: { summary: "Member 3 of group g does not vote." }
       - eval_time: 10m
         alertname: StockadeMemberRemoved
         exp_alerts:
-          - exp_labels: { severity: warning, group: g, member: "3" }
+          - exp_labels: { severity: warning, group: "g", member: "3" }
             exp_annotations: { summary: "Member 3 of group g was removed in the last hour." }
+  - name: faults of single replicas name their cause
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="2"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="3"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="1",cause="sync_stalled"}', values: 1x60 }
+      - { series: 'stockade_unready{group="g",replica="2",cause="draining"}', values: 1x60 }
+      - { series: 'stockade_certificate_expiry_timestamp_seconds{group="g",replica="0"}', values: 86400x60 }
+      - { series: 'stockade_certificate_expiry_timestamp_seconds{group="g",replica="1"}', values: 8640000x60 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: StockadeReplicaFaulty
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", replica: "1", cause: "sync_stalled" }
+            exp_annotations: { summary: "Replica 1 of group g cannot save messages: sync_stalled." }
+      - eval_time: 10m
+        alertname: StockadeCertificateExpiring
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", replica: "0" }
+            exp_annotations: { summary: "Replica 0 of group g has a TLS certificate that expires within 14 days. Replace it and send SIGHUP." }

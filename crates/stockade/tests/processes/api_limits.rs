@@ -121,7 +121,7 @@ const ATTACKS: [Attack; 6] = [
 ];
 
 /// Returns by how many MiB the attack raises the replica's peak RSS.
-fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usize, round_count: u32) -> u64 {
+fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usize, duration_s: u64) -> u64 {
     let group = Group::initialize("");
     let replica = ReplicaProcess::start(&group, 1024);
     let initial_mib = replica.read_peak_rss_mib();
@@ -133,7 +133,8 @@ fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usiz
     };
     let mut connections: Vec<_> = (0..connection_count).map(|_| connect()).collect();
     let mut rounds = Vec::new();
-    for round in 0..round_count {
+    let deadline = Instant::now() + Duration::from_secs(duration_s);
+    for round in (0..).take_while(|_| Instant::now() < deadline) {
         rounds.push(encode_round(round));
         for connection in &mut connections {
             let (stream, unsent, next_round) = connection;
@@ -159,14 +160,14 @@ fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usiz
 
 #[test]
 fn unread_responses_do_not_grow_the_replica() {
-    let growth_mib = run_attack(ATTACKS[0], 100, 2);
+    let growth_mib = run_attack(ATTACKS[0], 100, 1);
     assert!(growth_mib < 128, "growth_mib is {growth_mib}");
 }
 
 #[test]
 #[ignore = "takes several minutes; run it with --release"]
 fn no_http2_attack_grows_the_replica() {
-    let growths_mib = ATTACKS.map(|attack| run_attack(attack, 500, 200));
+    let growths_mib = ATTACKS.map(|attack| run_attack(attack, 500, 30));
     assert!(growths_mib.iter().all(|&growth_mib| growth_mib < 192), "growths_mib are {growths_mib:?}");
 }
 

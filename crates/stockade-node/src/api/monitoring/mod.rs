@@ -67,12 +67,12 @@ impl Api {
                 let mut waiters = lock(&self.waiters);
                 (std::mem::take(&mut waiters.latencies), waiters.summary)
             };
+            let snapshot = self.node.get_snapshot();
             let counters = samples::Counters {
+                is_ready: snapshot.get_health().problem.is_none(),
+                is_caught_up: snapshot.get_complete_height().is_some(),
                 time: std::time::Instant::now(),
-                message_count: summary.map_or_else(
-                    || self.node.get_snapshot().status.message_count,
-                    |newest| newest.get_end_index(),
-                ),
+                message_count: summary.map_or(snapshot.status.message_count, |newest| newest.get_end_index()),
                 busy_count: self.quotas.refusals.get_count(ErrorCode::Busy),
                 disk_headroom_bytes: self.history.reader.get_disk_usage().headroom_bytes,
             };

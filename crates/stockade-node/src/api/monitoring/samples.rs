@@ -4,13 +4,17 @@
 
 use std::{
     collections::VecDeque,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use hdrhistogram::Histogram;
 use serde::Serialize;
 
+use crate::snapshot::get_unix_ms;
+
 const MAX_SAMPLES: usize = 600;
+/// Twice the interval between samples.
+const MAX_SAMPLE_GAP: Duration = Duration::from_secs(2);
 const MAX_LATENCY_US: u64 = 600_000_000;
 /// Steps of about 20% around wide-area latencies, so that a quantile shows a change of that size.
 const BUCKET_BOUNDS_MS: [u64; 26] = [
@@ -42,14 +46,19 @@ pub(super) struct Counters {
     pub time: Instant,
     pub message_count: u64,
     pub busy_count: u64,
+    pub is_ready: bool,
+    pub is_caught_up: bool,
     pub disk_headroom_bytes: u64,
 }
 
 #[derive(Clone, Copy, Serialize)]
 pub(super) struct Sample {
     unix_ms: u64,
-    /// Messages of the whole group that the replica delivered.
-    saved_per_s: u64,
+    /// Whether the replica was running, and ready at both ends of the interval since the previous sample.
+    is_ready: bool,
+    /// Messages of the whole group that the replica delivered. `None` if some may have been saved earlier, as after a
+    /// pause or during a catch-up.
+    saved_per_s: Option<u64>,
     busy_per_s: u64,
     /// Of the messages that entered at this replica; `None` without any.
     p50_ms: Option<f64>,
@@ -77,9 +86,12 @@ impl SampleLog {
         let sample = self.entries.back().map(|(previous, _)| {
             let elapsed_s = (counters.time - previous.time).as_secs_f64().max(1e-3);
             let get_rate = |new: u64, old| (new.saturating_sub(old) as f64 / elapsed_s).round() as u64;
+            let was_running = counters.time - previous.time <= MAX_SAMPLE_GAP;
+            let is_current = was_running && previous.is_caught_up && counters.is_caught_up;
             Sample {
-                unix_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-                saved_per_s: get_rate(counters.message_count, previous.message_count),
+                is_ready: was_running && previous.is_ready && counters.is_ready,
+                unix_ms: get_unix_ms(),
+                saved_per_s: is_current.then(|| get_rate(counters.message_count, previous.message_count)),
                 busy_per_s: get_rate(counters.busy_count, previous.busy_count),
                 p50_ms: latencies.get_quantile_ms(0.5),
                 p99_ms: latencies.get_quantile_ms(0.99),
@@ -125,7 +137,14 @@ mod tests {
 
     fn create_counters(start: Instant, second: u64, disk_headroom_bytes: u64) -> Counters {
         let time = start + Duration::from_secs(second);
-        Counters { time, message_count: 100 * second, busy_count: 0, disk_headroom_bytes }
+        Counters {
+            time,
+            message_count: 100 * second,
+            busy_count: 0,
+            is_ready: true,
+            is_caught_up: true,
+            disk_headroom_bytes,
+        }
     }
 
     #[test]
@@ -142,6 +161,21 @@ mod tests {
             log.add_sample(create_counters(start, second, headroom_bytes), &LatencyRecorder::default());
             assert_eq!(log.estimate_time_until_full_s(), expected);
         }
+    }
+
+    #[test]
+    fn reports_no_throughput_for_a_pause_or_a_catch_up() {
+        let (mut log, start) = (SampleLog::default(), Instant::now());
+        for (second, is_ready) in [(0, true), (1, true), (9, true), (10, false), (11, true), (12, true)] {
+            let counters = Counters { is_ready, is_caught_up: is_ready, ..create_counters(start, second, 1) };
+            log.add_sample(counters, &LatencyRecorder::default());
+        }
+        let samples: Vec<_> =
+            log.list_samples().iter().map(|sample| (sample.is_ready, sample.saved_per_s)).collect();
+        assert_eq!(
+            samples,
+            [(true, Some(100)), (false, None), (false, None), (false, None), (true, Some(100))]
+        );
     }
 
     #[test]

@@ -2,8 +2,11 @@
 "use strict";
 
 const REFRESH_INTERVAL_MS = 2000;
-const PLOT = { left: 56, right: 592, top: 8, bottom: 166 };
+const PLOT = { left: 68, right: 592, top: 8, bottom: 166 };
+const MAX_SAMPLE_GAP_MS = 2000;
+const CERTIFICATE_WARNING_MS = 14 * 86400000;
 let previous = null;
+let answeredAtMs = Date.now();
 
 function createElement(tag, text, className = "") {
   return Object.assign(document.createElement(tag), { textContent: text, className });
@@ -30,6 +33,17 @@ function formatNumber(value) {
   return Number.isFinite(value) ? value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 }) : "–";
 }
 
+function formatTime(unixMs) {
+  return `${new Date(unixMs).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+function renderVerdict({ state, since_unix_ms, message }) {
+  document.body.dataset.state = state;
+  const name = state[0].toUpperCase() + state.slice(1);
+  document.title = `${name} · ${document.getElementById("title").textContent}`;
+  replaceContent("verdict", [createElement("b", name), ` since ${formatTime(since_unix_ms)}: ${message}.`]);
+}
+
 function drawChart(id, samples, keys) {
   if (samples.length === 0) return;
   const peak = Math.max(4, ...samples.flatMap((sample) => keys.map((key) => sample[key] ?? 0)));
@@ -45,15 +59,21 @@ function drawChart(id, samples, keys) {
   ]);
   const times = ["end", "middle", "start"].map((anchor, index) => {
     const timeMs = endMs - (index * spanMs) / 2;
-    const label = `${new Date(timeMs).toISOString().slice(11, 19)} UTC`;
-    return createShape("text", { x: toX(timeMs), y: PLOT.bottom + 18, "text-anchor": anchor }, label);
+    const label = formatTime(timeMs).slice(11);
+    return createShape("text", { x: toX(timeMs), y: PLOT.bottom + 21, "text-anchor": anchor }, label);
   });
   const lines = keys.map((key, keyIndex) => {
+    const isConnected = (sample, earlier) => (earlier?.[key] ?? null) !== null && sample.unix_ms - earlier.unix_ms <= MAX_SAMPLE_GAP_MS;
     const segments = samples.map((sample, index) => sample[key] === null ? ""
-      : `${(samples[index - 1]?.[key] ?? null) === null ? "M" : "L"}${toX(sample.unix_ms)} ${toY(sample[key])}h0`);
+      : `${isConnected(sample, samples[index - 1]) ? "L" : "M"}${toX(sample.unix_ms)} ${toY(sample[key])}h0`);
     return createShape("path", { d: segments.join(""), class: ["first", "second"][keyIndex] });
   });
-  replaceContent(id, [...grid, ...times, ...lines]);
+  const outages = samples.slice(1).flatMap((sample, index) => {
+    const x = toX(samples[index].unix_ms);
+    const attributes = { x, width: Math.max(0, toX(sample.unix_ms) - x), y: PLOT.top, height: PLOT.bottom - PLOT.top };
+    return sample.is_ready ? [] : [createShape("rect", { ...attributes, "shape-rendering": "crispEdges" })];
+  });
+  replaceContent(id, [...outages, ...grid, ...times, ...lines]);
 }
 
 function findEntry(entries, replica) {
@@ -107,19 +127,19 @@ function renderStatus(status, samples) {
   const nowMs = performance.now();
   const spareVoteCount = status.voters.length - status.thresholds.quorum;
   const newest = samples.at(-1);
-  document.title = document.getElementById("title").textContent = `${status.group_name}: replica ${status.replica}`;
+  document.getElementById("title").textContent = `${status.group_name}: replica ${status.replica}`;
   document.getElementById("identity").textContent = `Group ${status.group_id} · Stockade ${status.version}`;
+  renderVerdict(status.verdict);
   const notices = [
-    spareVoteCount < 0 && `Votes arrive from ${status.voters.length} members, but a quorum is ${status.thresholds.quorum}.`,
-    status.suspicion && `This replica suspects leader ${status.leader}: ${status.suspicion}.`,
-    status.is_space_low && "Disk space is low, so this replica replies busy.",
-    status.damaged_block_count > 0 && `${status.damaged_block_count} stored blocks are damaged.`,
+    ...status.warnings.filter((warning) => !status.verdict.message.includes(warning)).map((warning) => `Also: ${warning}.`),
+    (status.certificate_expires_at_ms ?? Infinity) < Date.now() + CERTIFICATE_WARNING_MS
+      && `The TLS certificate is valid until ${formatTime(status.certificate_expires_at_ms)}.`,
   ];
   replaceContent("notices", notices.filter(Boolean).map((notice) => createElement("div", notice)));
   const figures = {
-    "This replica": status.is_ready ? ["ready", "good"] : [status.is_draining ? "draining" : "not ready", "bad"],
+    "This replica": status.is_ready ? ["ready", "good"] : [status.problem.cause.replaceAll("_", " "), "bad"],
     "Leader": [status.leader],
-    "Spare votes": [spareVoteCount, spareVoteCount > 0 ? "good" : "bad"],
+    "Spare votes": [spareVoteCount, spareVoteCount <= 0 ? "bad" : status.voters.length < status.thresholds.member_count ? "warning" : "good"],
     "Saved/s": [formatNumber(newest?.saved_per_s)],
     "p99, ms": [formatNumber(newest?.p99_ms)],
     "Epoch / view": [`${status.epoch} / ${status.view}`],
@@ -144,8 +164,10 @@ async function refreshPage() {
   try {
     const [status, { samples }] = await Promise.all([fetchDocument("v1/status"), fetchDocument("v1/samples")]);
     renderStatus(status, samples);
+    answeredAtMs = Date.now();
   } catch (error) {
-    replaceContent("notices", [createElement("div", `The replica does not answer, so the values below are outdated: ${error.message}`)]);
+    const message = `this replica does not answer (${error.message}), so the values below are outdated`;
+    renderVerdict({ state: "unreachable", since_unix_ms: answeredAtMs, message });
   }
   setTimeout(refreshPage, REFRESH_INTERVAL_MS);
 }

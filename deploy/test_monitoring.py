@@ -1,0 +1,226 @@
+"""Checks the status page in Chromium and the alerts in Prometheus, against replica processes on loopback.
+
+It takes about six minutes and writes 2 GiB, so it is not part of CI. With `prometheus`, `chromium` and `chromedriver`
+on PATH, and pytest and selenium installed:
+
+    cargo build --release && pytest deploy/test_monitoring.py
+"""
+
+import base64
+import http.server
+import json
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import threading
+import time
+import urllib.error
+import urllib.request
+from pathlib import Path
+
+import pytest
+from selenium import webdriver
+
+DEPLOY_DIRECTORY = Path(__file__).parent
+BINARY = os.environ.get(
+    "STOCKADE_TEST_BINARY", DEPLOY_DIRECTORY.parent / "target/release/stockade"
+)
+BASE_PORT = 12_400
+PHONE_WIDTH = 375
+OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+
+
+def send_request(port, path, body=None):
+    """Returns the HTTP status, or 0 without a reply, and the JSON document."""
+    try:
+        with OPENER.open(
+            f"http://127.0.0.1:{port}{path}", body and json.dumps(body).encode(), 30
+        ) as response:
+            return response.status, json.load(response)
+    except urllib.error.HTTPError as error:
+        return error.code, json.load(error) if path.startswith("/v1/") else None
+    except OSError:
+        return 0, None
+
+
+def wait_until(get_value, is_expected, timeout_s=150):
+    deadline = time.monotonic() + timeout_s
+    while not is_expected(value := get_value()):
+        assert time.monotonic() < deadline, f"the last value is {value}"
+        time.sleep(0.2)
+
+
+@pytest.fixture
+def replicas(tmp_path):
+    directory = tmp_path / "group"
+    options = [
+        "--replicas",
+        "4",
+        "--name",
+        "g",
+        "--base-port",
+        str(BASE_PORT),
+        "--output-directory",
+        directory,
+    ]
+    subprocess.run([BINARY, "init", *options], check=True)
+    processes = []
+    for replica in range(4):
+        config = directory / f"replica-{replica}/config.toml"
+        config.write_text(f"max_disk_bytes = {512 << 20}\n{config.read_text()}")
+        processes.append(subprocess.Popen([BINARY, "run", "--config", config]))
+    yield processes
+    for process in processes:
+        process.kill()
+        process.wait()
+    shutil.rmtree(directory)
+
+
+@pytest.fixture
+def wait_for_verdict(replicas, tmp_path):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    flags = [
+        "headless",
+        "disable-gpu",
+        "disable-background-networking",
+        "disable-component-update",
+    ]
+    for flag in flags + ["no-sandbox"] * (os.geteuid() == 0):
+        options.add_argument(f"--{flag}")
+    browser = webdriver.Chrome(
+        options, webdriver.ChromeService(shutil.which("chromedriver"))
+    )
+    wait_until(
+        lambda: send_request(BASE_PORT, "/readyz")[0], lambda status: status == 200
+    )
+    browser.get(f"http://127.0.0.1:{BASE_PORT}/")
+
+    def wait_for_text(state, detail):
+        verdict = browser.find_element("id", "verdict")
+        wait_until(
+            lambda: verdict.text,
+            lambda text: text.startswith(f"{state} since") and detail in text,
+        )
+        for width in (1280, PHONE_WIDTH):
+            metrics = {
+                "width": width,
+                "height": 900,
+                "deviceScaleFactor": 1,
+                "mobile": False,
+            }
+            browser.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+            browser.save_screenshot(tmp_path / f"{state}-{width}.png")
+            assert (
+                browser.execute_script("return document.documentElement.scrollWidth")
+                <= width
+            )
+            assert verdict.rect["y"] + verdict.rect["height"] < 300
+
+    yield wait_for_text
+    browser.quit()
+
+
+class HostileTarget(http.server.BaseHTTPRequestHandler):
+    """Claims, under the labels of every member, that the group is healthy and that member 0 is at fault."""
+
+    def do_GET(self):
+        lines = []
+        for index in range(40):
+            labels = f'group="g",replica="{index % 4}",severity="{index}"'
+            lines += [
+                f"stockade_height{{{labels}}} {time.time()}",
+                f"stockade_ready{{{labels}}} 1",
+            ]
+            lines += [
+                f'stockade_member_state{{{labels},member="0",state="disconnected"}} 1',
+                f"up{{{labels}}} 1",
+            ]
+            lines += [f'stockade_unready{{{labels},cause="wrong_clock"}} 1']
+        self.send_response(200)
+        self.send_header("Content-Type", "text/plain; version=0.0.4")
+        self.end_headers()
+        self.wfile.write("\n".join([*lines, ""]).encode())
+
+
+@pytest.fixture
+def list_group_alerts(tmp_path):
+    """Runs the shipped configuration. The target of replica 3 is hostile."""
+    hostile = http.server.ThreadingHTTPServer(("127.0.0.1", 0), HostileTarget)
+    threading.Thread(target=hostile.serve_forever, daemon=True).start()
+    for name in ("prometheus.yml", "alerts.yml"):
+        shutil.copy(DEPLOY_DIRECTORY / name, tmp_path)
+    ports = [BASE_PORT, BASE_PORT + 1, BASE_PORT + 2, hostile.server_port]
+    targets = [
+        {
+            "targets": [f"127.0.0.1:{port}"],
+            "labels": {"group": "g", "replica": str(replica)},
+        }
+        for replica, port in enumerate(ports)
+    ]
+    (tmp_path / "targets").mkdir()
+    (tmp_path / "targets/g.json").write_text(json.dumps(targets))
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        port = probe.getsockname()[1]
+    process = subprocess.Popen(
+        [
+            "prometheus",
+            "--config.file=prometheus.yml",
+            f"--web.listen-address=127.0.0.1:{port}",
+        ]
+        + ["--storage.tsdb.path=prometheus"],
+        cwd=tmp_path,
+    )
+
+    def list_alerts():
+        status, reply = send_request(port, "/api/v1/alerts")
+        alerts = reply["data"]["alerts"] if status == 200 else []
+        firing = [alert["labels"] for alert in alerts if alert["state"] == "firing"]
+        return {
+            (labels["alertname"], labels.get("cause"))
+            for labels in firing
+            if "replica" not in labels
+        }
+
+    yield list_alerts
+    process.kill()
+    process.wait()
+    hostile.shutdown()
+
+
+def test_lost_member_stall_and_dead_replicas(
+    replicas, wait_for_verdict, list_group_alerts
+):
+    wait_for_verdict("Healthy", "all members vote")
+    replicas[0].send_signal(signal.SIGSTOP)
+    wait_for_verdict("Unreachable", "does not answer")
+    replicas[0].send_signal(signal.SIGCONT)
+    replicas[3].kill()
+    wait_for_verdict("Degraded", "no votes from member 3")
+    replicas[2].kill()
+    wait_for_verdict("Stalled", "no votes from members 2, 3")
+    outage = {("StockadeGroupStalled", None), ("StockadeGroupUnavailable", None)}
+    wait_until(
+        list_group_alerts,
+        lambda alerts: alerts == outage | {("StockadeGroupNotReady", "no_quorum")},
+    )
+    for process in replicas:
+        process.kill()
+    wait_for_verdict("Unreachable", "does not answer")
+    wait_until(list_group_alerts, lambda alerts: alerts == outage)
+
+
+def test_full_disks(replicas, wait_for_verdict, list_group_alerts):
+    request = {"payload": base64.b64encode(bytes(2 << 20)).decode()}
+    for _ in range(2000):
+        status, reply = send_request(BASE_PORT, "/v1/messages", request)
+        if status != 200 and reply["error"].get("cause") == "disk_full":
+            break
+    assert status == 429
+    wait_for_verdict("Unavailable", "the disk is full")
+    wait_until(
+        list_group_alerts,
+        lambda alerts: ("StockadeGroupNotReady", "disk_full") in alerts,
+    )
