@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use stockade_storage::StorageConfig;
 use stockade_transport::{Limits, TransportError};
 use stockade_types::{
-    Digest, MAX_MEMBERS, MAX_TOML_FILE_BYTES, Parameters, PublicKey, ReplicaId, TomlError, parse_toml,
+    Digest, Epoch, MAX_MEMBERS, MAX_TOML_FILE_BYTES, Parameters, PublicKey, ReplicaId, TomlError, parse_toml,
     read_text_file,
 };
 
@@ -53,9 +53,12 @@ pub struct NodeConfig {
     /// Size of the log at which the replica replies busy. `None` leaves only the file system's limit.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_disk_bytes: Option<u64>,
-    #[serde(default = "get_default_peer_bytes_per_s")]
+    #[serde(default = "get_default_peer_bytes_per_s", skip_serializing_if = "is_default_peer_bytes_per_s")]
     pub peer_bytes_per_s: u64,
-    #[serde(default = "get_default_uplink_bytes_per_s")]
+    #[serde(
+        default = "get_default_uplink_bytes_per_s",
+        skip_serializing_if = "is_default_uplink_bytes_per_s"
+    )]
     pub uplink_bytes_per_s: u64,
     #[serde(default, skip_serializing_if = "is_default")]
     pub transport: TransportOverrides,
@@ -85,6 +88,14 @@ fn get_default_peer_bytes_per_s() -> u64 {
 
 fn get_default_uplink_bytes_per_s() -> u64 {
     Limits::default().uplink_bytes_per_s
+}
+
+fn is_default_peer_bytes_per_s(value: &u64) -> bool {
+    *value == get_default_peer_bytes_per_s()
+}
+
+fn is_default_uplink_bytes_per_s(value: &u64) -> bool {
+    *value == get_default_uplink_bytes_per_s()
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -229,6 +240,21 @@ impl NodeConfig {
         self.service.validate()?;
         self.snapshots.validate()?;
         Ok(self.to_transport_limits(&Parameters::default(), MAX_MEMBERS).validate()?)
+    }
+
+    /// Returns a warning if `peer_bytes_per_s` cannot carry the group's capacity.
+    pub fn describe_bandwidth_shortfall(&self, epoch: &Epoch) -> Option<String> {
+        let (peer_bytes_per_s, capacity_bytes_per_s) =
+            (self.peer_bytes_per_s, epoch.parameters.capacity_bytes_per_s);
+        // A link carries one slice of every block, and the batches of one entry replica at its largest share.
+        let link_share = 2.1 / (epoch.members.len() - 1) as f64 + 0.4;
+        let required_bytes_per_s = (capacity_bytes_per_s as f64 * link_share) as u64;
+        (peer_bytes_per_s < required_bytes_per_s).then(|| {
+            format!(
+                "peer_bytes_per_s {peer_bytes_per_s} is below the {required_bytes_per_s} that a link needs at \
+                 capacity_bytes_per_s {capacity_bytes_per_s}; raise it, or latency grows under that load"
+            )
+        })
     }
 
     /// Lifts the memory and bandwidth caps far enough that only the hardware limits a saturation run.

@@ -4,6 +4,7 @@
 //! keep the replica from opening a segment or a link.
 
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use stockade_storage::MAX_OPEN_FILES;
 
 use crate::{NodeError, api::MAX_REFUSED_CONNECTIONS};
 
@@ -19,7 +20,7 @@ pub(crate) fn limit_connections(max_connections: usize, member_count: usize) -> 
     setrlimit(Resource::RLIMIT_NOFILE, limit, limit).map_err(std::io::Error::from)?;
     let reserved_count = BASE_DESCRIPTOR_COUNT
         + DESCRIPTORS_PER_MEMBER * member_count as u64
-        + (100 + MAX_REFUSED_CONNECTIONS) as u64;
+        + (MAX_OPEN_FILES + MAX_REFUSED_CONNECTIONS) as u64;
     let required_count = reserved_count + MIN_CONNECTION_COUNT;
     if limit < required_count {
         return Err(NodeError::TooFewDescriptors { limit, required_count });

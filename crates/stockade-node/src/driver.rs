@@ -350,3 +350,33 @@ impl<P: Protocol> Driver<P> {
         self.state.snapshot_deadline = now.instant + interval;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{testing::TestGroup, *};
+
+    #[test]
+    fn frame_limit_covers_the_entries_of_earlier_epochs() {
+        let group =
+            TestGroup::with_parameters(4, Parameters { lane_window_bytes: 16 << 20, ..Default::default() });
+        let (genesis, group_id) = (&group.membership.epoch, group.membership.group_id);
+        let parameters = Parameters { lane_window_bytes: 1 << 20, ..genesis.parameters };
+        let epoch = Epoch { number: 1, previous: group_id, parameters, ..genesis.clone() };
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id,
+            epoch: 0,
+            view: 0,
+            height: 1,
+            parent: group_id,
+            timestamp_ms: 0,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
+        let (certificate, mut epochs) = (group.create_certificate(block, Digest::ZERO), group.epochs.clone());
+        epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        assert!(super::get_max_frame_bytes(&epochs) > 16 << 20);
+    }
+}

@@ -8,7 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stockade_accountability::MemberState;
 use stockade_replica::Role;
-use stockade_types::{Instant, Now, ReplicaId};
+use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
 use crate::NodeSnapshot;
 
@@ -153,16 +153,24 @@ fn list_members(members: impl Iterator<Item = ReplicaId>) -> String {
 /// Returns `None` if every member's votes arrive.
 fn describe_missing_votes(snapshot: &NodeSnapshot) -> Option<String> {
     let missing = || snapshot.status.peers.iter().filter(|peer| !peer.is_voting()).map(|peer| peer.replica);
-    let thresholds = snapshot.epochs.get_newest().thresholds;
-    missing().next().map(|_| {
-        format!(
-            "no votes from {}: {} of {} members vote, and a quorum is {}",
-            list_members(missing()),
-            snapshot.status.list_voters().count(),
-            thresholds.member_count,
-            thresholds.quorum
-        )
-    })
+    missing().next()?;
+    let (voter_count, Thresholds { member_count, quorum, .. }) =
+        (snapshot.status.list_voters().count(), snapshot.epochs.get_newest().thresholds);
+    let mut text = format!(
+        "no votes from {} ({voter_count} of {member_count} vote, a quorum is {quorum})",
+        list_members(missing())
+    );
+    let list_incompatible = || {
+        snapshot
+            .links
+            .iter()
+            .filter(|(_, link)| link.incompatible_wire_version.is_some())
+            .map(|(peer, _)| *peer)
+    };
+    if list_incompatible().next().is_some() {
+        text += &format!("; the wire version is not {WIRE_VERSION} at {}", list_members(list_incompatible()));
+    }
+    Some(text)
 }
 
 fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
@@ -174,6 +182,11 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
         warnings.extend(
             sanctioned().next().map(|_| format!("the group has {name} {}", list_members(sanctioned()))),
         );
+    }
+    if let Some(height) = snapshot.service.disputed_snapshot_height {
+        warnings.push(format!(
+            "other members' services have another state at height {height}, so nothing is pruned"
+        ));
     }
     if snapshot.damaged_block_count > 0 {
         warnings.push(format!("{} stored blocks are damaged", snapshot.damaged_block_count));
@@ -192,6 +205,8 @@ fn find_protocol_cause(snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
     } else if peer_count + 1 < snapshot.epochs.get_newest().thresholds.quorum {
         let detail = describe_missing_votes(snapshot).unwrap_or("the members do not answer".into());
         (Cause::NoQuorum, format!("the replica has no quorum; {detail}"))
+    } else if let Some(error) = &snapshot.service.sync_error {
+        (Cause::CatchingUp, error.clone())
     } else if status.role != Role::Voter {
         (Cause::NotVoter, "the replica is not a voter: it is recovering, rejoining or not a member".into())
     } else {
@@ -217,12 +232,8 @@ impl HealthMonitor {
             (Cause::SyncStalled, format!("a sync of the data directory has not returned for {duration_s} s"))
         } else if let Some(cause) = find_protocol_cause(snapshot) {
             cause
-        } else if snapshot.service.is_service_current == Some(false) {
-            let (applied_height, height) =
-                (snapshot.service.service_applied_height.unwrap_or(0), status.height);
-            let message =
-                format!("the service is down or lags: it has applied height {applied_height} of {height}");
-            (Cause::ServiceUnavailable, message)
+        } else if let Some(error) = &snapshot.service.service_error {
+            (Cause::ServiceUnavailable, error.clone())
         } else if block_gap > MAX_BLOCK_GAP {
             let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
             let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(snapshot)];

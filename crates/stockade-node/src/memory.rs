@@ -18,6 +18,8 @@ use crate::{
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
+/// Results and queued queries of a service. A program may embed one without any configuration.
+const SERVICE_BYTES: u64 = 32 << 20;
 /// An entry of 21 bytes, in a table that is at least 7/16 full.
 const DEDUPLICATION_ENTRY_BYTES: u64 = 48;
 
@@ -30,7 +32,7 @@ pub struct MemoryBudget {
     pub lane_bytes: u64,
     pub deduplication_bytes: u64,
     pub transport_bytes: u64,
-    /// Submissions, delivered blocks, storage writes and catch-up.
+    /// Submissions, delivered blocks, storage writes, catch-up and service calls.
     pub queue_bytes: u64,
     pub api_bytes: u64,
 }
@@ -49,7 +51,7 @@ impl MemoryBudget {
                 * (2 * (parameters.lane_window_bytes + BULK_WINDOW_BYTES) + 5 * MAX_RUN_BYTES),
             deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: (receive_bytes + send_bytes) as u64,
-            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES,
+            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + SERVICE_BYTES,
             api_bytes: config.api.get_memory_bound_bytes(),
         }
     }

@@ -132,6 +132,9 @@ pub fn run_wrapped_service<P: Protocol>(
     let address = config.api_listen_address;
     let listener = TcpListener::bind(address).map_err(|cause| NodeError::ApiListen { address, cause })?;
     let newest_epoch = &epochs.get_newest().epoch;
+    if let Some(warning) = config.describe_bandwidth_shortfall(newest_epoch) {
+        tracing::warn!("{warning}");
+    }
     let limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
     let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;

@@ -9,6 +9,7 @@ mod disaster;
 mod faults;
 mod fleet;
 mod harness;
+mod health;
 mod logging;
 mod membership;
 mod messages;

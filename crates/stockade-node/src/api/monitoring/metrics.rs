@@ -64,6 +64,7 @@ const STATUS_METRICS: &[Definition<StatusDocument>] = &[
     (Gauge, "stockade_disk_free_bytes", "Available space of the file system.", |d| d.disk_free_bytes as f64),
     (Gauge, "stockade_disk_space_low", "1 if the replica replies busy for lack of disk space.", |d| d.is_space_low.into()),
     (Gauge, "stockade_first_index", "Index of the oldest message that is not pruned.", |d| d.first_index as f64),
+    (Gauge, "stockade_missing_retained_blocks", "Retained blocks that the replica is still fetching.", |d| d.service.missing_retained_block_count as f64),
     (Gauge, "stockade_live_messages", "Entries of the deduplication table.", |d| d.status.live_message_count as f64),
     (Gauge, "stockade_snapshots", "Complete snapshots on the disk.", |d| d.service.snapshot_heights.len() as f64),
     (Gauge, "stockade_damaged_blocks", "Stored blocks that failed their checksum.", |d| d.damaged_block_count as f64),
@@ -74,9 +75,10 @@ type OptionalGauge = (&'static str, &'static str, fn(&StatusDocument) -> Option<
 
 #[rustfmt::skip]
 const OPTIONAL_GAUGES: &[OptionalGauge] = &[
-    ("stockade_service_current", "1 if the service is attached and keeps up.", |d| d.service.is_service_current.map(f64::from)),
     ("stockade_service_lag_blocks", "Delivered blocks that the service has not applied.", |d| Some(d.status.height.saturating_sub(d.service.service_applied_height?) as f64)),
     ("stockade_snapshot_height", "Height of the newest snapshot on the disk.", |d| Some(*d.service.snapshot_heights.iter().max()? as f64)),
+    ("stockade_certified_snapshot_height", "Height of the newest snapshot that f + 1 members have signed.", |d| Some(d.service.certified_snapshot_height? as f64)),
+    ("stockade_disputed_snapshot_height", "Height at which f + 1 members have another snapshot.", |d| Some(d.service.disputed_snapshot_height? as f64)),
     ("stockade_retention_seconds", "The configured retention_s.", |d| Some(d.settings.retention_s? as f64)),
     ("stockade_certificate_expiry_timestamp_seconds", "Unix time at which the API's certificate chain expires.", |d| Some(d.certificate_expires_at_ms? as f64 / 1e3)),
 ];
@@ -96,6 +98,7 @@ const PEER_METRICS: &[Definition<PeerStatus>] = &[
 #[rustfmt::skip]
 const LINK_METRICS: &[Definition<PeerStats>] = &[
     (Counter, "stockade_peer_sent_bytes", "UDP payload sent to the peer.", |link| link.sent_bytes as f64),
+    (Counter, "stockade_peer_sends", "System calls that sent packets to the peer.", |link| link.send_count as f64),
     (Counter, "stockade_peer_received_bytes", "UDP payload read from the peer.", |link| link.received_bytes as f64),
     (Counter, "stockade_peer_quota_drops", "Packets and frames of the peer that a quota dropped.", |link| link.quota_drops as f64),
     (Counter, "stockade_peer_read_pauses", "Times that the peer exhausted its byte or packet quota.", |link| link.read_pauses as f64),
@@ -198,6 +201,12 @@ impl Api {
         for &(name, help, read_value) in OPTIONAL_GAUGES {
             scrape.add_family((Gauge, name, help), read_value(&document).map(|value| (vec![], value)));
         }
+        let service_state =
+            document.service.service_state.map(|state| (vec![("state", state.get_name().into())], 1.0));
+        scrape.add_family(
+            (Gauge, "stockade_service_state", "1 for the current state of the service."),
+            service_state,
+        );
         let causes = Cause::ALL.map(|cause| {
             (vec![("cause", cause.get_name().into())], f64::from(document.health.get_cause() == Some(cause)))
         });

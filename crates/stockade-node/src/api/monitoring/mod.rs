@@ -42,6 +42,8 @@ pub(super) struct LinkStatus {
     received_bytes: u64,
     quota_drop_count: u64,
     read_pause_count: u64,
+    send_count: u64,
+    incompatible_wire_version: Option<u32>,
 }
 
 impl LinkStatus {
@@ -53,6 +55,8 @@ impl LinkStatus {
             received_bytes,
             quota_drop_count: quota_drops,
             read_pause_count: read_pauses,
+            send_count: stats.send_count,
+            incompatible_wire_version: stats.incompatible_wire_version,
         }
     }
 }
