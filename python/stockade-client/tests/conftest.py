@@ -25,6 +25,8 @@ METHODS = {
     "Subscribe": ("unary_stream", pb.ReadRequest, pb.Page),
     "Read": ("unary_unary", pb.ReadRequest, pb.Page),
     "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
+    "GetResult": ("unary_unary", pb.ResultRequest, pb.ResultResponse),
+    "Query": ("unary_unary", pb.QueryRequest, pb.QueryResponse),
     "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),
 }
 
@@ -76,6 +78,13 @@ class LocalGroup:
         while subprocess.run([BINARY, "status", "--group", self.group_file], capture_output=True).returncode:
             assert time.monotonic() < deadline, "no quorum is ready"
             time.sleep(0.05)
+
+    def start_next_epoch(self):
+        self.wait_until_ready()
+        options = ["--json", "--config", self.get_config_path(0), "--parameter", "block_interval_ms=20"]
+        proposal_id = json.loads(run_command("member", "propose", *options))["id"]
+        for replica in (1, 2):
+            run_command("member", "approve", "--config", self.get_config_path(replica), proposal_id)
 
     def is_listening(self, replica):
         with socket.socket() as connection:
@@ -134,7 +143,10 @@ def client(shared_group):
 
 @pytest.fixture
 def create_mocked_client(shared_group):
-    """Return a client whose `replicas` are mocks. Each handler gets (forward, request, context)."""
+    """Return a client whose `replicas` are mocks. `handlers` is by method, or by replica and then by method.
+
+    Each handler gets (forward, request, context).
+    """
     calls = []
 
     def create_handler(channel, name, handle_call):
@@ -154,16 +166,17 @@ def create_mocked_client(shared_group):
 
     with ExitStack() as stack:
 
-        def create_mocked_client(handlers, replicas=(0,), **options):
+        def create_mocked_client(handlers, replicas=(0,), group=shared_group, **options):
             addresses = {}
             for replica in replicas:
-                channel = stack.enter_context(grpc.insecure_channel(f"127.0.0.1:{shared_group.base_port + replica}"))
-                methods = {name: create_handler(channel, name, handlers.get(name)) for name in METHODS}
+                channel = stack.enter_context(grpc.insecure_channel(f"127.0.0.1:{group.base_port + replica}"))
+                replica_handlers = handlers.get(replica, handlers)
+                methods = {name: create_handler(channel, name, replica_handlers.get(name)) for name in METHODS}
                 server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler(SERVICE, methods)])
                 addresses[replica] = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
                 server.start()
                 stack.callback(server.stop, None)
-            client = Client(shared_group.group_file, ClientOptions(api_addresses=addresses, **options))
+            client = Client(group.group_file, ClientOptions(api_addresses=addresses, **options))
             return stack.enter_context(client)
 
         yield create_mocked_client

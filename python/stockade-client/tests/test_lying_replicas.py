@@ -6,7 +6,16 @@ from itertools import islice
 import grpc
 import pytest
 
-from stockade_client import BusyError, ExpiredError, OutcomeUnknownError, PrunedError, UnavailableError, verify_receipt
+from stockade_client import (
+    BusyError,
+    Client,
+    ExpiredError,
+    ForbiddenError,
+    OutcomeUnknownError,
+    PrunedError,
+    UnavailableError,
+    verify_receipt,
+)
 from stockade_client import stockade_pb2 as pb
 
 
@@ -84,11 +93,82 @@ def test_ignores_refusal_of_one_member(create_mocked_client, code, is_saved):
     assert [message.payload for message in client.read_messages(first_index)] == [b"unary", b"stream", b"stream"]
 
 
-@pytest.mark.parametrize(("code", "expected"), [(pb.ERROR_CODE_EXPIRED, ExpiredError), (pb.ERROR_CODE_BUSY, BusyError)])
-def test_believes_refusal_of_two_members(create_mocked_client, code, expected):
-    client = create_mocked_client(create_refusing_handler(code), replicas=(0, 1), retries_busy=False)
-    with pytest.raises(expected, match=r"replicas \[0, 1\]"):
+def test_believes_expiry_of_two_members(create_mocked_client):
+    client = create_mocked_client(create_refusing_handler(pb.ERROR_CODE_EXPIRED), replicas=(0, 1))
+    with pytest.raises(ExpiredError, match=r"replicas \[0, 1\]"):
         client.submit_message(b"refused")
+
+
+def test_reports_busy_only_if_no_member_has_room(create_mocked_client):
+    handlers = create_refusing_handler(pb.ERROR_CODE_BUSY)
+    create_mocked_client(handlers, replicas=(0, 1, 2), retries_busy=False).submit_message(b"saved")
+    with pytest.raises(BusyError, match=r"replicas \[0, 1, 2, 3\] are busy"):
+        create_mocked_client(handlers, replicas=range(4), retries_busy=False).submit_message(b"refused")
+
+
+@pytest.mark.parametrize("code", [pb.ERROR_CODE_INVALID, pb.ERROR_CODE_BUSY])
+def test_never_refuses_message_whose_receipt_was_lost(create_mocked_client, client, code):
+    refusals = [create_refusing_handler(code)["SubmitStream"]] * 8
+
+    def handle_submission(forward, requests, context):
+        return refusals.pop()(forward, requests, context) if refusals else forward(requests)
+
+    handlers = create_refusing_handler(pb.ERROR_CODE_OUTCOME_UNKNOWN, is_saved=True)
+    mocked_client = create_mocked_client(handlers | {"SubmitStream": handle_submission}, range(4), retries_busy=False)
+    assert client.read_messages(mocked_client.submit_message(b"lost").index, 1)[0].payload == b"lost"
+
+
+def test_ignores_claims_of_replaced_member(create_mocked_client, create_group):
+    group = create_group()
+    group.start_replicas()
+    group.start_next_epoch()
+    with Client(group.group_file) as client:
+        message = client.create_message(b"saved")
+        receipt = client.submit_message(message)
+        assert client.refresh_epochs() == 1
+    hostile = create_refusing_handler(pb.ERROR_CODE_EXPIRED) | {
+        "GetEpochs": lambda *_: pb.EpochsResponse(),
+        "Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_EXPIRED),
+    }
+
+    def create_replaced_handler(handle_call):
+        """A client that knows epoch 1 reaches the correct successor of the hostile member."""
+        return lambda forward, request, context: (
+            forward(request) if stale_client.group.get_newest_epoch().number else handle_call(forward, request, context)
+        )
+
+    handlers = {0: hostile, 1: {name: create_replaced_handler(handler) for name, handler in hostile.items()}}
+    for call in (Client.submit_message, Client.lookup_message):
+        stale_client = create_mocked_client(handlers, replicas=(0, 1), group=group)
+        assert call(stale_client, message) == receipt
+
+
+def test_hostile_and_lagging_member_cannot_hide_message(create_mocked_client, client):
+    message = client.create_message(b"hidden")
+    receipt = client.submit_message(message)
+    for entry in (2, 3):
+        client.submit_message(message, entry=entry)
+    handlers = {"Read": lambda *_: pb.Page(), "Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_UNKNOWN)}
+    assert create_mocked_client(handlers, replicas=(0, 1)).lookup_message(message) == receipt
+    assert create_mocked_client(handlers, replicas=(0, 1)).read_messages(receipt.index, 1)[0].payload == b"hidden"
+
+
+def test_reads_only_part_of_pages_from_one_replica(create_mocked_client):
+    requests = []
+
+    def handle_read(forward, request, context):
+        requests.append(request)
+        return forward(pb.ReadRequest(from_index=request.from_index, limit=1))
+
+    assert len(create_mocked_client({"Read": handle_read}).read_messages(0, 40)) == 40
+    assert len(requests) < 20
+
+
+def test_names_forbidden_call(create_mocked_client):
+    client = create_mocked_client(create_refusing_handler(pb.ERROR_CODE_FORBIDDEN), replicas=range(4))
+    client.read_messages(0, 1)
+    with pytest.raises(ForbiddenError):
+        client.submit_message(b"forbidden")
 
 
 def test_retries_busy_replicas(create_mocked_client):
@@ -203,17 +283,30 @@ def report_pruned(forward, request, context):
     abort_call(context, "pruned", "first_index is 20")
 
 
-def test_believes_pruning_only_from_two_members(create_mocked_client):
-    handlers = {"Read": report_pruned, "Subscribe": report_pruned}
-    assert len(create_mocked_client(handlers).read_messages(0, 5)) == 5
+def test_believes_pruning_only_if_no_member_has_the_history(create_mocked_client, client):
+    handlers = {"Read": report_pruned, "Subscribe": report_pruned, "Lookup": report_pruned}
+    assert len(create_mocked_client(handlers, replicas=(0, 1, 2)).read_messages(0, 5)) == 5
+    assert next(create_mocked_client(handlers, replicas=(0, 1, 2)).subscribe()).index == 0
+    assert create_mocked_client(handlers).lookup_message(client.create_message(b"unknown")) is None
+    pruned_client = create_mocked_client(handlers, replicas=range(4))
     with pytest.raises(PrunedError, match="first_index is 20"):
-        create_mocked_client(handlers, replicas=(0, 1)).read_messages()
+        pruned_client.read_messages()
     with pytest.raises(PrunedError):
-        next(create_mocked_client(handlers, replicas=(0, 1)).subscribe())
+        next(pruned_client.subscribe())
+    with pytest.raises(PrunedError):
+        pruned_client.lookup_message(client.create_message(b"pruned"))
 
 
-def test_lookup_believes_pruning_only_from_two_members(create_mocked_client, client):
-    handlers, message = {"Lookup": report_pruned}, client.create_message(b"pruned")
-    assert create_mocked_client(handlers).lookup_message(message) is None
-    with pytest.raises(PrunedError):
-        create_mocked_client(handlers, replicas=(0, 1, 2)).lookup_message(message)
+def test_subscription_exposes_outage(create_mocked_client):
+    def handle_subscription(forward, request, context):
+        if is_down:
+            abort_call(context, "unavailable", "catching up")
+        return forward(request)
+
+    is_down, deadline = True, time.monotonic() + 60
+    subscription = create_mocked_client({"Subscribe": handle_subscription}, replicas=range(4)).subscribe()
+    while subscription.outage is None:
+        assert subscription.receive_messages(timeout_s=0.05) == [] and time.monotonic() < deadline
+    assert "catching up" in str(subscription.outage)
+    is_down = False
+    assert next(subscription).index == 0 and subscription.outage is None

@@ -1,5 +1,6 @@
 import base64
 import json
+import socket
 import threading
 import time
 from itertools import islice
@@ -125,11 +126,7 @@ def test_follows_new_epoch(create_group):
     group.start_replicas()
     with Client(group.group_file) as client:
         client.submit_message(b"epoch 0")
-        group.wait_until_ready()
-        options = ["--json", "--config", group.get_config_path(0), "--parameter", "block_interval_ms=20"]
-        proposal_id = json.loads(group.run_command("member", "propose", *options))["id"]
-        for replica in (1, 2):
-            group.run_command("member", "approve", "--config", group.get_config_path(replica), proposal_id)
+        group.start_next_epoch()
         receipt = client.submit_message(b"epoch 1")
         assert client.group.get_newest_epoch().number == 1
     with pytest.raises(UnknownEpochError):
@@ -158,3 +155,25 @@ def test_connects_with_mutual_tls(create_group, tmp_path):
     for tls in (None, TlsOptions(**trust), TlsOptions(**trust | {"server_name": "other.test"}, **identity)):
         with Client(group.group_file, ClientOptions(tls=tls)) as client, pytest.raises(UnavailableError):
             client.submit_message(b"refused")
+    with Client(group.group_file) as client, pytest.raises(UnavailableError, match="if they use TLS"):
+        client.read_messages()
+
+
+def test_names_tls_option_that_replicas_do_not_use(shared_group):
+    with (
+        Client(shared_group.group_file, ClientOptions(tls=TlsOptions())) as client,
+        pytest.raises(UnavailableError, match="do not use TLS"),
+    ):
+        client.read_messages()
+
+
+def test_bypasses_proxy_for_loopback(shared_group, monkeypatch):
+    # A bound socket that does not listen refuses connections.
+    with socket.socket() as proxy:
+        proxy.bind(("127.0.0.1", 0))
+        for name in ("no_proxy", "no_grpc_proxy"):
+            monkeypatch.delenv(name, raising=False)
+        for name in ("grpc_proxy", "https_proxy", "http_proxy"):
+            monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
+        with Client(shared_group.group_file) as client:
+            assert client.read_messages(0, 1)[0].index == 0

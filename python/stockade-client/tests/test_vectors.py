@@ -1,8 +1,11 @@
 import random
+import tomllib
+import traceback
 
 import pytest
 
 from stockade_client import ConfigurationError, Group, InvalidMessageError, Message, VerificationError, verify_receipt
+from stockade_client.codec import encode_genesis
 from stockade_client.hashing import extract_path, verify_multiproof
 from stockade_client.signatures import IDENTITY, is_valid_signature
 
@@ -97,3 +100,33 @@ def test_rejects_edited_group_file(vectors, old_text, new_text, expected_text):
 def test_rejects_invalid_message(arguments, expected_text):
     with pytest.raises(InvalidMessageError, match=expected_text):
         Message(*arguments)
+
+
+def test_rejects_group_whose_keys_anyone_can_sign_for(vectors):
+    genesis = tomllib.loads(vectors["group"]["genesis_file"])["genesis"]
+    for member, public_key in zip(genesis["members"], [bytes(32), IDENTITY], strict=False):
+        member["public_key"] = public_key.hex()
+    assert Group(encode_genesis(genesis)).get_newest_epoch().get_max_faulty() == 2
+    genesis["members"][2]["public_key"] = (2**255 - 20).to_bytes(32, "little").hex()
+    with pytest.raises(VerificationError, match=r"replicas \[0, 1, 2\] has small order"):
+        Group(encode_genesis(genesis))
+
+
+SECRET = "5ec2e7" * 10 + "abcd"
+
+
+@pytest.mark.parametrize(
+    "template", ["{secret}", 'secret_key = "{secret}"', 'secret_key = "{secret}', "{group_id}", "{public_key}"]
+)
+def test_error_does_not_quote_key_file(vectors, template):
+    text = vectors["group"]["genesis_file"]
+    group_id = text.replace(vectors["group"]["group_id"], SECRET)
+    public_key = text.replace('public_key = "', f'public_key = "{SECRET}', 1)
+    with pytest.raises(ConfigurationError) as error:
+        Group.from_toml(template.format(secret=SECRET, group_id=group_id, public_key=public_key))
+    assert SECRET[:12] not in "".join(traceback.format_exception(error.value))
+
+
+def test_rejects_endless_group_file():
+    with pytest.raises(ConfigurationError, match="exceeds the limit"):
+        Group.read_file("/dev/zero")

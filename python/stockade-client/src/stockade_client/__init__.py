@@ -7,7 +7,10 @@ from .errors import (
     ClosedError,
     ConfigurationError,
     ExpiredError,
+    ForbiddenError,
     InvalidMessageError,
+    InvalidQueryError,
+    NotFoundError,
     OutcomeUnknownError,
     PrunedError,
     StockadeError,
@@ -19,6 +22,7 @@ from .group import Group
 from .messages import LogMessage, Message
 from .options import ClientOptions, TlsOptions
 from .receipts import Receipt, verify_receipt
+from .services import QueryResult
 from .subscription import Subscription
 
 __all__ = [
@@ -29,12 +33,16 @@ __all__ = [
     "ClosedError",
     "ConfigurationError",
     "ExpiredError",
+    "ForbiddenError",
     "Group",
     "InvalidMessageError",
+    "InvalidQueryError",
     "LogMessage",
     "Message",
+    "NotFoundError",
     "OutcomeUnknownError",
     "PrunedError",
+    "QueryResult",
     "Receipt",
     "StockadeError",
     "Subscription",

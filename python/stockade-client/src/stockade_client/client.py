@@ -5,16 +5,19 @@ import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from typing import Self
+from itertools import count
+from typing import Self, TypeVar
 
-from . import stockade_pb2 as pb
-from .connections import Connections, ReplicaError
-from .errors import BatchError, ConfigurationError, InvalidMessageError, StockadeError
+from .connections import Connections
+from .epochs import EpochChecker
+from .errors import BatchError, ConfigurationError, InvalidMessageError, InvalidQueryError, StockadeError
 from .group import Group
 from .messages import LogMessage, Message
 from .options import ClientOptions, FilePath
-from .reads import query_replicas, verify_page
+from .queries import Query, QueryRun
+from .reads import LookupQuery, PageQuery
 from .receipts import Receipt
+from .services import MessageResultQuery, QueryResult, StateQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
 
@@ -25,6 +28,8 @@ MAX_CHUNK_BYTES = 256 * 1024
 MAX_CHUNKS_IN_FLIGHT = 16
 MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
 
+T = TypeVar("T")
+Claim = TypeVar("Claim")
 Results = list[Receipt | StockadeError]
 
 
@@ -40,6 +45,7 @@ class Client:
         """`group` is a `Group` or the path of a group file."""
         self.group = group if isinstance(group, Group) else Group.read_file(group)
         self._connections = Connections(self.group, options or ClientOptions())
+        self._checker = EpochChecker(self._connections)
 
     def __enter__(self) -> Self:
         return self
@@ -65,7 +71,7 @@ class Client:
             message = self.create_message(message)
         if entry is not None and entry not in (replicas := self._connections.rank_replicas()):
             raise ConfigurationError(f"entry {entry!r} is not among the members {sorted(replicas)}")
-        (result,) = ChunkSubmission(self._connections, [message], 0, entry).collect_results()
+        (result,) = ChunkSubmission(self._connections, self._checker, [message], 0, entry).collect_results()
         if isinstance(result, StockadeError):
             raise result
         return result
@@ -82,7 +88,7 @@ class Client:
         input_errors: Results = []
 
         def submit_chunk(chunk: list[Message], rotation: int) -> Results:
-            return ChunkSubmission(self._connections, chunk, rotation, None).collect_results()
+            return ChunkSubmission(self._connections, self._checker, chunk, rotation, None).collect_results()
 
         def collect_oldest_chunk() -> None:
             nonlocal has_failed
@@ -128,57 +134,56 @@ class Client:
         if chunk:
             yield chunk, byte_count
 
+    def _run_query(self, query: Query[T, Claim], rotation: int = 0) -> T:
+        return QueryRun(self._connections, self._checker, query, rotation).collect_result()
+
     def lookup_message(self, message: Message) -> Receipt | None:
-        """Return the message's receipt, or None if f + 1 members have not saved it so far.
+        """Return the message's receipt, or None if a quorum of members has not saved it so far.
 
         Raises `ExpiredError` if it never will be saved, and `PrunedError` if it can be in a deleted block.
         """
-        connections = self._connections
-        message_id = message.compute_id(self.group.group_id)
-        request = pb.LookupRequest(message_id=message_id, expires_at_ms=message.expires_at_ms)
-
-        def query_replica(replica: int, timeout_s: float) -> Receipt:
-            response = connections.call_method(replica, "Lookup", request, pb.LookupResponse, timeout_s)
-            if response.state != pb.MESSAGE_STATE_SAVED:
-                raise ReplicaError("expired" if response.state == pb.MESSAGE_STATE_EXPIRED else "absent", "not saved")
-            return connections.verify_receipt(replica, response.receipt, message)
-
-        return query_replicas(connections, f"lookup of {message!r}", "expired", query_replica)
+        return self._run_query(LookupQuery(self.group.group_id, message))
 
     def read_messages(self, from_index: int = 0, limit: int = 1000) -> list[LogMessage]:
-        """Return `limit` consecutive messages, or fewer if f + 1 members state that the log ends earlier."""
+        """Return `limit` consecutive messages, or fewer if a quorum of members states that the log ends earlier."""
         check_range("from_index", from_index, 0, 2**63)
         check_range("limit", limit, 1, 2**32 - 1)
-        connections = self._connections
         messages: list[LogMessage] = []
-
-        def query_replica(replica: int, timeout_s: float) -> list[LogMessage]:
-            index, remaining_count = from_index + len(messages), limit - len(messages)
-            request = pb.ReadRequest(from_index=index, limit=remaining_count)
-            response = connections.call_method(replica, "Read", request, pb.Page, timeout_s)
-            page = verify_page(connections, replica, response, index)
-            if not page.messages:
-                code = "behind" if index < connections.proven_message_count else "absent"
-                raise ReplicaError(code, f"no message at index {index}")
-            return page.messages[:remaining_count]
-
-        while len(messages) < limit:
-            page = query_replicas(connections, f"read from index {from_index + len(messages)}", "pruned", query_replica)
-            if page is None:
-                break
+        # Each page is from another replica, so one that sends short pages slowly cannot hold the whole read.
+        for rotation in count():
+            page = self._run_query(PageQuery(from_index + len(messages), limit - len(messages)), rotation)
             messages += page
+            if not page or len(messages) == limit:
+                break
         return messages
 
     def subscribe(self, from_index: int = 0) -> Subscription:
         check_range("from_index", from_index, 0, 2**63)
-        return Subscription(self._connections, from_index)
+        return Subscription(self._connections, self._checker, from_index)
+
+    def wait_for_result(self, receipt: Receipt | int) -> bytes:
+        """Return what the service answered to the message with this receipt or index, once f + 1 members agree."""
+        index = receipt.index if isinstance(receipt, Receipt) else receipt
+        check_range("index", index, 0, 2**63)
+        return self._run_query(MessageResultQuery(index)).result
+
+    def query_service(self, query: bytes, min_height: int | None = None) -> QueryResult:
+        """Read the service's state at `min_height` or later, once f + 1 members agree.
+
+        The default is the highest block that this client has verified, so the answer reflects its own messages.
+        """
+        if not isinstance(query, bytes):
+            raise InvalidQueryError(f"query must be bytes, not {type(query).__name__}")
+        if min_height is None:
+            summary = self._connections.newest_summary
+            min_height = summary.height if summary else 0
+        check_range("min_height", min_height, 0, 2**63)
+        return self._run_query(StateQuery(query, min_height))
 
     def refresh_epochs(self) -> int:
-        """Fetch newer epochs from f + 1 members, and return the newest number. Other methods do this as needed."""
-
-        def query_replica(replica: int, timeout_s: float) -> None:
-            self._connections.fetch_epochs(replica, timeout_s)
-            raise ReplicaError("absent", "no newer epoch")
-
-        query_replicas(self._connections, "epoch refresh", None, query_replica)
+        """Fetch the epochs that the reachable members know, and return the newest number."""
+        epoch = self.group.get_newest_epoch()
+        self._checker.confirm_epoch(0)
+        if self.group.get_newest_epoch() is epoch and len(self._checker.failures) == len(epoch.members):
+            raise self._connections.describe_misconfiguration("epoch refresh", self._checker.failures)
         return self.group.get_newest_epoch().number

@@ -10,6 +10,8 @@ from .hashing import BLOCK_DOMAIN, EPOCH_DOMAIN, SUMMARY_DOMAIN
 
 FORMAT_VERSION = 1
 LANE_TIP_BYTES = 49
+SUMMARY_LAYOUT = "<32sQ32sQQI32s"
+SUMMARY_BYTES = struct.calcsize(SUMMARY_LAYOUT)
 
 
 class ParameterRange(NamedTuple):
@@ -46,6 +48,9 @@ class Epoch:
 
     def get_max_faulty(self) -> int:
         return (len(self.members) - 1) // 3
+
+    def get_quorum(self) -> int:
+        return 2 * len(self.members) // 3 + 1
 
 
 class Certificate(NamedTuple):
@@ -147,7 +152,7 @@ class Decoder:
 
     def read_summary(self) -> Summary:
         start = self._offset
-        fields = self.read_struct("<32sQ32sQQI32s")
+        fields = self.read_struct(SUMMARY_LAYOUT)
         return Summary._make((*fields, self._compute_digest(SUMMARY_DOMAIN, start)))
 
     def read_closing_header(self) -> ClosingHeader:
@@ -163,10 +168,11 @@ def prefix_length(content: bytes) -> bytes:
     return struct.pack("<I", len(content)) + content
 
 
-def parse_digest(text: str) -> bytes:
-    digest = bytes.fromhex(text)
+def parse_digest(table: dict[str, Any], name: str) -> bytes:
+    digest = bytes.fromhex(table[name])
     if len(digest) != 32:
-        raise ValueError(f"{text!r} is not 64 hex digits")
+        # The text could be a secret in the wrong field.
+        raise ValueError(f"{name} has {2 * len(digest)} hex digits, expected 64")
     return digest
 
 
@@ -174,13 +180,13 @@ def encode_genesis(table: dict[str, Any]) -> bytes:
     """Encode the [genesis] table of a group file."""
     parameters = table.get("parameters", {})
     parts = [struct.pack("<H", table["format_version"]), prefix_length(table["name"].encode())]
-    parts += [struct.pack("<Q", table["number"]), parse_digest(table["previous"])]
+    parts += [struct.pack("<Q", table["number"]), parse_digest(table, "previous")]
     parts += [prefix_length(bytes(list(table["leader_order"])))]
     parts += [struct.pack("<Q", parameters.get(name, limits.default)) for name, limits in PARAMETER_RANGES.items()]
     parts += [struct.pack("<I", len(table["members"]))]
     for member in table["members"]:
-        parts += [struct.pack("<B", member["replica"]), parse_digest(member["public_key"])]
+        parts += [struct.pack("<B", member["replica"]), parse_digest(member, "public_key")]
         parts += [prefix_length(member[key].encode()) for key in ("peer_address", "api_address")]
         parts += [struct.pack("<Q", member.get("incarnation", 0))]
-        parts += [b"\x01" + parse_digest(member["rejoin_nonce"]) if "rejoin_nonce" in member else b"\x00"]
+        parts += [b"\x01" + parse_digest(member, "rejoin_nonce") if "rejoin_nonce" in member else b"\x00"]
     return b"".join(parts)

@@ -1,13 +1,14 @@
 """One gRPC channel per replica, and the order in which to try the replicas.
 
 A failure only moves a replica to the end of the order for a while. No replica is ever excluded.
-Memory: O(members), and two responses of MAX_RESPONSE_BYTES per open stream.
+Memory: O(members), MAX_CACHED_CERTIFICATES certificates, and two responses of MAX_RESPONSE_BYTES per open stream.
 """
 
+import ipaddress
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, Protocol, TypeVar
@@ -16,52 +17,27 @@ import grpc
 from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
-from .codec import Summary
-from .errors import ClosedError, ConfigurationError, UnknownEpochError, VerificationError
-from .group import Group
+from .codec import SUMMARY_BYTES, Summary
+from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError
+from .failures import CONNECTION_CODES, Failures, ReplicaError, convert_error, describe_failures, list_claimants
+from .group import Group, decode_block_proof
 from .messages import Message
 from .options import ClientOptions, FilePath, TlsOptions
-from .receipts import Receipt, verify_receipt
+from .receipts import Receipt, decode_receipt
 
-T = TypeVar("T")
 Response = TypeVar("Response", bound=ProtobufMessage)
 
 SERVICE_PATH = "/stockade.v1.Stockade/"
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
-MAX_DETAIL_LENGTH = 300
+MAX_CACHED_CERTIFICATES = 256
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
+# How long a replica counts as congested after a busy reply.
+CONGESTION_LIFETIME_S = 3.0
 # Between two requests of one operation to the same replica.
 RETRY_DELAY_S = 0.2
-# Codes that are not a statement of a replica of this group.
-CONNECTION_CODES = ("connection_failed", "group_mismatch")
-
-
-class ReplicaError(Exception):
-    """One replica's unproven claim or failure. `code` is an API error code or one of the client's own."""
-
-    def __init__(self, code: str, detail: str) -> None:
-        # The detail can be a hostile replica's text.
-        super().__init__(f"{code} ({detail[:MAX_DETAIL_LENGTH]!r})")
-        self.code = code
-
-
-def convert_error(error: Exception) -> ReplicaError:
-    if isinstance(error, ReplicaError):
-        return error
-    if isinstance(error, grpc.RpcError):
-        trailers: dict[str, Any] = dict(error.trailing_metadata() or ())  # type: ignore[arg-type]
-        default_code = "timeout" if error.code() == grpc.StatusCode.DEADLINE_EXCEEDED else "connection_failed"
-        code = str(trailers.get("stockade-error-code", default_code))[:MAX_DETAIL_LENGTH]
-        return ReplicaError(code, error.details() or "")
-    return ReplicaError("invalid_proof", str(error))
-
-
-REPLICA_ERRORS = (ReplicaError, grpc.RpcError, VerificationError)
-
-
-def describe_failures(failures: dict[int, ReplicaError]) -> str:
-    return "; ".join(f"replica {replica}: {error}" for replica, error in sorted(failures.items())) or "no reply"
+# gRPC's texts for a plaintext connection to a TLS server.
+PLAINTEXT_FAILURE_TEXTS = ("Socket closed", "Connection reset by peer", "Failed parsing HTTP/2")
 
 
 class StreamCall(Protocol):
@@ -119,11 +95,24 @@ def create_credentials(tls: TlsOptions) -> grpc.ChannelCredentials:
     )
 
 
+def is_loopback_address(address: str) -> bool:
+    host = address.rpartition(":")[0].strip("[]").lower().removesuffix(".")
+    try:
+        ip_address = ipaddress.ip_address(host)
+    except ValueError:
+        return host == "localhost" or host.endswith(".localhost")
+    return (getattr(ip_address, "ipv4_mapped", None) or ip_address).is_loopback
+
+
 class Connections:
     def __init__(self, group: Group, options: ClientOptions) -> None:
         self.group, self.options = group, options
-        # The length of the log that the verified proofs establish.
-        self.proven_message_count = 0
+        # Of the highest block that this client has verified.
+        self.newest_summary: Summary | None = None
+        # Verified encodings by the digest of the summary that they attest, oldest first.
+        self._certificates: dict[bytes, bytes] = {}
+        # Replica: the end of its congestion.
+        self._congestions: dict[int, float] = {}
         self.has_connected = False
         self._credentials = create_credentials(options.tls) if options.tls else None
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
@@ -142,14 +131,23 @@ class Connections:
             self._channels.clear()
 
     def rank_replicas(self, rotation: int = 0) -> list[int]:
-        """Return the members in this client's random order, rotated by `rotation`, with the avoided ones last."""
+        """Return the members in this client's random order, rotated by `rotation`; busy and avoided last."""
         now = time.monotonic()
         replicas = sorted((item.replica for item in self.group.get_newest_epoch().members), key=self._ranks.__getitem__)
         end_times = {replica: self._avoidances.get(replica, (0.0, 0.0))[0] for replica in replicas}
         preferred = [replica for replica in replicas if end_times[replica] <= now]
         avoided = sorted((replica for replica in replicas if end_times[replica] > now), key=end_times.__getitem__)
         offset = rotation % max(len(preferred), 1)
-        return preferred[offset:] + preferred[:offset] + avoided
+        preferred = preferred[offset:] + preferred[:offset]
+        return sorted(preferred, key=lambda replica: max(self._congestions.get(replica, 0.0), now)) + avoided
+
+    def list_congested_replicas(self) -> set[int]:
+        now = time.monotonic()
+        return {replica for replica, end_time in self._congestions.copy().items() if end_time > now}
+
+    def list_avoided_replicas(self) -> set[int]:
+        now = time.monotonic()
+        return {replica for replica, (end_time, _) in self._avoidances.copy().items() if end_time > now}
 
     def avoid_replica(self, replica: int) -> None:
         """Rank the replica last, for twice the previous duration if that ended recently."""
@@ -162,26 +160,41 @@ class Connections:
 
     def record_failure(self, replica: int, error: ReplicaError) -> None:
         self.has_connected |= error.code not in (*CONNECTION_CODES, "timeout")
-        if error.code not in ("busy", "absent", "expired", "invalid", "too_large"):
+        if error.code == "busy":
+            self._congestions[replica] = time.monotonic() + CONGESTION_LIFETIME_S
+        elif error.code not in ("expired", "invalid", "too_large", "not_found"):
             self.avoid_replica(replica)
 
     def includes_honest_member(self, replicas: set[int]) -> bool:
         epoch = self.group.get_newest_epoch()
         return sum(member.replica in replicas for member in epoch.members) > epoch.get_max_faulty()
 
-    def is_misconfigured(self, failures: dict[int, ReplicaError]) -> bool:
-        """Return whether every member has failed to connect, and none has ever answered this client."""
-        return not self.has_connected and all(
+    def is_misconfigured(self, failures: Failures) -> bool:
+        """Return whether every member has failed to connect, and none has ever answered or f + 1 forbid the call."""
+        is_forbidden = self.includes_honest_member(list_claimants(failures, "forbidden")) if failures else False
+        return (is_forbidden or not self.has_connected) and all(
             member.replica in failures and failures[member.replica].code in CONNECTION_CODES
             for member in self.group.get_newest_epoch().members
         )
+
+    def describe_misconfiguration(
+        self, operation: str, failures: Failures, message: Message | None = None
+    ) -> StockadeError:
+        causes = describe_failures(failures)
+        if self.includes_honest_member(list_claimants(failures, "forbidden")):
+            return ForbiddenError(f"{operation}: the client certificate does not permit it: {causes}", message)
+        if self.options.tls is None and any(text in causes for text in PLAINTEXT_FAILURE_TEXTS):
+            causes = f"they close plaintext connections; if they use TLS, set ClientOptions.tls: {causes}"
+        elif "WRONG_VERSION_NUMBER" in causes:
+            causes = f"they do not use TLS, but ClientOptions.tls is set: {causes}"
+        return UnavailableError(f"{operation}: no replica of the group is reachable: {causes}", message)
 
     def _get_channel(self, replica: int) -> grpc.Channel:
         if self._is_closed:
             raise ClosedError("the client is closed")
         addresses = {member.replica: member.api_address for member in self.group.get_newest_epoch().members}
         if replica not in addresses:
-            raise ReplicaError("connection_failed", f"replica {replica} is not among the members {list(addresses)}")
+            raise ReplicaError("unreachable", f"replica {replica} is not among the members {list(addresses)}")
         address = self.options.api_addresses.get(replica, addresses[replica])
         if replica in self._channels and self._channels[replica][0] != address:
             self._channels.pop(replica)[1].close()
@@ -196,6 +209,7 @@ class Connections:
             ("grpc.max_reconnect_backoff_ms", 2000),
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.enable_retries", 0),
+            ("grpc.enable_http_proxy", int(not is_loopback_address(address))),
         ]
         # The explicit scheme prevents an address from selecting another resolver, such as unix:.
         target = f"dns:///{address}"
@@ -215,7 +229,7 @@ class Connections:
         try:
             response = stub(request.SerializeToString(), timeout_s, self._metadata)
         except ValueError as error:
-            raise ReplicaError("connection_failed", "the channel was closed") from error
+            raise ReplicaError("connection_lost", "the channel was closed") from error
         self.has_connected = True
         return response
 
@@ -234,35 +248,35 @@ class Connections:
             return stub(pb.ReadRequest(from_index=from_index).SerializeToString(), None, self._metadata)
 
     def fetch_epochs(self, replica: int, timeout_s: float) -> None:
-        """Append the replica's newer epochs. Each further request needs a newly certified epoch, so the loop ends."""
+        """Append the newer epochs that the replica proves within `timeout_s`."""
+        deadline = time.monotonic() + timeout_s
         while True:
             known_number = self.group.get_newest_epoch().number
             request = pb.EpochsRequest(from_epoch=known_number + 1)
-            response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, timeout_s)
+            response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic())
             for proof in response.proofs:
                 self.group.append_epoch(proof)
             if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
                 return
 
-    def _verify_with_epochs(self, replica: int, verify: Callable[[], T]) -> T:
-        """Call `verify`, and once more after fetching epochs from `replica` if it needs a newer one."""
-        try:
-            return verify()
-        except UnknownEpochError:
+    def verify_block_proof(self, replica: int, block_proof: bytes) -> tuple[list[Summary], bytes]:
+        """Return the verified summaries and a valid proof of them. A block's signatures are checked only once."""
+        summaries, certificate = decode_block_proof(block_proof)
+        certificate_offset = 4 + SUMMARY_BYTES * len(summaries)
+        if known_encoding := self._certificates.get(certificate.summary):
+            return summaries, block_proof[:certificate_offset] + known_encoding
+        if certificate.epoch > self.group.get_newest_epoch().number:
             self.fetch_epochs(replica, self.options.stall_timeout_s)
-            return verify()
-
-    def verify_block_proof(self, replica: int, block_proof: bytes) -> list[Summary]:
-        summaries = self._verify_with_epochs(replica, lambda: self.group.verify_block_proof(block_proof))
-        self._record_proven_count(summaries[-1].first_index + summaries[-1].message_count)
-        return summaries
-
-    def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:
-        receipt = self._verify_with_epochs(replica, lambda: verify_receipt(self.group, encoding, message))
-        self._record_proven_count(receipt.index + 1)
-        return receipt
-
-    def _record_proven_count(self, message_count: int) -> None:
+        self.group.verify_certificate(certificate)
         with self._lock:
             self.has_connected = True
-            self.proven_message_count = max(self.proven_message_count, message_count)
+            self._certificates[certificate.summary] = block_proof[certificate_offset:]
+            if len(self._certificates) > MAX_CACHED_CERTIFICATES:
+                del self._certificates[next(iter(self._certificates))]
+            if self.newest_summary is None or self.newest_summary.height < certificate.height:
+                self.newest_summary = summaries[-1]
+        return summaries, block_proof
+
+    def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:
+        group_id = self.group.group_id
+        return decode_receipt(group_id, encoding, message, lambda proof: self.verify_block_proof(replica, proof))

@@ -38,7 +38,7 @@ class ExpiredError(StockadeError):
 
 
 class BusyError(StockadeError):
-    """f + 1 members refused the message because of overload."""
+    """No member has room for the message, and no correct one has admitted it during this call."""
 
 
 class OutcomeUnknownError(StockadeError):
@@ -50,7 +50,19 @@ class UnavailableError(StockadeError):
 
 
 class PrunedError(StockadeError):
-    """f + 1 members have deleted the requested part of the log."""
+    """A quorum of members has deleted the requested part of the log or result, and no member has served it."""
+
+
+class NotFoundError(StockadeError):
+    """The group has no service, or its service offers no results or queries."""
+
+
+class InvalidQueryError(StockadeError, ValueError):
+    """The query exceeds a limit, or the service refused it."""
+
+
+class ForbiddenError(StockadeError):
+    """The role of the client's certificate does not permit the call."""
 
 
 class ClosedError(StockadeError):

@@ -8,14 +8,25 @@ import struct
 import threading
 import tomllib
 from itertools import pairwise
-from pathlib import Path
 from typing import Self
 
-from .codec import FORMAT_VERSION, PARAMETER_RANGES, Certificate, ClosingHeader, Decoder, Epoch, Summary, encode_genesis
+from .codec import (
+    FORMAT_VERSION,
+    PARAMETER_RANGES,
+    Certificate,
+    ClosingHeader,
+    Decoder,
+    Epoch,
+    Summary,
+    encode_genesis,
+    parse_digest,
+)
 from .errors import ConfigurationError, UnknownEpochError, VerificationError
 from .hashing import COMMIT_DOMAIN
 from .options import FilePath
-from .signatures import is_curve_point, is_valid_signature
+from .signatures import has_small_order, is_curve_point, is_valid_signature
+
+MAX_GROUP_FILE_BYTES = 64 * 1024 * 1024
 
 
 def validate_epoch(epoch: Epoch) -> None:
@@ -32,6 +43,20 @@ def validate_epoch(epoch: Epoch) -> None:
             raise VerificationError(f"{name} {value} of epoch {epoch.number} is out of range")
 
 
+def decode_block_proof(block_proof: bytes) -> tuple[list[Summary], Certificate]:
+    """Check that the summaries, of which there is at least one, lead to the certificate. It is not verified."""
+    decoder = Decoder(block_proof)
+    summaries = [decoder.read_summary() for _ in range(decoder.read_count())]
+    certificate = decoder.read_certificate()
+    decoder.check_end()
+    successors = [summary.previous for summary in summaries[1:]] + [certificate.summary]
+    if successors != [summary.digest for summary in summaries]:
+        raise VerificationError(f"summaries do not lead to the certificate of height {certificate.height}")
+    if (summaries[-1].height, summaries[-1].block) != (certificate.height, certificate.block):
+        raise VerificationError(f"certificate of height {certificate.height} is for another block")
+    return summaries, certificate
+
+
 class Group:
     """A group's id and epochs. It is safe to share between threads and clients."""
 
@@ -42,6 +67,10 @@ class Group:
         validate_epoch(genesis)
         if genesis.number != 0:
             raise VerificationError(f"genesis has number {genesis.number}, expected 0")
+        # Up to f such keys count as faulty members, because format version 1 accepts them.
+        replicas = [member.replica for member in genesis.members if has_small_order(member.public_key)]
+        if len(replicas) > genesis.get_max_faulty():
+            raise VerificationError(f"public_key of replicas {replicas} has small order, so anyone can sign for them")
         self.group_id = genesis.digest
         # Each epoch with the height of the block that closed its predecessor.
         self._epochs = [(genesis, 0)]
@@ -52,8 +81,8 @@ class Group:
         try:
             document = tomllib.loads(text.removeprefix("\ufeff"))
             group = cls(encode_genesis(document["genesis"]))
-            if bytes.fromhex(document["group_id"]) != group.group_id:
-                raise VerificationError(f"group_id {document['group_id']} is not the digest of [genesis]")
+            if parse_digest(document, "group_id") != group.group_id:
+                raise VerificationError(f"group_id is not the digest of [genesis], which is {group.group_id.hex()}")
             for entry in document.get("epochs", []):
                 group.append_epoch(bytes.fromhex(entry["proof"]))
         except KeyError as error:
@@ -65,7 +94,11 @@ class Group:
     @classmethod
     def read_file(cls, path: FilePath) -> Self:
         try:
-            text = Path(path).read_text(encoding="utf-8")
+            with open(path, "rb") as file:
+                content = file.read(MAX_GROUP_FILE_BYTES + 1)
+            if len(content) > MAX_GROUP_FILE_BYTES:
+                raise ConfigurationError(f"group file {path} exceeds the limit of {MAX_GROUP_FILE_BYTES} bytes")
+            text = content.decode()
         except (OSError, UnicodeDecodeError) as error:
             raise ConfigurationError(f"cannot read group file {path}: {error}") from error
         return cls.from_toml(text, f"group file {path}")
@@ -88,25 +121,17 @@ class Group:
                 raise VerificationError(f"epoch {epoch.number} is not the successor of epoch {newest.number}")
             if header != ClosingHeader(certificate.block, certificate.height, epoch.digest):
                 raise VerificationError(f"the certified header does not introduce epoch {epoch.number}")
-            self._verify_certificate(certificate)
+            self.verify_certificate(certificate)
             validate_epoch(epoch)
             self._epochs.append((epoch, header.height))
 
     def verify_block_proof(self, block_proof: bytes) -> list[Summary]:
         """Verify an encoded BlockProof, and return its summaries in order of height. There is at least one."""
-        decoder = Decoder(block_proof)
-        summaries = [decoder.read_summary() for _ in range(decoder.read_count())]
-        certificate = decoder.read_certificate()
-        decoder.check_end()
-        successors = [summary.previous for summary in summaries[1:]] + [certificate.summary]
-        if successors != [summary.digest for summary in summaries]:
-            raise VerificationError(f"summaries do not lead to the certificate of height {certificate.height}")
-        if (summaries[-1].height, summaries[-1].block) != (certificate.height, certificate.block):
-            raise VerificationError(f"certificate of height {certificate.height} is for another block")
-        self._verify_certificate(certificate)
+        summaries, certificate = decode_block_proof(block_proof)
+        self.verify_certificate(certificate)
         return summaries
 
-    def _verify_certificate(self, certificate: Certificate) -> None:
+    def verify_certificate(self, certificate: Certificate) -> None:
         number, height, votes = certificate.epoch, certificate.height, certificate.votes
         epochs = self._epochs[number : number + 2]
         if not epochs:
@@ -117,7 +142,7 @@ class Group:
         epoch, start_height = epochs[0]
         if height <= start_height or (len(epochs) == 2 and height > epochs[1][1]):
             raise VerificationError(f"height {height} does not belong to epoch {number}")
-        quorum = 2 * len(epoch.members) // 3 + 1
+        quorum = epoch.get_quorum()
         if len(votes) < quorum or sum(vote[1] for vote in votes) <= epoch.get_max_faulty():
             raise VerificationError(f"certificate has {len(votes)} of {quorum} signatures, or too few attestations")
         unused_keys = {member.replica: member.public_key for member in epoch.members}

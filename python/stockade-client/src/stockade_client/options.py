@@ -35,9 +35,9 @@ class ClientOptions:
     lifetime_s: float = 30.0
     # Time without a receipt after which a message also goes to another replica.
     hedge_delay_s: float = 1.0
-    # Time after which a read, lookup or subscription moves to another replica.
+    # Time after which a read or lookup request fails, and a subscription moves to another replica.
     stall_timeout_s: float = 3.0
-    # If false, a submission fails as soon as f + 1 members are busy.
+    # If false, a submission fails as soon as no member has room.
     retries_busy: bool = True
     tls: TlsOptions | None = None
     # HOST:PORT by replica id, to use instead of the group file's api_address.

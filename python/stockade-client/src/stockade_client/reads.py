@@ -1,18 +1,19 @@
-"""Verifies pages of the log, and repeats a unary request across replicas until its answer is established."""
+"""Verified pages and lookups.
 
-import time
-from collections.abc import Callable
-from typing import NamedTuple, TypeVar
+"Not saved so far" needs a quorum, so f hostile members and up to f correct ones that lag cannot hide a saved message.
+"""
+
+from typing import NamedTuple
 
 from . import stockade_pb2 as pb
-from .connections import REPLICA_ERRORS, RETRY_DELAY_S, Connections, ReplicaError, convert_error, describe_failures
-from .errors import ExpiredError, PrunedError, StockadeError, UnavailableError, VerificationError
+from .codec import Epoch
+from .connections import Connections
+from .errors import ExpiredError, VerificationError
+from .failures import ReplicaError
 from .hashing import verify_multiproof
-from .messages import MAX_NONCE_BYTES, LogMessage, compute_message_id
-
-T = TypeVar("T")
-
-FINAL_ERRORS: dict[str, type[StockadeError]] = {"expired": ExpiredError, "pruned": PrunedError}
+from .messages import MAX_NONCE_BYTES, LogMessage, Message, compute_message_id
+from .queries import Established, Proven, Query
+from .receipts import Receipt
 
 
 class VerifiedPage(NamedTuple):
@@ -25,7 +26,7 @@ def verify_page(connections: Connections, replica: int, page: pb.Page, from_inde
     """Each message is proven at the index after its predecessor's, so a page with a gap cannot verify."""
     if not page.sections and not page.block_proof:
         return VerifiedPage([], 0)
-    summaries = connections.verify_block_proof(replica, page.block_proof)
+    summaries, _ = connections.verify_block_proof(replica, page.block_proof)
     if not page.sections:
         message_count = summaries[-1].first_index + summaries[-1].message_count
         if message_count > from_index:
@@ -50,52 +51,40 @@ def verify_page(connections: Connections, replica: int, page: pb.Page, from_inde
     return VerifiedPage(messages, messages[-1].timestamp_ms)
 
 
-class FailureTally:
-    """The newest failure of each replica during one operation."""
+class PageQuery(Query[list[LogMessage], None]):
+    """Its claim is that the log ends before `from_index`."""
 
-    def __init__(self, connections: Connections, operation: str, final_code: str | None) -> None:
-        self._connections, self._operation, self._final_code = connections, operation, final_code
-        self.failures: dict[int, ReplicaError] = {}
+    def __init__(self, from_index: int, limit: int) -> None:
+        self.description = f"read from index {from_index}"
+        self._request = pb.ReadRequest(from_index=from_index, limit=limit)
 
-    def is_established(self, code: str) -> bool:
-        claimants = {replica for replica, error in self.failures.items() if error.code == code}
-        return self._connections.includes_honest_member(claimants)
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[list[LogMessage]] | None:
+        request, proven = self._request, connections.newest_summary
+        response = connections.call_method(replica, "Read", request, pb.Page, timeout_s)
+        if messages := verify_page(connections, replica, response, request.from_index).messages:
+            return Proven(messages[: request.limit])
+        if proven and request.from_index < proven.first_index + proven.message_count:
+            raise ReplicaError("behind", f"the replica lacks the saved message at index {request.from_index}")
+        return None
 
-    def record_failure(self, replica: int, error: ReplicaError) -> None:
-        """Raise if the failures now establish `final_code`, or show that the client is misconfigured."""
-        self.failures[replica] = error
-        self._connections.record_failure(replica, error)
-        if error.code == self._final_code and self.is_established(error.code):
-            raise FINAL_ERRORS[error.code](self.describe_outcome(error.code))
-        if self._connections.is_misconfigured(self.failures):
-            raise UnavailableError(self.describe_outcome("no replica of the group is reachable"))
-
-    def describe_outcome(self, outcome: str) -> str:
-        return f"{self._operation}: {outcome}: {describe_failures(self.failures)}"
+    def evaluate_claims(self, claims: list[None], epoch: Epoch) -> Established[list[LogMessage]] | None:
+        return Established([]) if len(claims) >= epoch.get_quorum() else None
 
 
-def query_replicas(
-    connections: Connections, operation: str, final_code: str | None, query: Callable[[int, float], T]
-) -> T | None:
-    """Return the first result of `query(replica, timeout_s)`, or None once it has raised `absent` for f + 1 members."""
-    options = connections.options
-    deadline = time.monotonic() + options.timeout_s
-    tally = FailureTally(connections, operation, final_code)
-    request_timeout_s = options.stall_timeout_s
-    while True:
-        for replica in connections.rank_replicas():
-            remaining_s = deadline - time.monotonic()
-            if remaining_s <= 0:
-                raise UnavailableError(tally.describe_outcome(f"no answer within timeout_s {options.timeout_s}"))
-            try:
-                return query(replica, min(request_timeout_s, remaining_s))
-            except REPLICA_ERRORS as error:
-                tally.record_failure(replica, convert_error(error))
-            if tally.is_established("absent"):
-                return None
-        if tally.is_established("pruned"):
-            raise PrunedError(tally.describe_outcome("pruned"))
-        if tally.is_established("timeout"):
-            # An honest replica timed out as well, so the link is too slow for a page.
-            request_timeout_s *= 2
-        time.sleep(RETRY_DELAY_S)
+class LookupQuery(Query[Receipt | None, bool]):
+    """Its claim is whether the unsaved message has expired."""
+
+    def __init__(self, group_id: bytes, message: Message) -> None:
+        self.description, self._message = f"lookup of {message!r}", message
+        self._request = pb.LookupRequest(message_id=message.compute_id(group_id), expires_at_ms=message.expires_at_ms)
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[Receipt | None] | bool:
+        response = connections.call_method(replica, "Lookup", self._request, pb.LookupResponse, timeout_s)
+        if response.state == pb.MESSAGE_STATE_SAVED:
+            return Proven(connections.verify_receipt(replica, response.receipt, self._message))
+        return response.state == pb.MESSAGE_STATE_EXPIRED
+
+    def evaluate_claims(self, claims: list[bool], epoch: Epoch) -> Established[Receipt | None] | None:
+        if sum(claims) > epoch.get_max_faulty():
+            return Established(ExpiredError(f"{self.description}: {sum(claims)} members report it as expired"))
+        return Established(None) if len(claims) >= epoch.get_quorum() else None

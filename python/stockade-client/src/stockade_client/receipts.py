@@ -1,6 +1,7 @@
 """Receipts. Those of one block share its proof and Merkle nodes, and are encoded only on request."""
 
 import struct
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -9,6 +10,9 @@ from .errors import VerificationError
 from .group import Group
 from .hashing import DIGEST_BYTES, TreeLevels, extract_path, verify_multiproof
 from .messages import Message
+
+# Takes an encoded BlockProof. Returns its verified summaries, and a valid encoding that has the same summaries.
+ProofVerifier = Callable[[bytes], tuple[list[Summary], bytes]]
 
 
 class ProvenBlock(NamedTuple):
@@ -35,13 +39,16 @@ class Receipt:
 
 def verify_receipt(group: Group, encoding: bytes, message: Message | None = None) -> Receipt:
     """Verify an encoded receipt offline. Without `message`, the caller must check the result's `message_id`."""
+    return decode_receipt(group.group_id, encoding, message, lambda proof: (group.verify_block_proof(proof), proof))
+
+
+def decode_receipt(group_id: bytes, encoding: bytes, message: Message | None, verify_proof: ProofVerifier) -> Receipt:
     decoder = Decoder(encoding)
     decoder.check_version()
     message_id, index = decoder.read_struct("<32sQ")
     path = decoder.read_bytes(DIGEST_BYTES * decoder.read_count())
-    block_proof = decoder.read_remainder()
-    if message is not None and message.compute_id(group.group_id) != message_id:
+    if message is not None and message.compute_id(group_id) != message_id:
         raise VerificationError(f"receipt is for message_id {message_id.hex()}, not for {message!r}")
-    summary = group.verify_block_proof(block_proof)[0]
+    (summary, *_), block_proof = verify_proof(decoder.read_remainder())
     levels = verify_multiproof({index - summary.first_index: message_id}, summary.message_count, path, summary.root)
     return Receipt(message_id, index, summary.height, ProvenBlock(summary, block_proof, levels))

@@ -36,6 +36,11 @@ def is_curve_point(point: bytes) -> bool:
     return True
 
 
+def has_small_order(point: bytes) -> bool:
+    """Return whether anyone can sign for the public key `point`, which must be on the curve."""
+    return clear_cofactor(point) == IDENTITY
+
+
 def is_valid_signature(public_key: bytes, signed_bytes: bytes, signature: bytes) -> bool:
     try:
         bindings.crypto_sign_open(signature + signed_bytes, public_key)

@@ -262,3 +262,33 @@ class RecordRequest(_message.Message):
 class RecordResponse(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
+
+class ResultRequest(_message.Message):
+    __slots__ = ("index",)
+    INDEX_FIELD_NUMBER: _ClassVar[int]
+    index: int
+    def __init__(self, index: _Optional[int] = ...) -> None: ...
+
+class ResultResponse(_message.Message):
+    __slots__ = ("height", "result")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    result: bytes
+    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ...) -> None: ...
+
+class QueryRequest(_message.Message):
+    __slots__ = ("query", "min_height")
+    QUERY_FIELD_NUMBER: _ClassVar[int]
+    MIN_HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    query: bytes
+    min_height: int
+    def __init__(self, query: _Optional[bytes] = ..., min_height: _Optional[int] = ...) -> None: ...
+
+class QueryResponse(_message.Message):
+    __slots__ = ("height", "result")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    RESULT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    result: bytes
+    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ...) -> None: ...

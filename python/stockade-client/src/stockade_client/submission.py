@@ -1,7 +1,8 @@
 """Submits one chunk of messages until each has a receipt or a final error.
 
 Invariant: every attempt sends the same nonce, expiry and payload, so retries and hedges cannot create a duplicate.
-A refusal is final only when f + 1 members give it, since f may lie.
+A refusal is final only when f + 1 members of the confirmed epoch give it, since f may lie. A message is called busy or
+invalid only if no attempt can have been admitted.
 Memory: the chunk, once for each of at most f + 1 concurrent attempts.
 """
 
@@ -11,25 +12,20 @@ from queue import Empty, SimpleQueue
 from typing import Any
 
 from . import stockade_pb2 as pb
-from .connections import (
-    REPLICA_ERRORS,
-    RETRY_DELAY_S,
-    Connections,
-    ReplicaError,
-    Stream,
-    convert_error,
-    describe_failures,
-)
+from .codec import Epoch
+from .connections import RETRY_DELAY_S, Connections, Stream
+from .epochs import EpochChecker
 from .errors import (
     BusyError,
     ClosedError,
     ExpiredError,
     InvalidMessageError,
     OutcomeUnknownError,
+    PrunedError,
     StockadeError,
-    UnavailableError,
     VerificationError,
 )
+from .failures import ERROR_CODE_NAMES, REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures
 from .hashing import verify_multiproof
 from .messages import Message
 from .receipts import ProvenBlock, Receipt
@@ -40,20 +36,23 @@ MAX_RETRY_AFTER_S = 2.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
 MAX_SHARED_BATCH_PAYLOAD_BYTES = 1024 * 1024
-ERROR_CODE_NAMES = {value: name.removeprefix("ERROR_CODE_").lower() for name, value in pb.ErrorCode.items()}
 FINAL_ERRORS: dict[str, type[StockadeError]] = {
     "expired": ExpiredError,
+    "pruned": PrunedError,
     "invalid": InvalidMessageError,
     "too_large": InvalidMessageError,
-    "busy": BusyError,
 }
+# A correct replica that gives one of these codes has not admitted the message.
+UNADMITTED_CODES = {*FINAL_ERRORS, "busy", "unavailable", "unreachable", "group_mismatch", "forbidden"}
 
 
 class ChunkSubmission:
     """A message's tag is its index in `messages`."""
 
-    def __init__(self, connections: Connections, messages: list[Message], rotation: int, entry: int | None) -> None:
-        self._connections, self._options = connections, connections.options
+    def __init__(
+        self, connections: Connections, checker: EpochChecker, messages: list[Message], rotation: int, entry: int | None
+    ) -> None:
+        self._connections, self._checker, self._options = connections, checker, connections.options
         self._messages, self._rotation, self._entry = messages, rotation, entry
         self._message_ids = [message.compute_id(connections.group.group_id) for message in messages]
         self._pending = set(range(len(messages)))
@@ -61,12 +60,17 @@ class ChunkSubmission:
         self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
         # The unanswered tags of each attempt, in order of start time.
         self._attempts: dict[Stream, set[int]] = {}
+        self._attempt_epochs: dict[Stream, Epoch] = {}
+        # The members that gave each tag each final code during `_epoch`.
+        self._epoch = connections.group.get_newest_epoch()
         self._claimants: defaultdict[tuple[int, str], set[int]] = defaultdict(set)
-        self._failures: dict[int, ReplicaError] = {}
+        self._failures: Failures = {}
         self._retry_times: dict[int, float] = {}
         # Tags that a replica may have admitted without a final answer.
         self._uncertain: set[int] = set()
         self._hedge_time = 0.0
+        self._busy_tags: set[int] = set()
+        self._busy_reply_count = 0
 
     def collect_results(self) -> list[Receipt | StockadeError]:
         deadline = time.monotonic() + self._options.timeout_s
@@ -75,9 +79,17 @@ class ChunkSubmission:
                 self._submit_unary()
             while self._pending and (now := time.monotonic()) < deadline:
                 if self._connections.is_misconfigured(self._failures):
-                    self._fail_pending(UnavailableError, "no replica of the group is reachable")
+                    describe_error = self._connections.describe_misconfiguration
+                    for tag in self._pending:
+                        self._results[tag] = describe_error(
+                            repr(self._messages[tag]), self._failures, self._messages[tag]
+                        )
+                    self._pending.clear()
+                self._settle_claims()
+                self._settle_busy_replies()
+                if not self._pending:
                     break
-                wake_time = self._start_attempt_if_due(now)
+                wake_time = self._start_attempt_if_due(now := time.monotonic())
                 try:
                     stream, response = self._events.get(timeout=max(min(wake_time, deadline) - now, 0))
                 except Empty:
@@ -89,8 +101,8 @@ class ChunkSubmission:
         finally:
             for stream in list(self._attempts):
                 self._end_attempt(stream)
-        for tag in self._pending - self._uncertain:
-            if self._connections.includes_honest_member(self._claimants[tag, "busy"]):
+        if self._pending and self._connections.includes_honest_member(self._connections.list_congested_replicas()):
+            for tag in self._pending - self._uncertain:
                 self._fail_message(tag, BusyError, f"still busy after timeout_s {self._options.timeout_s}")
         self._fail_pending(OutcomeUnknownError, f"no receipt within timeout_s {self._options.timeout_s}")
         return [self._results[tag] for tag in range(len(self._messages))]
@@ -108,7 +120,7 @@ class ChunkSubmission:
         except REPLICA_ERRORS as cause:
             error = convert_error(cause)
             self._record_failure(replica, error)
-            self._record_claims(replica, {0}, error.code)
+            self._record_claims(replica, {0}, error.code, self._epoch)
 
     def _fail_message(self, tag: int, error_type: type[StockadeError], description: str) -> None:
         message = self._messages[tag]
@@ -121,9 +133,12 @@ class ChunkSubmission:
 
     def _start_attempt_if_due(self, now: float) -> float:
         """Return the time at which to call again, unless a response arrives earlier."""
-        if self._attempts and now < self._hedge_time:
-            return self._hedge_time
         active = {stream.replica for stream in self._attempts}
+        if active and now < self._hedge_time and not self._is_probe_due(active):
+            return self._hedge_time
+        if self._connections.includes_honest_member(active | self._failures.keys()):
+            # A stale membership can cause this many failures.
+            self._checker.refresh_epoch()
         if self._connections.includes_honest_member(active):
             return now + RETRY_DELAY_S
         replicas = [replica for replica in self._connections.rank_replicas(self._rotation) if replica not in active]
@@ -137,9 +152,21 @@ class ChunkSubmission:
         except ReplicaError as error:
             self._record_failure(replica, error)
             return now
-        self._attempts[Stream(replica, call, self._events)] = set(self._pending)
+        stream = Stream(replica, call, self._events)
+        self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
         self._hedge_time = now + self._options.hedge_delay_s
-        return self._hedge_time
+        return now
+
+    def _list_untried_replicas(self) -> set[int]:
+        """Return the members that may have room, as far as this client knows."""
+        connections = self._connections
+        excluded = connections.list_congested_replicas() | connections.list_avoided_replicas() | self._failures.keys()
+        return {member.replica for member in connections.group.get_newest_epoch().members} - excluded
+
+    def _is_probe_due(self, active: set[int]) -> bool:
+        """One small message finds a member with room in log(n) round trips, by doubling its attempts."""
+        is_small = len(self._messages) == 1 and len(self._messages[0].payload) <= MAX_UNARY_PAYLOAD_BYTES
+        return is_small and len(active) < self._busy_reply_count and bool(self._list_untried_replicas() - active)
 
     def _encode_batches(self) -> list[bytes]:
         """Encode the pending messages. Only a chunk's last message can be large, and then needs its own batch."""
@@ -155,10 +182,12 @@ class ChunkSubmission:
 
     def _end_attempt(self, stream: Stream) -> None:
         self._uncertain |= self._attempts.pop(stream)
+        del self._attempt_epochs[stream]
         stream.cancel_call()
 
     def _record_failure(self, replica: int, error: ReplicaError, retry_after_s: float = RETRY_DELAY_S) -> None:
         self._failures[replica] = error
+        self._busy_reply_count += error.code == "busy"
         self._retry_times[replica] = time.monotonic() + min(max(retry_after_s, 0.01), MAX_RETRY_AFTER_S)
         self._connections.record_failure(replica, error)
 
@@ -177,7 +206,7 @@ class ChunkSubmission:
         except REPLICA_ERRORS as cause:
             error = convert_error(cause)
             self._record_failure(stream.replica, error)
-            if error.code == "busy":
+            if error.code in UNADMITTED_CODES:
                 self._handle_refusal(stream, set(self._attempts[stream]), error.code)
             self._end_attempt(stream)
         for attempt, unanswered in list(self._attempts.items()):
@@ -194,8 +223,7 @@ class ChunkSubmission:
         leaves = dict(zip(leaf_indexes, message_ids, strict=True))
         if [leaves[leaf_index] for leaf_index in leaf_indexes] != message_ids:
             raise VerificationError("result gives two messages the same leaf index")
-        block_proof = saved.block_proof
-        summary = self._connections.verify_block_proof(stream.replica, block_proof)[0]
+        (summary, *_), block_proof = self._connections.verify_block_proof(stream.replica, saved.block_proof)
         levels = verify_multiproof(leaves, summary.message_count, saved.siblings, summary.root)
         block, first_index, height = ProvenBlock(summary, block_proof, levels), summary.first_index, summary.height
         for tag, message_id, leaf_index in zip(tags, message_ids, leaf_indexes, strict=True):
@@ -209,21 +237,46 @@ class ChunkSubmission:
                 self._connections.avoid_replica(earlier_stream.replica)
 
     def _handle_refusal(self, stream: Stream, tags: set[int], code: str) -> None:
+        tags &= self._attempts[stream]
         self._attempts[stream] -= tags
-        self._record_claims(stream.replica, tags, code)
+        self._record_claims(stream.replica, tags, code, self._attempt_epochs[stream])
 
-    def _record_claims(self, replica: int, tags: set[int], code: str) -> None:
-        if code not in FINAL_ERRORS:
-            if code != "unavailable":
-                self._uncertain |= tags & self._pending
+    def _record_claims(self, replica: int, tags: set[int], code: str, attempt_epoch: Epoch) -> None:
+        if code not in UNADMITTED_CODES:
+            self._uncertain |= tags
+        elif code == "busy":
+            self._busy_tags |= tags
+        elif code in FINAL_ERRORS and attempt_epoch is self._epoch:
+            for tag in tags & self._pending:
+                self._claimants[tag, code].add(replica)
+
+    def _list_unadmitted_tags(self) -> set[int]:
+        return self._pending.difference(self._uncertain, *self._attempts.values())
+
+    def _settle_claims(self) -> None:
+        """Fail the messages whose refusal is established. Others are retried until they are saved or have expired."""
+        epoch, unadmitted = self._epoch, self._list_unadmitted_tags() if self._claimants else set()
+        established = [
+            (tag, code)
+            for (tag, code), claimants in self._claimants.items()
+            if len(claimants) >= (epoch.get_quorum() if code == "pruned" else epoch.get_max_faulty() + 1)
+            # A rejection says nothing about a copy that another replica has admitted.
+            and tag in (unadmitted if FINAL_ERRORS[code] is InvalidMessageError else self._pending)
+        ]
+        is_confirmed = bool(established) and self._checker.confirm_epoch(0)
+        if (newest := self._connections.group.get_newest_epoch()) is not epoch:
+            self._epoch = newest
+            self._claimants.clear()
             return
-        for tag in tags & self._pending:
-            claimants = self._claimants[tag, code]
-            claimants.add(replica)
-            if code == "busy" and (self._options.retries_busy or self._may_be_admitted(tag)):
-                continue
-            if self._connections.includes_honest_member(claimants):
+        for tag, code in established:
+            claimants = self._claimants.pop((tag, code))
+            if is_confirmed and tag in self._pending:
                 self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
 
-    def _may_be_admitted(self, tag: int) -> bool:
-        return any(tag in unanswered for unanswered in self._attempts.values())
+    def _settle_busy_replies(self) -> None:
+        if self._options.retries_busy or not self._busy_tags or self._list_untried_replicas():
+            return
+        if self._connections.includes_honest_member(congested := self._connections.list_congested_replicas()):
+            self._checker.refresh_epoch()
+            for tag in self._busy_tags & self._list_unadmitted_tags():
+                self._fail_message(tag, BusyError, f"replicas {sorted(congested)} are busy")

@@ -11,10 +11,13 @@ from collections import deque
 from queue import Empty, SimpleQueue
 from typing import Any, Self
 
-from .connections import REPLICA_ERRORS, RETRY_DELAY_S, Connections, ReplicaError, Stream, convert_error
-from .errors import ClosedError
+from .connections import RETRY_DELAY_S, Connections, Stream
+from .epochs import EpochChecker
+from .errors import ClosedError, PrunedError, UnavailableError
+from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
-from .reads import FailureTally, verify_page
+from .queries import is_refusal_established
+from .reads import verify_page
 
 MAX_STALL_TIMEOUT_FACTOR = 8
 
@@ -22,14 +25,19 @@ MAX_STALL_TIMEOUT_FACTOR = 8
 class Subscription:
     """An endless iterator of verified messages. One thread reads it; any thread may close it."""
 
-    def __init__(self, connections: Connections, from_index: int) -> None:
-        self._connections = connections
+    def __init__(self, connections: Connections, checker: EpochChecker, from_index: int) -> None:
+        self._connections, self._checker = connections, checker
+        # The epoch of this round, in which each member is tried once.
+        self._epoch = connections.group.get_newest_epoch()
         self._stream_index = from_index
         self._buffer: deque[LogMessage] = deque()
         self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
         self._stream: Stream | None = None
         self._is_closed = False
-        self._tally = FailureTally(connections, "subscription", "pruned")
+        # Since the last progress.
+        self._failures: Failures = {}
+        self._failing_since: float | None = None
+        self._outage: UnavailableError | None = None
         self._tried_replicas: set[int] = set()
         self._timestamp_ms = 0
         # Counts only time spent waiting for the replica, so a slow consumer causes no failover.
@@ -40,6 +48,11 @@ class Subscription:
     def next_index(self) -> int:
         """The index of the next message to be returned. Pass it to `subscribe` to resume later."""
         return self._stream_index - len(self._buffer)
+
+    @property
+    def outage(self) -> UnavailableError | None:
+        """The replicas' failures while none delivers a message or a new block. Any thread may read it."""
+        return self._outage
 
     def __enter__(self) -> Self:
         return self
@@ -85,22 +98,46 @@ class Subscription:
                     self._stream.cancel_call()
                 self._stream = None
                 if not self._is_closed:
-                    self._tally.record_failure(replica, convert_error(error))
+                    self._record_failure(replica, convert_error(error))
             if time.monotonic() >= deadline:
                 break
         return messages
 
+    def _record_failure(self, replica: int, error: ReplicaError) -> None:
+        connections, now = self._connections, time.monotonic()
+        connections.record_failure(replica, error)
+        self._failures[replica] = error
+        if connections.is_misconfigured(self._failures):
+            raise connections.describe_misconfiguration("subscription", self._failures)
+        if self._failing_since is None:
+            self._failing_since = now
+        if now - self._failing_since >= connections.options.stall_timeout_s or self._has_every_member_failed():
+            self._outage = UnavailableError(f"no replica serves the subscription: {describe_failures(self._failures)}")
+
+    def _has_every_member_failed(self) -> bool:
+        return all(member.replica in self._failures for member in self._epoch.members)
+
+    def _end_round(self) -> None:
+        self._tried_replicas.clear()
+        if self._has_every_member_failed() and is_refusal_established(self._failures, "pruned", 0, self._epoch):
+            if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
+                raise PrunedError(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
+        else:
+            self._checker.refresh_epoch()
+        if self._connections.includes_honest_member(list_claimants(self._failures, "stalled")):
+            # An honest replica timed out as well, so the link may be too slow for a page.
+            self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
+        time.sleep(RETRY_DELAY_S)
+
     def _select_replica(self) -> int:
-        replicas = self._connections.rank_replicas()
-        if self._tried_replicas.issuperset(replicas):
-            self._tried_replicas.clear()
-            if self._tally.is_established("stalled"):
-                # An honest replica timed out as well, so the link may be too slow for a page.
-                self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
-            time.sleep(RETRY_DELAY_S)
-        replica = next(replica for replica in replicas if replica not in self._tried_replicas)
-        self._tried_replicas.add(replica)
-        return replica
+        while True:
+            if (epoch := self._connections.group.get_newest_epoch()) is not self._epoch:
+                self._epoch, self._failures, self._tried_replicas = epoch, {}, set()
+            for replica in self._connections.rank_replicas():
+                if replica not in self._tried_replicas:
+                    self._tried_replicas.add(replica)
+                    return replica
+            self._end_round()
 
     def _receive_page(self, replica: int, deadline: float) -> list[LogMessage]:
         if self._stream is None:
@@ -125,10 +162,16 @@ class Subscription:
         messages, timestamp_ms = verify_page(self._connections, replica, response, self._stream_index)
         # Verifying an empty page counts as waiting, since a replica could send them without pause.
         self._waited_s += (receive_time if messages else time.monotonic()) - start_time
-        if timestamp_ms > max(self._timestamp_ms, 1000 * (time.time() - stall_timeout_s)):
+        # Verified blocks correct a local clock that is behind.
+        summary = self._connections.newest_summary
+        now_ms = max(1000 * time.time(), summary.timestamp_ms if summary else 0)
+        if timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
             self._waited_s, self._timeout_factor = 0.0, 1
         if messages or timestamp_ms > self._timestamp_ms:
-            self._tally.failures.clear()
+            self._failing_since = self._outage = None
+            # An empty block does not show that the next message is still available.
+            kept_replicas = set() if messages else list_claimants(self._failures, "pruned")
+            self._failures = {replica: self._failures[replica] for replica in kept_replicas}
         self._timestamp_ms = max(self._timestamp_ms, timestamp_ms)
         self._stream_index += len(messages)
         return messages

@@ -1,0 +1,40 @@
+"""Concurrent blocking calls to replicas. An abandoned call ends at its own timeout."""
+
+import threading
+from collections.abc import Callable
+from queue import Empty, SimpleQueue
+from typing import Generic, TypeVar
+
+from .failures import REPLICA_ERRORS, ReplicaError, convert_error
+
+T = TypeVar("T")
+
+
+class CallSet(Generic[T]):
+    def __init__(self, call: Callable[[int], T]) -> None:
+        self._call = call
+        self._results: SimpleQueue[tuple[int, T | Exception]] = SimpleQueue()
+        self.open_count = 0
+
+    def start_call(self, replica: int) -> None:
+        self.open_count += 1
+        threading.Thread(target=self._run_call, args=(replica,), name="stockade-call", daemon=True).start()
+
+    def _run_call(self, replica: int) -> None:
+        try:
+            self._results.put((replica, self._call(replica)))
+        except REPLICA_ERRORS as error:
+            self._results.put((replica, convert_error(error)))
+        except Exception as error:
+            self._results.put((replica, error))
+
+    def receive_result(self, timeout_s: float) -> tuple[int, T | ReplicaError] | None:
+        """Return the next replica with its result, or None after `timeout_s`. The client's own errors are raised."""
+        try:
+            replica, result = self._results.get(timeout=max(timeout_s, 0))
+        except Empty:
+            return None
+        self.open_count -= 1
+        if isinstance(result, Exception) and not isinstance(result, ReplicaError):
+            raise result
+        return replica, result

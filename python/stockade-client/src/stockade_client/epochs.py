@@ -1,0 +1,69 @@
+"""Keeps the client's epoch chain current.
+
+Invariant: an answer that rests on counting members is returned only after a quorum of those members has shown no later
+epoch. The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
+Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
+"""
+
+import math
+import threading
+import time
+
+from .calls import CallSet
+from .connections import Connections
+from .failures import Failures, ReplicaError
+
+# How long a check waits for the remaining members after a quorum has answered, since some of those may lag.
+STRAGGLER_TIMEOUT_S = 0.4
+# How long one check serves answers that may change anyway, such as the end of the log.
+EPOCH_CHECK_LIFETIME_S = 2.0
+
+
+class EpochChecker:
+    def __init__(self, connections: Connections) -> None:
+        self._connections = connections
+        self._lock = threading.Lock()
+        self._started_at = -math.inf
+        self._is_confirmed = False
+        # Of the newest check.
+        self.failures: Failures = {}
+
+    def confirm_epoch(self, max_age_s: float) -> bool:
+        """Return whether the newest known epoch, which this call can change, was current within `max_age_s`."""
+        called_at = time.monotonic()
+        summary = self._connections.newest_summary
+        if max_age_s > 0 and summary and time.time() - summary.timestamp_ms / 1000 < max_age_s:
+            return True
+        with self._lock:
+            if called_at - self._started_at > (max_age_s if self._is_confirmed else 0):
+                started_at = time.monotonic()
+                while (is_confirmed := self._check_epoch()) is None:
+                    pass
+                self._started_at, self._is_confirmed = started_at, is_confirmed
+            return self._is_confirmed
+
+    def refresh_epoch(self) -> None:
+        """Look for a later epoch in the background, unless a check is running or recent."""
+        if not self._lock.locked() and time.monotonic() - self._started_at > EPOCH_CHECK_LIFETIME_S:
+            CallSet(lambda _: self.confirm_epoch(EPOCH_CHECK_LIFETIME_S)).start_call(0)
+
+    def _check_epoch(self) -> bool | None:
+        """Return whether a quorum has answered, or None if one has proved a later epoch."""
+        group, timeout_s = self._connections.group, self._connections.options.stall_timeout_s
+        epoch, deadline = group.get_newest_epoch(), time.monotonic() + timeout_s
+        calls = CallSet(lambda replica: self._connections.fetch_epochs(replica, timeout_s))
+        failures = {member.replica: ReplicaError("timeout", "no answer to GetEpochs") for member in epoch.members}
+        for member in epoch.members:
+            calls.start_call(member.replica)
+        while calls.open_count and group.get_newest_epoch() is epoch:
+            if (received := calls.receive_result(deadline - time.monotonic())) is None:
+                break
+            replica, result = received
+            if isinstance(result, ReplicaError):
+                failures[replica] = result
+                continue
+            del failures[replica]
+            if len(epoch.members) - len(failures) == epoch.get_quorum():
+                deadline = time.monotonic() + STRAGGLER_TIMEOUT_S
+        self.failures = failures
+        return len(epoch.members) - len(failures) >= epoch.get_quorum() if group.get_newest_epoch() is epoch else None

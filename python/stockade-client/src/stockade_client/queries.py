@@ -1,0 +1,144 @@
+"""Asks members until an answer is established.
+
+Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
+once that epoch is confirmed as current. A refusal such as `pruned` is believed only after every member was asked,
+because members can retain different histories.
+Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
+"""
+
+import time
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+from typing import ClassVar, Generic, TypeVar
+
+from .calls import CallSet
+from .codec import Epoch
+from .connections import RETRY_DELAY_S, Connections
+from .epochs import EPOCH_CHECK_LIFETIME_S, EpochChecker
+from .errors import PrunedError, StockadeError, UnavailableError
+from .failures import Failures, ReplicaError, describe_failures, list_claimants
+
+T = TypeVar("T")
+Claim = TypeVar("Claim")
+
+# Time without an answer after which the number of open calls doubles.
+HEDGE_DELAY_S = 0.4
+
+
+@dataclass
+class Proven(Generic[T]):
+    value: T
+
+
+@dataclass
+class Established(Generic[T]):
+    """What enough claims show. An error is final, so it needs an epoch check that starts after the claims."""
+
+    value: T | StockadeError
+
+
+class Query(ABC, Generic[T, Claim]):
+    """A call that any member can answer."""
+
+    REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {"pruned": PrunedError}
+    description: str
+
+    @abstractmethod
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Proven[T] | Claim: ...
+
+    @abstractmethod
+    def evaluate_claims(self, claims: list[Claim], epoch: Epoch) -> Established[T] | None:
+        """Each claim is from another member."""
+
+    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
+        """Return the number of claims to request. One claim is often from a replica that lags."""
+        return epoch.get_quorum() if claim_count > 1 else 0
+
+    def prepare_retry(self, claims: list[Claim], epoch: Epoch) -> float:
+        """Adjust the query after a round without a result, and return the pause before the next one."""
+        return RETRY_DELAY_S
+
+
+def is_refusal_established(failures: Failures, code: str, claim_count: int, epoch: Epoch) -> bool:
+    """Return whether a quorum cannot answer, and a correct member gives `code`. Every member must have been asked."""
+    refusal_count = len(list_claimants(failures, code))
+    return refusal_count > epoch.get_max_faulty() and refusal_count + claim_count >= epoch.get_quorum()
+
+
+class QueryRun(Generic[T, Claim]):
+    def __init__(self, connections: Connections, checker: EpochChecker, query: Query[T, Claim], rotation: int) -> None:
+        self._connections, self._checker, self._query, self._rotation = connections, checker, query, rotation
+        self._deadline = time.monotonic() + connections.options.timeout_s
+        self._request_timeout_s = connections.options.stall_timeout_s
+        self._claims: list[Claim] = []
+        # The newest result of each member that has not proved an answer.
+        self._failures: Failures = {}
+
+    def collect_result(self) -> T:
+        connections = self._connections
+        while time.monotonic() < self._deadline:
+            epoch = connections.group.get_newest_epoch()
+            result = self._run_round(epoch)
+            if isinstance(result, Proven):
+                return result.value
+            if connections.is_misconfigured(self._failures):
+                raise connections.describe_misconfiguration(self._query.description, self._failures)
+            is_final = result is not None and isinstance(result.value, StockadeError)
+            # Replaced members refuse calls, but can prove the epoch that names their successors.
+            is_confirmed = self._checker.confirm_epoch(0 if is_final else EPOCH_CHECK_LIFETIME_S)
+            if connections.group.get_newest_epoch() is not epoch:
+                self._failures = {}
+            elif result and is_confirmed:
+                if isinstance(result.value, StockadeError):
+                    raise result.value
+                return result.value
+            else:
+                if len(list_claimants(self._failures, "timeout")) > epoch.get_max_faulty():
+                    # A correct replica timed out as well, so the link is too slow for a page.
+                    self._request_timeout_s *= 2
+                time.sleep(self._query.prepare_retry(self._claims, epoch))
+        raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
+
+    def _describe_outcome(self, outcome: str) -> str:
+        return f"{self._query.description}: {outcome}: {describe_failures(self._failures)}"
+
+    def _run_round(self, epoch: Epoch) -> Proven[T] | Established[T] | None:
+        connections, query, timeout_s = self._connections, self._query, self._request_timeout_s
+        unasked = connections.rank_replicas(self._rotation)[::-1]
+        calls = CallSet(lambda replica: query.ask_replica(connections, replica, timeout_s))
+        unanswered: set[int] = set()
+        overdue: set[int] = set()
+        self._claims = []
+        failures: Failures = {}
+        hedge_time = time.monotonic() + HEDGE_DELAY_S
+        while (unasked or calls.open_count) and len(self._claims) < epoch.get_quorum():
+            if (now := time.monotonic()) >= self._deadline:
+                return None
+            claim_count = len(self._claims)
+            call_target = max(query.get_claim_target(claim_count, epoch) - claim_count, len(failures), 1)
+            if now >= hedge_time:
+                call_target, hedge_time = max(call_target, 2 * calls.open_count), now + HEDGE_DELAY_S
+                overdue |= unanswered
+            while unasked and calls.open_count < call_target:
+                unanswered.add(unasked[-1])
+                calls.start_call(unasked.pop())
+            if (received := calls.receive_result(min(hedge_time, self._deadline) - now)) is None:
+                continue
+            replica, result = received
+            if isinstance(result, Proven):
+                for slow_replica in overdue - {replica}:
+                    connections.avoid_replica(slow_replica)
+                return result
+            unanswered.remove(replica)
+            if isinstance(result, ReplicaError):
+                failures[replica] = self._failures[replica] = result
+                connections.record_failure(replica, result)
+                continue
+            self._claims.append(result)
+            self._failures[replica] = ReplicaError("unconfirmed", "too few members give the same answer")
+            if established := query.evaluate_claims(self._claims, epoch):
+                return established
+        for code, error_type in query.REFUSAL_ERRORS.items():
+            if is_refusal_established(failures, code, len(self._claims), epoch):
+                return Established(error_type(self._describe_outcome(code)))
+        return None

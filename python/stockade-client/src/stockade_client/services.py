@@ -1,0 +1,78 @@
+"""Results of messages, and queries of the group's service. They have no proof, so f + 1 members must agree."""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import ClassVar
+
+from . import stockade_pb2 as pb
+from .codec import Epoch
+from .connections import Connections
+from .errors import InvalidQueryError, NotFoundError, PrunedError, StockadeError
+from .failures import ReplicaError
+from .queries import Established, Query
+
+# How far ahead of the members a repeated query asks. The margin doubles until every call arrives before that height.
+MIN_HEIGHT_MARGIN = 4
+MAX_HEIGHT_MARGIN = 64
+
+
+@dataclass(frozen=True, slots=True)
+class QueryResult:
+    """What a correct member's service answered, at `height` or later."""
+
+    result: bytes
+    height: int
+
+
+class ServiceQuery(Query[QueryResult, QueryResult]):
+    REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {
+        "pruned": PrunedError,
+        "not_found": NotFoundError,
+        "invalid": InvalidQueryError,
+        "too_large": InvalidQueryError,
+    }
+
+    def evaluate_claims(self, claims: list[QueryResult], epoch: Epoch) -> Established[QueryResult] | None:
+        heights_by_result: defaultdict[bytes, list[int]] = defaultdict(list)
+        for claim in claims:
+            heights_by_result[claim.result].append(claim.height)
+        for result, heights in heights_by_result.items():
+            if len(heights) > epoch.get_max_faulty():
+                return Established(QueryResult(result, min(heights)))
+        return None
+
+    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
+        return epoch.get_max_faulty() + 1 if claim_count <= epoch.get_max_faulty() else epoch.get_quorum()
+
+
+class MessageResultQuery(ServiceQuery):
+    def __init__(self, index: int) -> None:
+        self.description, self._request = f"result of index {index}", pb.ResultRequest(index=index)
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
+        response = connections.call_method(replica, "GetResult", self._request, pb.ResultResponse, timeout_s)
+        return QueryResult(response.result, response.height)
+
+
+class StateQuery(ServiceQuery):
+    def __init__(self, query: bytes, min_height: int) -> None:
+        self.description = f"service query at min_height {min_height}"
+        self._query, self._min_height = query, min_height
+        self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
+        request = pb.QueryRequest(query=self._query, min_height=self._requested_height)
+        response = connections.call_method(replica, "Query", request, pb.QueryResponse, timeout_s)
+        if response.height < request.min_height:
+            raise ReplicaError("behind", f"the answer's height {response.height} is below {request.min_height}")
+        return QueryResult(response.result, response.height)
+
+    def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
+        """A value that changes often differs between heights. Services below min_height answer at exactly it."""
+        heights = sorted(claim.height for claim in claims)
+        if len(heights) < epoch.get_quorum():
+            self._requested_height = self._min_height
+            return super().prepare_retry(claims, epoch)
+        self._requested_height = heights[-1 - epoch.get_max_faulty()] + self._height_margin
+        self._height_margin = min(2 * self._height_margin, MAX_HEIGHT_MARGIN)
+        return 0

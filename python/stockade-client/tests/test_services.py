@@ -1,0 +1,46 @@
+"""Results and queries, which have no proof. The shared group has no service, so mocks answer for it."""
+
+import pytest
+
+from stockade_client import NotFoundError, UnavailableError
+from stockade_client import stockade_pb2 as pb
+
+
+def create_service(result=None, applied_height=0, ignores_min_height=False):
+    """Without `result`, the service answers with its height."""
+
+    def handle_query(forward, request, context):
+        height = applied_height if ignores_min_height else max(applied_height, request.min_height)
+        return pb.QueryResponse(height=height, result=result or b"%d" % height)
+
+    return {"Query": handle_query, "GetResult": lambda *_: pb.ResultResponse(height=1, result=result)}
+
+
+def test_believes_answer_only_from_two_members(create_mocked_client):
+    services = {0: create_service(b"false"), 2: create_service(b"true"), 3: create_service(b"true")}
+    client = create_mocked_client(services, replicas=(0, 2, 3))
+    assert client.wait_for_result(0) == client.query_service(b"key").result == b"true"
+    with pytest.raises(UnavailableError, match="too few members give the same answer"):
+        create_mocked_client(services, replicas=(0, 1, 2), timeout_s=1).wait_for_result(0)
+
+
+def test_query_reflects_own_message(create_mocked_client):
+    stale = create_service(b"stale", ignores_min_height=True)
+    services = {0: stale, 1: stale, 2: create_service(b"current"), 3: create_service(b"current")}
+    client = create_mocked_client(services, replicas=range(4))
+    receipt = client.submit_message(b"write")
+    answer = client.query_service(b"key")
+    assert answer.result == b"current" and answer.height >= receipt.height
+
+
+def test_reads_changing_value_at_common_height(create_mocked_client):
+    services = {replica: create_service(applied_height=replica) for replica in range(4)}
+    answer = create_mocked_client(services, replicas=range(4)).query_service(b"key")
+    assert answer.result == b"%d" % answer.height
+
+
+def test_names_missing_service(client):
+    with pytest.raises(NotFoundError):
+        client.wait_for_result(client.submit_message(b"no service"))
+    with pytest.raises(NotFoundError):
+        client.query_service(b"key")
