@@ -1,19 +1,18 @@
 //! The client handle: configuration, submission, and calls to single replicas.
 
-use std::{
-    collections::BTreeMap,
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_types::{Digest, EpochChain, Message, ReplicaId};
-use tokio::sync::{mpsc, oneshot};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::Instant,
+};
 
 use crate::{
     ClientError, ClientTlsConfig, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     dispatcher::{Command, run_dispatcher},
-    group::{Group, Stub},
+    group::{Group, Stub, get_unix_ms},
     proto,
     submission::Submission,
 };
@@ -25,7 +24,7 @@ pub struct ClientConfig {
     /// `max_lifetime_ms`. Default: 30 s.
     pub message_lifetime: Duration,
     /// A submission without a result by then ends as [`ClientError::OutcomeUnknown`]. Default: 40 s, which
-    /// leaves time to establish that a message has expired.
+    /// leaves time to establish that a message has expired. It also limits the wait for the service's answers.
     pub submit_timeout: Duration,
     /// Timeout of every other call to one replica. Default: 5 s.
     pub request_timeout: Duration,
@@ -97,8 +96,7 @@ impl Client {
     pub fn choose_expiry_ms(&self) -> u64 {
         let max_lifetime =
             Duration::from_millis(self.group.get_membership().epoch.parameters.max_lifetime_ms / 2);
-        let expiry = SystemTime::now() + self.group.config.message_lifetime.min(max_lifetime);
-        expiry.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_millis() as u64
+        get_unix_ms() + self.group.config.message_lifetime.min(max_lifetime).as_millis() as u64
     }
 
     /// Creates a message with a random nonce. Submitting it any number of times saves it at most once.
@@ -132,9 +130,9 @@ impl Client {
         }]);
     }
 
-    /// Returns whether the client's runtime is still running.
-    pub(crate) fn queue_submissions(&self, submissions: Vec<Submission>) -> bool {
-        self.commands.send(Command::Submit(submissions)).is_ok()
+    pub(crate) fn queue_submissions(&self, submissions: Vec<Submission>) {
+        // After a shutdown of the runtime, the dropped callbacks yield `Closed`.
+        let _ = self.commands.send(Command::Submit { submissions, queued_at: Instant::now() });
     }
 
     /// Returns the replica's own unverified claim about its state.

@@ -9,15 +9,16 @@
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use stockade_types::{MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
-use tokio::{sync::mpsc, task::JoinSet, time::Instant};
+use tokio::{sync::mpsc, time::Instant};
 
 use crate::{
     ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure, SavedMessage, SubmitOutcome,
     entries::{Candidates, EntrySelector, MAX_HEDGE_DELAY, RETRY_INTERVAL},
-    epochs::EPOCH_CHECK_LIFETIME,
-    group::{Group, lock},
-    link::{LinkEvent, LinkHandle, start_link},
+    epochs::EpochChecks,
+    group::Group,
+    link::LinkEvent,
     link_queue::{Attempt, MAX_QUEUE_DELAY},
+    links::Links,
     pending::{HedgeBudget, Pending, PendingTable},
     refusals::{Refusals, is_about_message, is_unadmitted},
     submission::Submission,
@@ -26,6 +27,8 @@ use crate::{
 
 /// Pause of a message whose refusal cannot be returned yet.
 const RECHECK_DELAY: Duration = Duration::from_secs(1);
+/// Messages that arrive together share an entry replica, because a packet costs as much as about twenty messages.
+const MAX_SHARED_ENTRY_MESSAGES: usize = 64;
 const TIMER_TICK_MS: u64 = 8;
 /// Charged per pending message in addition to its encoding.
 const PENDING_OVERHEAD_BYTES: usize = 384;
@@ -37,7 +40,10 @@ fn get_pending_charge(message: &Message) -> usize {
 }
 
 pub(crate) enum Command {
-    Submit(Vec<Submission>),
+    Submit {
+        submissions: Vec<Submission>,
+        queued_at: Instant,
+    },
     /// Opens a stream to every member.
     Connect,
 }
@@ -52,26 +58,12 @@ pub(crate) struct Dispatcher {
     timers: BTreeMap<u64, Vec<u64>>,
     started_at: Instant,
     now: Instant,
-    /// Indexed by replica id, like `unsent` and `windows`.
-    links: Vec<Option<LinkHandle>>,
-    unsent: Vec<Vec<Attempt>>,
+    links: Links,
+    /// Indexed by replica id.
     windows: Vec<CongestionWindow>,
-    events: mpsc::UnboundedSender<LinkEvent>,
-    /// The members whose links have attempts that HTTP/2 has not taken, or had them in the previous step.
-    queueing: MemberSet,
-    /// Those of them whose queue is full.
-    backlogged: MemberSet,
     /// The members that were busy recently.
     congested: MemberSet,
-    /// Indexed by replica id: the epoch in which the member's address last changed. Older links lead to a former member.
-    address_epochs: Vec<u64>,
-    /// At most one epoch check. It returns the tags that waited for it, and whether the epoch is confirmed.
-    epoch_checks: JoinSet<(Vec<u64>, bool)>,
-    epoch_checked_at: Option<Instant>,
-    /// Messages with a final refusal, which wait for the next epoch check.
-    unconfirmed_tags: Vec<u64>,
-    /// Whether a message has failed at `f + 1` members, which a stale membership can cause.
-    may_epoch_be_stale: bool,
+    epoch_checks: EpochChecks,
     failures: Failures,
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
@@ -79,6 +71,11 @@ pub(crate) struct Dispatcher {
     /// When receipts last resumed after all pending ones were overdue.
     resumed_at: Instant,
     hedge_budget: HedgeBudget,
+    /// The entry replica that this step chose last for a message without a preference.
+    shared_entry: Option<ReplicaId>,
+    /// Whether a submission waited too long for this task, in this step and in the previous one.
+    is_step_overdue: bool,
+    was_step_overdue: bool,
 }
 
 /// Runs until every sender of `commands` is dropped and nothing is pending.
@@ -88,7 +85,7 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let (mut is_open, mut ready_commands, mut ready_events) = (true, Vec::new(), Vec::new());
     while is_open || dispatcher.pending.get_count() > 0 {
-        let deadline = dispatcher.get_deadline();
+        let deadline = dispatcher.find_deadline();
         if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
             timer.as_mut().reset(deadline);
         }
@@ -97,7 +94,7 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
             biased;
             _ = events.recv_many(&mut ready_events, 1024) => {}
             count = commands.recv_many(&mut ready_commands, 1024), if is_open => is_open = count > 0,
-            Some(Ok(result)) = dispatcher.epoch_checks.join_next() => epoch_check = Some(result),
+            Some(Ok(result)) = dispatcher.epoch_checks.running.join_next() => epoch_check = Some(result),
             () = &mut timer, if deadline.is_some() => {}
         }
         ready_commands.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(1024));
@@ -106,14 +103,14 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         dispatcher.withdraw_overdue_attempts();
         dispatcher.update_candidates();
         if let Some((tags, is_confirmed)) =
-            epoch_check.or_else(|| dispatcher.epoch_checks.try_join_next()?.ok())
+            epoch_check.or_else(|| dispatcher.epoch_checks.running.try_join_next()?.ok())
         {
             dispatcher.handle_epoch_check(tags, is_confirmed);
         }
         ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
         dispatcher.handle_due_timers();
-        dispatcher.flush_attempts();
-        dispatcher.start_epoch_check();
+        dispatcher.links.flush_attempts();
+        dispatcher.epoch_checks.start_check_if_due(dispatcher.now);
     }
 }
 
@@ -123,6 +120,8 @@ impl Dispatcher {
         let selector = EntrySelector::new(now, membership.members);
         Self {
             candidates: selector.get_candidates(now, MemberSet::EMPTY),
+            links: Links::new(group.clone(), events),
+            epoch_checks: EpochChecks::new(group.clone()),
             group,
             membership,
             selector,
@@ -131,48 +130,45 @@ impl Dispatcher {
             timers: BTreeMap::new(),
             started_at: now,
             now,
-            links: std::iter::repeat_with(|| None).take(MAX_MEMBERS).collect(),
-            unsent: std::iter::repeat_with(Vec::new).take(MAX_MEMBERS).collect(),
             windows: vec![CongestionWindow::default(); MAX_MEMBERS],
-            events,
-            queueing: MemberSet::EMPTY,
-            backlogged: MemberSet::EMPTY,
             congested: MemberSet::EMPTY,
-            address_epochs: vec![0; MAX_MEMBERS],
-            epoch_checks: JoinSet::new(),
-            epoch_checked_at: None,
-            unconfirmed_tags: Vec::new(),
-            may_epoch_be_stale: false,
             failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
             resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
+            shared_entry: None,
+            is_step_overdue: false,
+            was_step_overdue: false,
         }
     }
 
-    fn get_deadline(&self) -> Option<Instant> {
-        self.timers
-            .first_key_value()
-            .map(|(tick, _)| self.started_at + Duration::from_millis(tick * TIMER_TICK_MS))
+    /// Discards the leading timers of completed messages, so that a healthy group causes no timer wake-up.
+    fn find_timer_deadline(&mut self) -> Option<Instant> {
+        while let Some(mut entry) = self.timers.first_entry() {
+            let tick = *entry.key();
+            while entry.get_mut().pop_if(|&mut tag| !self.pending.has_timer(tag, tick)).is_some() {}
+            if !entry.get().is_empty() {
+                return Some(self.started_at + Duration::from_millis(tick * TIMER_TICK_MS));
+            }
+            entry.remove();
+        }
+        None
+    }
+
+    fn find_deadline(&mut self) -> Option<Instant> {
+        let queue_deadline = self.links.may_block().then(|| self.now + MAX_QUEUE_DELAY / 4);
+        self.find_timer_deadline().into_iter().chain(queue_deadline).min()
     }
 
     fn begin_step(&mut self) {
         self.now = Instant::now();
+        self.shared_entry = None;
+        self.was_step_overdue = std::mem::take(&mut self.is_step_overdue);
         self.hedge_budget.refill_balance(self.now, 0);
         let newest = self.group.get_membership();
         if newest.epoch.number != self.membership.epoch.number {
-            for member in &self.membership.epoch.members {
-                if newest
-                    .epoch
-                    .get_member(member.replica)
-                    .is_none_or(|new| new.api_address != member.api_address)
-                {
-                    // The link ends and reports its attempts as failed.
-                    self.links[member.replica.to_index()] = None;
-                    self.address_epochs[member.replica.to_index()] = newest.epoch.number;
-                }
-            }
+            self.links.enter_epoch(&self.membership, &newest);
             self.selector.set_members(newest.members);
             self.membership = newest;
         }
@@ -183,9 +179,11 @@ impl Dispatcher {
             let members = self.membership.members.iter();
             members.filter(|member| predicate(&self.windows[member.to_index()], self.now)).collect()
         };
-        self.congested = select(CongestionWindow::is_active) | self.backlogged;
-        self.candidates =
-            self.selector.get_candidates(self.now, select(CongestionWindow::is_full) | self.backlogged);
+        self.congested = select(CongestionWindow::is_active) | self.links.get_backlogged_members();
+        self.candidates = self.selector.get_candidates(
+            self.now,
+            select(CongestionWindow::is_full) | self.links.get_backlogged_members(),
+        );
     }
 
     fn is_overloaded(&self) -> bool {
@@ -194,14 +192,20 @@ impl Dispatcher {
 
     fn handle_command(&mut self, command: Command) {
         match command {
-            Command::Submit(submissions) => {
-                submissions.into_iter().for_each(|submission| self.admit_submission(submission));
+            Command::Submit { submissions, queued_at } => {
+                // One overdue step is a pause of the process. Several in a row are more load than it can handle.
+                let is_overdue = self.now.saturating_duration_since(queued_at) > MAX_QUEUE_DELAY;
+                self.is_step_overdue |= is_overdue;
+                let is_shed = is_overdue && self.was_step_overdue && !self.group.config.retries_busy;
+                submissions.into_iter().for_each(|submission| self.admit_submission(submission, is_shed));
             }
-            Command::Connect => self.membership.members.iter().for_each(|member| _ = self.open_link(member)),
+            Command::Connect => {
+                self.membership.members.iter().for_each(|member| _ = self.links.open_link(member))
+            }
         }
     }
 
-    fn admit_submission(&mut self, submission: Submission) {
+    fn admit_submission(&mut self, submission: Submission, is_shed: bool) {
         self.pending_bytes += get_pending_charge(&submission.message);
         self.hedge_budget.record_submission();
         let options = submission.options;
@@ -216,7 +220,7 @@ impl Dispatcher {
             attempt_count: 0,
             refusals: Refusals::default(),
         };
-        if self.pending_bytes > self.group.config.max_pending_bytes {
+        if is_shed || self.pending_bytes > self.group.config.max_pending_bytes {
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after: RETRY_INTERVAL }));
         }
         for _ in 0..options.duplicate_count {
@@ -240,7 +244,7 @@ impl Dispatcher {
     }
 
     fn choose_entry(&self, pending: &Pending) -> Option<ReplicaId> {
-        let (preferred, mut candidates) = (pending.submission.options.entry, self.candidates);
+        let (mut preferred, mut candidates) = (pending.submission.options.entry, self.candidates);
         if let Some(entry) = preferred.filter(|&entry| !candidates.is_trusted(entry)) {
             // A third of the members that this client has never used may be hostile.
             let recent_start = self.now.checked_sub(3 * self.selector.get_hedge_delay(entry));
@@ -260,6 +264,11 @@ impl Dispatcher {
             // New messages fill every window, and must not keep this one from its receipt or its expiry.
             candidates = candidates.include_congested();
         }
+        if preferred.is_none() && pending.attempt_count == 0 {
+            preferred = self.shared_entry.filter(|entry| {
+                self.links.count_unflushed_attempts(*entry) < MAX_SHARED_ENTRY_MESSAGES && pending.is_small()
+            });
+        }
         let choose_except = |excluded| candidates.choose_entry(preferred, pending.outstanding | excluded);
         let (refusers, epoch) = (pending.refusals.list_refusers(), self.membership.epoch.number);
         if pending.refusals.is_last_busy() {
@@ -276,18 +285,19 @@ impl Dispatcher {
     fn send_attempt(&mut self, pending: &mut Pending) -> Option<Duration> {
         let (replica, message) = (self.choose_entry(pending)?, &pending.submission.message);
         let is_first = pending.outstanding.is_empty();
-        self.unsent[replica.to_index()].push(Attempt {
-            tag: pending.tag,
-            message: message.clone(),
-            is_first,
-            queued_at: self.now,
-        });
+        self.links.queue_attempt(
+            replica,
+            Attempt { tag: pending.tag, message: message.clone(), is_first, queued_at: self.now },
+        );
         let window = &mut self.windows[replica.to_index()];
         window.record_attempt();
         if self.selector.record_attempt(self.now, replica) || window.is_full(self.now) {
             self.update_candidates();
         }
         pending.outstanding.insert(replica);
+        if pending.submission.options.entry.is_none() && pending.attempt_count == 0 {
+            self.shared_entry = Some(replica);
+        }
         pending.first_entry.get_or_insert(replica);
         pending.last_attempt = Some((replica, self.now));
         pending.attempt_count += 1;
@@ -305,7 +315,7 @@ impl Dispatcher {
         }
         let retry_after = self.candidates.retry_after;
         if self.is_overloaded() && pending.is_unadmitted() && !self.group.config.retries_busy {
-            self.may_epoch_be_stale = true;
+            self.epoch_checks.request_refresh();
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));
         }
         if self.membership.members - pending.outstanding
@@ -337,7 +347,7 @@ impl Dispatcher {
     }
 
     fn handle_due_timers(&mut self) {
-        while self.get_deadline().is_some_and(|deadline| deadline <= self.now)
+        while self.find_timer_deadline().is_some_and(|deadline| deadline <= self.now)
             && let Some((tick, tags)) = self.timers.pop_first()
         {
             for tag in tags {
@@ -376,7 +386,9 @@ impl Dispatcher {
             if !self.hedge_budget.try_consume(!is_overtaken) {
                 return self.wait_for_timer(pending, ((self.now - sent_at) / 2).min(2 * hedge_delay));
             }
-            self.may_epoch_be_stale |= pending.outstanding.len() >= self.membership.thresholds.one_honest;
+            if pending.outstanding.len() >= self.membership.thresholds.one_honest {
+                self.epoch_checks.request_refresh();
+            }
             if is_small && (is_overtaken || self.pending.get_count() < SPARSE_PENDING_COUNT) {
                 pending.suspects.insert(replica);
             }
@@ -420,7 +432,7 @@ impl Dispatcher {
                 messages.into_iter().for_each(|(tag, saved)| self.handle_receipt(tag, saved));
             }
             LinkEvent::Refused { tags, mut failure, retry_after, link_epoch } => {
-                if link_epoch < self.address_epochs[failure.replica.to_index()] {
+                if !self.links.is_current_link(failure.replica, link_epoch) {
                     failure.kind = FailureKind::Connection;
                 }
                 self.record_failure(&failure, tags.len(), retry_after);
@@ -485,7 +497,9 @@ impl Dispatcher {
             pending.outstanding.remove(failure.replica);
             pending.refusals.record_refusal(self.membership.epoch.number, failure, may_be_admitted);
             let refuser_count = pending.refusals.list_refusers().len();
-            self.may_epoch_be_stale |= refuser_count >= self.membership.thresholds.one_honest;
+            if refuser_count >= self.membership.thresholds.one_honest {
+                self.epoch_checks.request_refresh();
+            }
             let was_last_attempt = pending.last_attempt.is_some_and(|(last, _)| last == failure.replica);
             let is_busy = failure.get_code() == ErrorCode::Busy;
             if has_every_member_failed && pending.outstanding.is_empty() && !self.is_overloaded() {
@@ -531,7 +545,7 @@ impl Dispatcher {
 
     fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {
         if Self::is_conclusive(&pending, error) {
-            self.unconfirmed_tags.push(pending.tag);
+            self.epoch_checks.queue_tag(pending.tag);
             self.wait_for_timer(pending, Duration::MAX);
         } else {
             self.wait_for_timer(pending, RECHECK_DELAY);
@@ -541,16 +555,6 @@ impl Dispatcher {
     /// A rejection says nothing about a copy that another replica has admitted, and that may still be saved.
     fn is_conclusive(pending: &Pending, error: &ClientError) -> bool {
         pending.is_unadmitted() || matches!(error, ClientError::Expired { .. } | ClientError::Pruned(_))
-    }
-
-    fn start_epoch_check(&mut self) {
-        let is_refresh_due = std::mem::take(&mut self.may_epoch_be_stale)
-            && self.epoch_checked_at.is_none_or(|checked_at| self.now - checked_at > EPOCH_CHECK_LIFETIME);
-        if self.epoch_checks.is_empty() && (is_refresh_due || !self.unconfirmed_tags.is_empty()) {
-            self.epoch_checked_at = Some(self.now);
-            let (group, tags) = (self.group.clone(), std::mem::take(&mut self.unconfirmed_tags));
-            self.epoch_checks.spawn(async move { (tags, group.confirm_epoch(Duration::ZERO).await.is_ok()) });
-        }
     }
 
     fn handle_epoch_check(&mut self, tags: Vec<u64>, is_confirmed: bool) {
@@ -566,45 +570,9 @@ impl Dispatcher {
         }
     }
 
-    fn open_link(&mut self, replica: ReplicaId) -> &LinkHandle {
-        let link = &mut self.links[replica.to_index()];
-        link.take_if(|link| lock(&link.queue).is_closed());
-        link.get_or_insert_with(|| start_link(self.group.clone(), replica, self.events.clone()))
-    }
-
-    fn flush_attempts(&mut self) {
-        for replica in self.membership.members.iter() {
-            let mut attempts = std::mem::take(&mut self.unsent[replica.to_index()]);
-            // The link can end between the two calls.
-            while !attempts.is_empty() {
-                lock(&self.open_link(replica).queue).append_attempts(&mut attempts);
-                self.queueing.insert(replica);
-            }
-            self.unsent[replica.to_index()] = attempts;
-        }
-        if !self.queueing.is_empty() {
-            self.timers.entry(self.get_tick(MAX_QUEUE_DELAY / 4)).or_default();
-        }
-    }
-
-    /// Treats a replica that reads more slowly than the client writes as busy. The withdrawn attempts never left
-    /// the client, so they are certainly not admitted.
+    /// Treats a replica that reads more slowly than the client writes as busy.
     fn withdraw_overdue_attempts(&mut self) {
-        self.backlogged = MemberSet::EMPTY;
-        let mut withdrawals = Vec::new();
-        for replica in std::mem::take(&mut self.queueing).iter() {
-            let Some(link) = &self.links[replica.to_index()] else { continue };
-            let mut queue = lock(&link.queue);
-            let tags = queue.withdraw_overdue_attempts(self.now);
-            withdrawals.extend((!tags.is_empty()).then_some((replica, tags)));
-            if queue.has_unsent_attempts() {
-                self.queueing.insert(replica);
-            }
-            if queue.is_full() {
-                self.backlogged.insert(replica);
-            }
-        }
-        for (replica, tags) in withdrawals {
+        for (replica, tags) in self.links.withdraw_overdue_attempts(self.now) {
             let detail = format!("the replica did not read the message within {MAX_QUEUE_DELAY:?}");
             let failure = ReplicaFailure::new(replica, FailureKind::Refused(ErrorCode::Busy), detail);
             self.record_failure(&failure, tags.len(), RETRY_INTERVAL);
@@ -638,8 +606,9 @@ mod tests {
         let options = SubmitOptions { entry: Some(preferred), duplicate_count: 0 };
         for _ in 0..16 {
             let handle_outcome = Box::new(|_| {});
-            dispatcher.admit_submission(Submission { message: message.clone(), options, handle_outcome });
+            dispatcher
+                .admit_submission(Submission { message: message.clone(), options, handle_outcome }, false);
         }
-        assert_eq!(dispatcher.unsent[recent.to_index()].len(), 16);
+        assert_eq!(dispatcher.links.count_unflushed_attempts(recent), 16);
     }
 }

@@ -8,12 +8,12 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_types::{EpochChain, EpochProof, ReplicaId};
+use stockade_types::{DeliverySummary, EpochChain, EpochProof, ReplicaId};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, Failures, ReplicaFailure,
-    group::{Group, Stub},
+    group::{Group, Stub, get_unix_ms},
     proto,
 };
 
@@ -59,6 +59,13 @@ impl Group {
     /// The newest known epoch may change during the call.
     pub async fn confirm_epoch(self: &Arc<Self>, max_age: Duration) -> Result<(), Failures> {
         let called_at = Instant::now();
+        // The group has certified a block in a known epoch that recently.
+        let get_age = |summary: DeliverySummary| {
+            Duration::from_millis(get_unix_ms().saturating_sub(summary.timestamp_ms))
+        };
+        if self.get_newest_summary().is_some_and(|summary| get_age(summary) < max_age) {
+            return Ok(());
+        }
         let mut newest_check = self.epoch_check.lock().await;
         if let Some(check) = newest_check.as_ref().filter(|check| {
             called_at <= check.started_at + if check.result.is_ok() { max_age } else { Duration::ZERO }
@@ -95,6 +102,49 @@ impl Group {
             if is_current() {
                 return if answer_count >= membership.thresholds.quorum { Ok(()) } else { Err(failures) };
             }
+        }
+    }
+}
+
+/// The epoch checks of a dispatcher, which run beside it.
+pub(crate) struct EpochChecks {
+    group: Arc<Group>,
+    /// At most one. It returns the tags that waited for it, and whether the epoch is confirmed.
+    pub running: JoinSet<(Vec<u64>, bool)>,
+    started_at: Option<Instant>,
+    /// Pending messages whose final refusal waits for the next check.
+    tags: Vec<u64>,
+    is_refresh_requested: bool,
+}
+
+impl EpochChecks {
+    pub fn new(group: Arc<Group>) -> Self {
+        Self {
+            group,
+            running: JoinSet::new(),
+            started_at: None,
+            tags: Vec::new(),
+            is_refresh_requested: false,
+        }
+    }
+
+    pub fn queue_tag(&mut self, tag: u64) {
+        self.tags.push(tag);
+    }
+
+    /// Call it when a message has failed at `f + 1` members, which a stale membership can cause.
+    pub fn request_refresh(&mut self) {
+        self.is_refresh_requested = true;
+    }
+
+    pub fn start_check_if_due(&mut self, now: Instant) {
+        let is_refresh_due = std::mem::take(&mut self.is_refresh_requested)
+            && self.started_at.is_none_or(|started_at| now - started_at > EPOCH_CHECK_LIFETIME);
+        if self.running.is_empty() && (is_refresh_due || !self.tags.is_empty()) {
+            self.started_at = Some(now);
+            let (group, tags) = (self.group.clone(), std::mem::take(&mut self.tags));
+            let max_age = if tags.is_empty() { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
+            self.running.spawn(async move { (tags, group.confirm_epoch(max_age).await.is_ok()) });
         }
     }
 }

@@ -38,15 +38,18 @@ pub enum ClientError {
         /// The replicas that got the message.
         failures: Failures,
     },
-    /// The request is not valid. No correct replica has admitted the message during this call.
+    /// The message or query is not valid. No correct replica has admitted the message during this call.
     #[error("invalid: {0}")]
     Invalid(Rejection),
-    /// The payload exceeds 2 MiB.
+    /// The payload exceeds 2 MiB, or a query exceeds 64 KiB.
     #[error("too_large: {0}")]
     TooLarge(Rejection),
     /// A quorum of the current epoch lacks the requested history, and no member has served it.
     #[error("pruned: the group has deleted the requested history ({0})")]
     Pruned(Failures),
+    /// The group has no service, or its service offers no results or queries.
+    #[error("not_found: {0}")]
+    NotFound(Failures),
     /// The addresses of the group file lead to another group.
     #[error("group_mismatch: the replicas do not serve the group of this group file ({0})")]
     GroupMismatch(Failures),

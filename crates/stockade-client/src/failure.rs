@@ -28,6 +28,8 @@ pub enum FailureKind {
     InvalidAnswer,
     /// The replica lacks a part of the log that the client has verified.
     Behind,
+    /// The replica's answer has no proof, and too few other members give it.
+    Unconfirmed,
 }
 
 /// Why one replica gave no usable answer.
@@ -76,6 +78,11 @@ impl ReplicaFailure {
         } else {
             Self::new(replica, FailureKind::Connection, detail)
         }
+    }
+
+    /// Returns whether the replica was reached.
+    pub(crate) fn is_answer(&self) -> bool {
+        !matches!(self.kind, FailureKind::Connection | FailureKind::TlsMismatch | FailureKind::Timeout)
     }
 
     /// Returns the replica's error code; [`ErrorCode::Unspecified`] if it sent none.

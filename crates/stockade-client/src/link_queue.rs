@@ -49,10 +49,8 @@ pub(crate) struct SentAttempt {
 enum StreamState {
     #[default]
     Connecting,
-    /// HTTP/2 waits for a batch; without a waker, it is about to take one.
-    Ready(Option<Waker>),
-    /// Since this time HTTP/2 has not had enough flow-control credit to empty the queue.
-    Blocked(Instant),
+    /// With the waker of HTTP/2, if it waits for a batch.
+    Open(Option<Waker>),
     Closed,
 }
 
@@ -61,6 +59,8 @@ pub(crate) struct LinkQueue {
     state: StreamState,
     unsent: VecDeque<Attempt>,
     unsent_bytes: usize,
+    /// When the dispatcher first found unsent attempts, since HTTP/2 last emptied the queue.
+    blocked_at: Option<Instant>,
     /// By tag.
     pub sent: HashMap<u64, SentAttempt>,
 }
@@ -74,6 +74,11 @@ impl LinkQueue {
         !self.unsent.is_empty()
     }
 
+    /// Returns whether attempts may become overdue. Otherwise the queue needs no timer.
+    pub fn may_block(&self) -> bool {
+        (self.blocked_at.is_some() && self.has_unsent_attempts()) || self.unsent_bytes > MAX_BATCH_BYTES / 2
+    }
+
     pub fn is_full(&self) -> bool {
         self.unsent_bytes > MAX_UNSENT_BYTES
     }
@@ -82,8 +87,8 @@ impl LinkQueue {
     pub fn append_attempts(&mut self, attempts: &mut Vec<Attempt>) {
         match &mut self.state {
             StreamState::Closed => return,
-            StreamState::Ready(waker) => waker.take().into_iter().for_each(Waker::wake),
-            StreamState::Connecting | StreamState::Blocked(_) => {}
+            StreamState::Open(waker) => waker.take().into_iter().for_each(Waker::wake),
+            StreamState::Connecting => {}
         }
         self.unsent_bytes +=
             attempts.iter().map(|attempt| attempt.message.get_encoding().len()).sum::<usize>();
@@ -97,9 +102,12 @@ impl LinkQueue {
     }
 
     /// Returns the tags of the attempts that flow control has held for `MAX_QUEUE_DELAY`. Time in a
-    /// handshake, or before HTTP/2 has been polled, says nothing about the replica's load and does not count.
+    /// handshake, or before the first call that finds the attempts, says nothing about the replica's load and does not count.
     pub fn withdraw_overdue_attempts(&mut self, now: Instant) -> Vec<u64> {
-        let StreamState::Blocked(blocked_at) = self.state else { return Vec::new() };
+        if self.unsent.is_empty() || matches!(self.state, StreamState::Connecting) {
+            return Vec::new();
+        }
+        let blocked_at = *self.blocked_at.get_or_insert(now);
         let is_overdue = |attempt: &mut Attempt| now - attempt.queued_at.max(blocked_at) >= MAX_QUEUE_DELAY;
         std::iter::from_fn(|| self.pop_attempt_if(is_overdue)).map(|attempt| attempt.tag).collect()
     }
@@ -107,7 +115,7 @@ impl LinkQueue {
     /// Returns the tags of the sent attempts and of the unsent ones.
     pub fn close_queue(&mut self) -> (Vec<u64>, Vec<u64>) {
         let closed = std::mem::replace(self, Self { state: StreamState::Closed, ..Self::default() });
-        if let StreamState::Ready(Some(waker)) = closed.state {
+        if let StreamState::Open(Some(waker)) = closed.state {
             waker.wake();
         }
         (closed.sent.into_keys().collect(), closed.unsent.iter().map(|attempt| attempt.tag).collect())
@@ -147,12 +155,11 @@ impl Stream for BatchStream {
             return Poll::Ready(None);
         }
         if queue.unsent.is_empty() {
-            queue.state = StreamState::Ready(Some(context.waker().clone()));
+            queue.state = StreamState::Open(Some(context.waker().clone()));
+            queue.blocked_at = None;
             return Poll::Pending;
         }
-        if !matches!(queue.state, StreamState::Blocked(_)) {
-            queue.state = StreamState::Blocked(Instant::now());
-        }
+        queue.state = StreamState::Open(None);
         Poll::Ready(Some(queue.take_batch()))
     }
 }

@@ -88,8 +88,12 @@ impl PendingTable {
         self.timers[get_slot_index(tag)] = (tag, tick);
     }
 
+    pub fn has_timer(&self, tag: u64, tick: u64) -> bool {
+        self.timers[get_slot_index(tag)] == (tag, tick)
+    }
+
     pub fn take_if_due(&mut self, tag: u64, tick: u64) -> Option<Pending> {
-        (self.timers[get_slot_index(tag)] == (tag, tick)).then(|| self.take_pending(tag))?
+        self.has_timer(tag, tick).then(|| self.take_pending(tag))?
     }
 }
 

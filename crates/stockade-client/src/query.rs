@@ -1,7 +1,7 @@
 //! Asks members until an answer is established.
 //!
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
-//! only once that epoch is confirmed as current. `pruned` is believed only after every member was asked, because
+//! only once that epoch is confirmed as current. A refusal such as `pruned` is believed only after every member was asked, because
 //! members can retain different histories.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
@@ -12,13 +12,14 @@ use stockade_types::{Membership, ReplicaId, Thresholds};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    ClientError, ErrorCode, FailureKind, Failures, ReplicaFailure, epochs::EPOCH_CHECK_LIFETIME, group::Group,
+    ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure, epochs::EPOCH_CHECK_LIFETIME,
+    group::Group,
 };
 
 /// Time without an answer after which the number of open calls doubles.
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
 /// Pause before the members are asked again, if some answered but too few agree.
-const ROUND_DELAY: Duration = Duration::from_millis(100);
+pub(crate) const ROUND_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) enum Answer<Output, Claim> {
     Proven(Output),
@@ -38,25 +39,42 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     type Output: Send + 'static;
     type Claim: Send + 'static;
 
+    /// The refusals that a retry does not cure.
+    const REFUSAL_CODES: &[ErrorCode] = &[ErrorCode::Pruned];
+
     fn ask_replica(
         &self,
         group: &Group,
         replica: ReplicaId,
     ) -> impl Future<Output = Result<Answer<Self::Output, Self::Claim>, ReplicaFailure>> + Send;
 
-    /// Each claim is from another member.
+    /// Called after each new claim, which is the last. Each claim is from another member.
     fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Verdict<Self::Output>>;
 
-    /// Returns the least number of claims that can give a verdict.
-    fn get_claim_target(thresholds: &Thresholds) -> usize {
-        thresholds.quorum
+    /// Returns the number of claims to request. One claim is often from a replica that lags, and the next has a proof.
+    fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
+        if claim_count < 2 { 0 } else { thresholds.quorum }
+    }
+
+    /// Returns whether `failure` justifies another round, even if no member has made a claim.
+    fn is_transient(failure: &ReplicaFailure) -> bool {
+        failure.kind == FailureKind::Behind
+    }
+
+    /// Adjusts the query after a round without a result, and returns the pause before the next one.
+    fn prepare_retry(&mut self, _claims: &[Self::Claim], _thresholds: &Thresholds) -> Duration {
+        ROUND_DELAY
     }
 }
 
-enum RoundResult<Output> {
-    Proven(Output),
-    Established(Verdict<Output>),
-    Undecided { claim_count: usize, failures: Failures },
+enum RoundResult<Q: Query> {
+    Proven(Q::Output),
+    Established(Verdict<Q::Output>),
+    /// `failures` also names the claimants.
+    Undecided {
+        claims: Vec<Q::Claim>,
+        failures: Failures,
+    },
 }
 
 pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
@@ -65,29 +83,34 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
     members
 }
 
-/// Returns `Pruned` if a quorum lacks the data and a correct member has deleted it. Every member must have been asked.
-pub(crate) fn find_pruned_error(
+/// Returns the error for `code` if a quorum cannot answer and a correct member gives that code. Every member must
+/// have been asked.
+pub(crate) fn find_established_refusal(
+    code: ErrorCode,
     failures: &Failures,
     claim_count: usize,
     thresholds: &Thresholds,
 ) -> Option<ClientError> {
-    let pruned_count = failures.count_refusals(ErrorCode::Pruned);
-    (pruned_count >= thresholds.one_honest && pruned_count + claim_count >= thresholds.quorum)
-        .then(|| ClientError::Pruned(failures.select_refusals(ErrorCode::Pruned)))
+    let refusals = failures.select_refusals(code);
+    let refusal_count = refusals.iter().len();
+    if refusal_count < thresholds.one_honest || refusal_count + claim_count < thresholds.quorum {
+        return None;
+    }
+    Some(match code {
+        ErrorCode::Pruned => ClientError::Pruned(refusals),
+        ErrorCode::NotFound => ClientError::NotFound(refusals),
+        ErrorCode::TooLarge => ClientError::TooLarge(Rejection::Members(refusals)),
+        _ => ClientError::Invalid(Rejection::Members(refusals)),
+    })
 }
 
-async fn run_round<Q: Query>(
-    group: &Arc<Group>,
-    membership: &Membership,
-    query: &Q,
-) -> RoundResult<Q::Output> {
-    let mut unasked = shuffle_members(membership);
+async fn run_round<Q: Query>(group: &Arc<Group>, membership: &Membership, query: &Q) -> RoundResult<Q> {
+    let (mut unasked, thresholds) = (shuffle_members(membership), &membership.thresholds);
     let (mut calls, mut claims, mut failures) = (JoinSet::new(), Vec::new(), Failures::default());
     let mut hedge_at = Instant::now() + HEDGE_DELAY;
-    loop {
-        // One claim is often from a replica that lags, and the next replica has a proof.
-        let claim_target = if claims.len() < 2 { 0 } else { Q::get_claim_target(&membership.thresholds) };
-        let mut call_target = claim_target.saturating_sub(claims.len()).max(1);
+    while claims.len() < thresholds.quorum {
+        let missing_count = Q::get_claim_target(claims.len(), thresholds).saturating_sub(claims.len());
+        let mut call_target = missing_count.max(failures.iter().len() - claims.len()).max(1);
         if Instant::now() >= hedge_at {
             call_target = call_target.max(2 * calls.len());
             hedge_at = Instant::now() + HEDGE_DELAY;
@@ -96,61 +119,64 @@ async fn run_round<Q: Query>(
             && let Some(replica) = unasked.pop()
         {
             let (group, query) = (group.clone(), query.clone());
-            calls.spawn(async move { query.ask_replica(&group, replica).await });
+            calls.spawn(async move { (replica, query.ask_replica(&group, replica).await) });
         }
         match tokio::time::timeout_at(hedge_at, calls.join_next()).await {
-            Ok(Some(Ok(Ok(Answer::Proven(output))))) => return RoundResult::Proven(output),
-            Ok(Some(Ok(Ok(Answer::Claimed(claim))))) => {
+            Ok(Some(Ok((_, Ok(Answer::Proven(output)))))) => return RoundResult::Proven(output),
+            Ok(Some(Ok((replica, Ok(Answer::Claimed(claim)))))) => {
                 claims.push(claim);
-                if let Some(verdict) = Q::evaluate_claims(&claims, &membership.thresholds) {
+                if let Some(verdict) = Q::evaluate_claims(&claims, thresholds) {
                     return RoundResult::Established(verdict);
                 }
+                let detail = "too few members give the same answer";
+                failures.record_failure(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
             }
-            Ok(Some(Ok(Err(failure)))) => failures.record_failure(failure),
-            Ok(None) => return RoundResult::Undecided { claim_count: claims.len(), failures },
+            Ok(Some(Ok((_, Err(failure))))) => failures.record_failure(failure),
+            Ok(None) => break,
             Ok(Some(Err(_))) | Err(_) => {}
         }
     }
+    RoundResult::Undecided { claims, failures }
 }
 
 /// Starts no further round after `timeout`, except in a newly learned epoch.
 pub(crate) async fn run_query<Q: Query>(
     group: &Arc<Group>,
-    query: Q,
+    mut query: Q,
     timeout: Duration,
 ) -> Result<Q::Output, ClientError> {
     let started_at = Instant::now();
     loop {
         let membership = group.get_membership();
+        let is_epoch_unchanged = || group.get_epoch_number() == membership.epoch.number;
         let (result, max_check_age) = match run_round(group, &membership, &query).await {
             RoundResult::Proven(output) => return Ok(output),
             RoundResult::Established(Verdict::Provisional(output)) => (Ok(output), EPOCH_CHECK_LIFETIME),
             RoundResult::Established(Verdict::Final(output)) => (Ok(output), Duration::ZERO),
-            RoundResult::Undecided { claim_count, failures } => {
-                if let Some(error) = find_pruned_error(&failures, claim_count, &membership.thresholds) {
+            RoundResult::Undecided { claims, failures } => {
+                let thresholds = &membership.thresholds;
+                let find_refusal =
+                    |&code| find_established_refusal(code, &failures, claims.len(), thresholds);
+                if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
                     (Err(error), Duration::ZERO)
                 } else {
-                    let is_answer = |failure: &ReplicaFailure| {
-                        !matches!(failure.kind, FailureKind::Connection | FailureKind::Timeout)
-                    };
                     // Replaced members refuse calls, but can prove the epoch that names their successors.
-                    if claim_count > 0 || failures.iter().any(is_answer) {
+                    if failures.iter().any(ReplicaFailure::is_answer) {
                         let _ = group.confirm_epoch(EPOCH_CHECK_LIFETIME).await;
                     }
-                    let may_converge =
-                        claim_count > 0 || failures.iter().any(|failure| failure.kind == FailureKind::Behind);
-                    if group.get_epoch_number() == membership.epoch.number {
+                    let may_converge = !claims.is_empty() || failures.iter().any(Q::is_transient);
+                    if is_epoch_unchanged() {
                         if !may_converge || started_at.elapsed() >= timeout {
                             return Err(failures.to_error(&membership));
                         }
-                        tokio::time::sleep(ROUND_DELAY).await;
+                        tokio::time::sleep(query.prepare_retry(&claims, thresholds)).await;
                     }
                     continue;
                 }
             }
         };
         let confirmation = group.confirm_epoch(max_check_age).await;
-        if group.get_epoch_number() == membership.epoch.number {
+        if is_epoch_unchanged() {
             confirmation.map_err(ClientError::Unavailable)?;
             return result;
         }

@@ -6,10 +6,7 @@
 //! replicas until it has caught up, and a hostile replica delays a message by at most twice `STALL_TIMEOUT`.
 //! Memory: two pages and one HTTP/2 stream window.
 
-use std::{
-    sync::Arc,
-    time::{Duration, SystemTime},
-};
+use std::{sync::Arc, time::Duration};
 
 use stockade_types::{Membership, ReplicaId};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
@@ -17,9 +14,9 @@ use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
-    group::Group,
+    group::{Group, get_unix_ms},
     proto,
-    query::{find_pruned_error, shuffle_members},
+    query::{find_established_refusal, shuffle_members},
     reads::verify_page,
 };
 
@@ -211,8 +208,8 @@ impl Subscription {
         };
         self.timestamp_ms = self.timestamp_ms.max(timestamp_ms);
         // Verified blocks correct a local clock that is behind.
-        let local_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let now_ms = local_ms.max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
+        let now_ms =
+            get_unix_ms().max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
         if Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT {
             self.source.iter_mut().for_each(|source| source.waited = Duration::ZERO);
             self.stall_timeout = STALL_TIMEOUT;
@@ -222,10 +219,7 @@ impl Subscription {
     fn record_failure(&mut self, failure: ReplicaFailure) {
         tracing::debug!(%failure, "subscription fails over");
         let has_sent_page = self.source.take().is_some_and(|source| source.has_sent_page);
-        self.has_reached_group |= !matches!(
-            failure.kind,
-            FailureKind::Connection | FailureKind::TlsMismatch | FailureKind::Timeout
-        );
+        self.has_reached_group |= failure.is_answer();
         self.silent_count += usize::from(failure.kind == FailureKind::Timeout && !has_sent_page);
         if self.silent_count >= self.membership.thresholds.one_honest {
             // A correct replica has timed out too, so the link may be too slow for a page.
@@ -246,7 +240,8 @@ impl Subscription {
     async fn end_round(&mut self) -> Result<(), ClientError> {
         let mut error = None;
         if self.has_every_member_failed() {
-            let pruned_error = find_pruned_error(&self.failures, 0, &self.membership.thresholds);
+            let pruned_error =
+                find_established_refusal(ErrorCode::Pruned, &self.failures, 0, &self.membership.thresholds);
             if self.has_reached_group && self.epoch_check.is_empty() {
                 let max_age = if pruned_error.is_some() { Duration::ZERO } else { EPOCH_CHECK_LIFETIME };
                 let group = self.group.clone();

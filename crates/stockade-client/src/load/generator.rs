@@ -1,8 +1,8 @@
 //! The threads that create and submit the scheduled messages.
 //!
-//! Rationale: a message that crosses threads costs mostly cache misses, and one dispatcher is a serial limit. So
-//! a dense schedule is spread over shards: threads that each create, send and verify their own messages.
-//! A sparse schedule uses the caller's client, which keeps one record of every replica's behavior.
+//! Rationale: at low rates the cost is wake-ups, and at high rates cache misses across threads. So each thread
+//! creates, sends and verifies its own messages. The schedule's thread does that alone, unless the schedule is dense
+//! enough to be spread over shards.
 //! Memory: `MAX_QUEUED_BATCHES` batches per shard; a shard that falls behind shows as lateness.
 
 use std::{
@@ -13,7 +13,7 @@ use std::{
 use stockade_types::{MAX_PAYLOAD_BYTES, Message, UnhashedMessage};
 use tokio::sync::mpsc;
 
-use super::{MessageOutcome, Recorder, ScheduledMessage, spawn_thread};
+use super::{MessageOutcome, Recorder, ScheduledMessage};
 use crate::{Client, SubmitOptions, group::lock, submission::Submission};
 
 /// Messages that fall due within this time share one wake-up and, per replica, one packet.
@@ -40,7 +40,7 @@ impl Generator {
         Self { client, recorder, shards: Vec::new(), batch_count: 0 }
     }
 
-    pub fn offer_schedule(mut self, schedule: impl Iterator<Item = ScheduledMessage>) {
+    pub async fn offer_schedule(mut self, schedule: impl Iterator<Item = ScheduledMessage>) {
         let (mut schedule, progress) = ((0..).zip(schedule).peekable(), self.recorder.progress.clone());
         let mut next_tick = Duration::ZERO;
         while !progress.is_stopped.load(Ordering::Relaxed)
@@ -48,7 +48,7 @@ impl Generator {
         {
             let (elapsed, due) = (progress.started_at.elapsed(), next.offset.max(next_tick));
             if due > elapsed {
-                std::thread::sleep((due - elapsed).min(MAX_SLEEP));
+                tokio::time::sleep((due - elapsed).min(MAX_SLEEP)).await;
                 continue;
             }
             let due_messages = std::iter::from_fn(|| schedule.next_if(|(_, next)| next.offset <= elapsed));
@@ -56,49 +56,59 @@ impl Generator {
             if batch.len() < MAX_BATCH_MESSAGES {
                 next_tick = elapsed + TICK;
             }
-            if !self.route_batch(batch) {
-                break;
-            }
+            self.route_batch(batch).await;
         }
         lock(&progress.totals).schedule_duration = Some(progress.started_at.elapsed());
     }
 
-    /// Returns whether the receiving client is still running. `batch` is not empty.
-    fn route_batch(&mut self, batch: Batch) -> bool {
+    /// `batch` is not empty.
+    async fn route_batch(&mut self, batch: Batch) {
         let span = batch[batch.len() - 1].1.offset.saturating_sub(batch[0].1.offset).max(TICK);
         let rate_per_s = batch.len() as f64 / span.as_secs_f64();
         let shard_count = ((rate_per_s / SHARD_MESSAGES_PER_S).ceil() as usize).min(MAX_SHARDS);
         if shard_count <= 1 {
-            return submit_batch(&self.client, &self.recorder, 0, batch);
+            return submit_batch(&self.client, &self.recorder, 0, batch).await;
         }
         while self.shards.len() < shard_count {
             self.shards.push(self.start_shard(self.shards.len() + 1));
         }
         self.batch_count += 1;
-        self.shards[self.batch_count % shard_count].blocking_send(batch).is_ok()
+        self.shards[self.batch_count % shard_count]
+            .send(batch)
+            .await
+            .expect("a shard runs until its sender is dropped");
     }
 
     fn start_shard(&self, tally_index: usize) -> mpsc::Sender<Batch> {
         let (sender, mut batches) = mpsc::channel(MAX_QUEUED_BATCHES);
-        let (group, recorder) = (self.client.group.create_sibling(), self.recorder.clone());
-        let run_shard = async move {
-            let (client, dispatcher) = Client::from_group(group);
-            let dispatcher = tokio::spawn(dispatcher);
+        let recorder = self.recorder.clone();
+        spawn_client_thread("load-shard", &self.client, move |client| async move {
             while let Some(batch) = batches.recv().await {
-                submit_batch(&client, &recorder, tally_index, batch);
-                tokio::task::yield_now().await;
+                submit_batch(&client, &recorder, tally_index, batch).await;
             }
-            drop((client, recorder));
-            dispatcher.await
-        };
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
-        let runtime = runtime.expect("the process has file descriptors for a shard's runtime");
-        spawn_thread("load-shard", move || _ = runtime.block_on(run_shard));
+        });
         sender
     }
 }
 
-fn submit_batch(client: &Client, recorder: &Arc<Recorder>, tally_index: usize, batch: Batch) -> bool {
+/// Runs `offer_load` on a new thread, with a sibling of `client`. The thread ends after the last outcome.
+pub(super) fn spawn_client_thread<Load: Future<Output = ()>>(
+    name: &str,
+    client: &Client,
+    offer_load: impl FnOnce(Client) -> Load + Send + 'static,
+) {
+    let (client, dispatcher) = Client::from_group(client.group.create_sibling());
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.expect("the process has file descriptors for a runtime");
+    let run_thread = move || {
+        let dispatcher = runtime.spawn(dispatcher);
+        runtime.block_on(offer_load(client));
+        _ = runtime.block_on(dispatcher);
+    };
+    std::thread::Builder::new().name(name.into()).spawn(run_thread).expect("the process can start a thread");
+}
+
+async fn submit_batch(client: &Client, recorder: &Arc<Recorder>, tally_index: usize, batch: Batch) {
     let (expires_at_ms, started_at) = (client.choose_expiry_ms(), recorder.progress.started_at);
     // Each message counts a reference to this, not to the recorder, whose counter all threads would contend for.
     let batch_recorder = Arc::new(recorder.clone());
@@ -128,5 +138,7 @@ fn submit_batch(client: &Client, recorder: &Arc<Recorder>, tally_index: usize, b
     let (submissions, latenesses): (Vec<_>, Vec<_>) =
         batch.into_iter().zip(messages).map(create_submission).unzip();
     lock(&recorder.progress.recent[tally_index]).record_offers(&latenesses);
-    client.queue_submissions(submissions)
+    client.queue_submissions(submissions);
+    // The dispatcher runs on this thread.
+    tokio::task::yield_now().await;
 }

@@ -17,7 +17,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use generator::{Generator, MAX_SHARDS};
+use generator::{Generator, MAX_SHARDS, spawn_client_thread};
 use rand::Rng;
 pub use report::LoadReport;
 use report::Tally;
@@ -79,6 +79,7 @@ pub struct LoadRun {
 }
 
 /// Starts offering `schedule`, whose offsets are in ascending order and relative to now, from a new thread.
+/// The load has its own connections, and shares the options and the verified proofs of `client`.
 /// Payload sizes are capped at 2 MiB. `handle_outcome` runs once per message, on several threads at once, and must
 /// not block.
 pub fn start_load(
@@ -86,7 +87,6 @@ pub fn start_load(
     schedule: impl IntoIterator<Item = ScheduledMessage, IntoIter: Send + 'static>,
     handle_outcome: impl Fn(&MessageOutcome) + Send + Sync + 'static,
 ) -> LoadRun {
-    client.open_connections();
     let mut payloads = vec![0; MAX_PAYLOAD_BYTES + PAYLOAD_OFFSET_COUNT];
     rand::rng().fill_bytes(&mut payloads);
     let (taken, recent) = (Tally::new(), (0..=MAX_SHARDS).map(|_| Mutex::new(Tally::new())).collect());
@@ -96,13 +96,11 @@ pub fn start_load(
     let (sender, is_running) = watch::channel(());
     let handle_outcome = Box::new(handle_outcome);
     let recorder = Recorder { progress: progress.clone(), payloads, handle_outcome, _is_running: sender };
-    let generator = Generator::new(client.clone(), recorder.into());
-    spawn_thread("load-schedule", move || generator.offer_schedule(schedule));
+    spawn_client_thread("load-schedule", client, move |client| {
+        client.open_connections();
+        Generator::new(client, recorder.into()).offer_schedule(schedule)
+    });
     LoadRun { progress, is_running }
-}
-
-fn spawn_thread(name: &str, run: impl FnOnce() + Send + 'static) {
-    std::thread::Builder::new().name(name.into()).spawn(run).expect("the process can start a thread");
 }
 
 impl LoadRun {

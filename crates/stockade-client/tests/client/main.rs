@@ -4,4 +4,5 @@ mod mock;
 mod negative_answers;
 mod overload;
 mod reading;
+mod services;
 mod submitting;

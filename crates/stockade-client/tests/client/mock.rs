@@ -377,12 +377,26 @@ impl Stockade for MockReplica {
         Err(Status::unimplemented("mock"))
     }
 
-    async fn get_result(&self, _: Request<proto::ResultRequest>) -> Reply<proto::ResultResponse> {
-        Err(Status::unimplemented("mock"))
+    async fn get_result(&self, request: Request<proto::ResultRequest>) -> Reply<proto::ResultResponse> {
+        self.check_refusal()?;
+        let is_altered = self.log.lock().unwrap().behaviors[self.index] == Behavior::AlterPayload;
+        let result =
+            if is_altered { "altered".into() } else { format!("result {}", request.get_ref().index).into() };
+        Ok(Response::new(proto::ResultResponse { height: 1, result }))
     }
 
-    async fn query(&self, _: Request<proto::QueryRequest>) -> Reply<proto::QueryResponse> {
-        Err(Status::unimplemented("mock"))
+    /// Each replica's service is at the height of its index. It echoes a query, or returns its height.
+    async fn query(&self, request: Request<proto::QueryRequest>) -> Reply<proto::QueryResponse> {
+        self.check_refusal()?;
+        let (proto::QueryRequest { query, min_height }, behavior) =
+            (request.into_inner(), self.log.lock().unwrap().behaviors[self.index]);
+        let height = if behavior == Behavior::Lag { 0 } else { min_height.max(self.index as u64) };
+        let result = match behavior {
+            Behavior::AlterPayload => "altered".into(),
+            _ if query == "height" => height.to_string().into(),
+            _ => query,
+        };
+        Ok(Response::new(proto::QueryResponse { height, result }))
     }
 
     async fn submit_record(&self, _: Request<proto::RecordRequest>) -> Reply<proto::RecordResponse> {

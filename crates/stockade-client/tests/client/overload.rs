@@ -37,11 +37,15 @@ async fn overloaded_group_gets_each_message_at_most_twice() {
 /// The messages exceed the replicas' flow-control windows, but not the bytes that the client may queue.
 #[tokio::test]
 async fn messages_that_no_replica_reads_end_as_busy() {
-    let group = MockGroup::start(&[Behavior::IgnoreStream; 4]);
-    let client = group.create_client(ClientConfig::default());
-    let submit =
-        |_| client.submit_message(client.create_message(&[0; 32 << 10]).unwrap(), SubmitOptions::default());
-    let mut results: JoinSet<_> = (0..220).map(submit).collect();
-    let result = results.join_next().await.unwrap().unwrap();
-    assert!(matches!(result, Err(ClientError::Busy { .. })), "{result:?}");
+    for (payload_bytes, message_count) in [(32 << 10, 220), (4 << 10, 1760)] {
+        let group = MockGroup::start(&[Behavior::IgnoreStream; 4]);
+        let (client, mut results) = (group.create_client(ClientConfig::default()), JoinSet::new());
+        for _ in 0..message_count {
+            let message = client.create_message(&vec![0; payload_bytes]).unwrap();
+            results.spawn(client.submit_message(message, SubmitOptions::default()));
+            tokio::task::yield_now().await;
+        }
+        let result = results.join_next().await.unwrap().unwrap();
+        assert!(matches!(result, Err(ClientError::Busy { .. })), "{result:?}");
+    }
 }

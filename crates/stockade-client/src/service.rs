@@ -1,0 +1,133 @@
+//! Results of messages, and queries of the group's service.
+//!
+//! Invariant: an answer has no proof, so it is returned only if `f + 1` members give the same bytes.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_types::{ReplicaId, Thresholds};
+
+use crate::{
+    Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
+    group::{Group, Stub},
+    proto,
+    query::{Answer, Query, ROUND_DELAY, Verdict, run_query},
+};
+
+/// How far ahead of the members a repeated query asks. The margin doubles until every call arrives before that height.
+const MIN_HEIGHT_MARGIN: u64 = 4;
+const MAX_HEIGHT_MARGIN: u64 = 64;
+
+/// What a correct member's service has answered.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct QueryResult {
+    /// The service's answer.
+    pub result: Bytes,
+    /// The state that was read is that of this height or a later one.
+    pub height: u64,
+}
+
+#[derive(Clone)]
+enum ServiceQuery {
+    MessageResult { index: u64 },
+    State { query: Bytes, min_height: u64, requested_height: u64, height_margin: u64 },
+}
+
+impl Query for ServiceQuery {
+    type Output = QueryResult;
+    type Claim = QueryResult;
+
+    const REFUSAL_CODES: &[ErrorCode] =
+        &[ErrorCode::Pruned, ErrorCode::NotFound, ErrorCode::Invalid, ErrorCode::TooLarge];
+
+    async fn ask_replica(
+        &self,
+        group: &Group,
+        replica: ReplicaId,
+    ) -> Result<Answer<QueryResult, QueryResult>, ReplicaFailure> {
+        let claim = match self.clone() {
+            Self::MessageResult { index } => {
+                let call =
+                    |mut stub: Stub| async move { stub.get_result(proto::ResultRequest { index }).await };
+                let proto::ResultResponse { result, height } = group.call_replica(replica, call).await?;
+                QueryResult { result, height }
+            }
+            Self::State { query, requested_height, .. } => {
+                let request = proto::QueryRequest { query, min_height: requested_height };
+                let call = |mut stub: Stub| async move { stub.query(request).await };
+                let proto::QueryResponse { result, height } = group.call_replica(replica, call).await?;
+                if height < requested_height {
+                    let detail =
+                        format!("the answer's height {height} is below min_height {requested_height}");
+                    return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));
+                }
+                QueryResult { result, height }
+            }
+        };
+        Ok(Answer::Claimed(claim))
+    }
+
+    fn evaluate_claims(claims: &[QueryResult], thresholds: &Thresholds) -> Option<Verdict<QueryResult>> {
+        let newest = claims.last()?;
+        let agreeing: Vec<_> = claims.iter().filter(|claim| claim.result == newest.result).collect();
+        let lowest = agreeing.iter().copied().min_by_key(|claim| claim.height)?;
+        (agreeing.len() >= thresholds.one_honest).then(|| Verdict::Provisional(lowest.clone()))
+    }
+
+    fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
+        if claim_count < thresholds.one_honest { thresholds.one_honest } else { thresholds.quorum }
+    }
+
+    /// A service can lag behind its replica.
+    fn is_transient(failure: &ReplicaFailure) -> bool {
+        matches!(
+            failure.kind,
+            FailureKind::Behind
+                | FailureKind::Timeout
+                | FailureKind::Refused(ErrorCode::Busy | ErrorCode::Unavailable)
+        )
+    }
+
+    /// A value that changes often differs between heights. A service below `min_height` answers at exactly it.
+    fn prepare_retry(&mut self, claims: &[QueryResult], thresholds: &Thresholds) -> Duration {
+        let Self::State { min_height, requested_height, height_margin, .. } = self else {
+            return ROUND_DELAY;
+        };
+        if claims.len() < thresholds.quorum {
+            *requested_height = *min_height;
+            return ROUND_DELAY;
+        }
+        let mut heights: Vec<_> = claims.iter().map(|claim| claim.height).collect();
+        heights.sort_unstable();
+        *requested_height = heights[heights.len() - thresholds.one_honest].saturating_add(*height_margin);
+        *height_margin = (2 * *height_margin).min(MAX_HEIGHT_MARGIN);
+        Duration::ZERO
+    }
+}
+
+impl Client {
+    /// Returns what the group's service answered to the message at `index`, which is in the message's receipt.
+    /// It waits for up to `submit_timeout` until `f + 1` members agree.
+    pub async fn wait_for_result(&self, index: u64) -> Result<Bytes, ClientError> {
+        let query = ServiceQuery::MessageResult { index };
+        Ok(run_query(&self.group, query, self.group.config.submit_timeout).await?.result)
+    }
+
+    /// Reads the state of the group's service at `min_height` or later. `None` selects the highest block that this
+    /// client has verified, so the answer reflects its own messages. It waits for up to `submit_timeout` until
+    /// `f + 1` members agree.
+    pub async fn query_service(
+        &self,
+        query: impl Into<Bytes>,
+        min_height: Option<u64>,
+    ) -> Result<QueryResult, ClientError> {
+        let min_height = min_height.or_else(|| Some(self.group.get_newest_summary()?.height)).unwrap_or(0);
+        let query = ServiceQuery::State {
+            query: query.into(),
+            min_height,
+            requested_height: min_height,
+            height_margin: MIN_HEIGHT_MARGIN,
+        };
+        run_query(&self.group, query, self.group.config.submit_timeout).await
+    }
+}

@@ -1,0 +1,52 @@
+//! Results and queries, which have no proof.
+
+use std::time::Duration;
+
+use stockade_client::{ClientConfig, ClientError, ErrorCode};
+
+use crate::{
+    mock::{Behavior, MockGroup},
+    submitting::submit_to_first_replica,
+};
+
+#[tokio::test]
+async fn answer_of_one_member_is_not_believed() {
+    for hostile in
+        [Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Invalid), Behavior::Refuse(ErrorCode::Pruned)]
+    {
+        let client = MockGroup::start(&[hostile]).create_client(ClientConfig::default());
+        for _ in 0..20 {
+            assert_eq!(client.wait_for_result(7).await.unwrap(), "result 7");
+            assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
+        }
+    }
+}
+
+#[tokio::test]
+async fn answers_that_do_not_agree_are_unavailable() {
+    let unavailable = Behavior::Refuse(ErrorCode::Unavailable);
+    let group = MockGroup::start(&[Behavior::AlterPayload, unavailable, unavailable]);
+    let client = group
+        .create_client(ClientConfig { submit_timeout: Duration::from_millis(300), ..Default::default() });
+    assert!(matches!(client.wait_for_result(7).await, Err(ClientError::Unavailable(_))));
+    group.lock_log().behaviors.fill(Behavior::Refuse(ErrorCode::NotFound));
+    assert!(matches!(client.wait_for_result(7).await, Err(ClientError::NotFound(_))));
+}
+
+#[tokio::test]
+async fn query_reflects_the_clients_own_message() {
+    let group = MockGroup::start(&[Behavior::Lag; 2]);
+    (0..10).for_each(|_| group.lock_log().append_block(1, &[]));
+    let client = group.create_client(ClientConfig::default());
+    let saved = submit_to_first_replica(&client).await.result.unwrap();
+    for _ in 0..20 {
+        assert_eq!(client.query_service("key", None).await.unwrap().height, saved.height);
+    }
+}
+
+#[tokio::test]
+async fn value_that_differs_at_every_height_is_read_at_a_common_height() {
+    let client = MockGroup::start(&[]).create_client(ClientConfig::default());
+    let answer = client.query_service("height", None).await.unwrap();
+    assert_eq!(answer.result, answer.height.to_string());
+}
