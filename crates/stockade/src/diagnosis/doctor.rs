@@ -376,7 +376,12 @@ impl fmt::Display for Diagnosis {
                 format_ids(accusers)
             )
         });
-        let notes = self.notes.iter().map(|(replica, note)| format!("replica {replica} {note}"));
+        let mut authors = BTreeMap::<_, Vec<_>>::new();
+        self.notes.iter().for_each(|(&replica, note)| authors.entry(note).or_default().push(replica));
+        let notes = authors.iter().map(|(note, replicas)| match replicas[..] {
+            [replica] => format!("replica {replica} {note}"),
+            _ => format!("each of replicas {} {note}", format_ids(replicas)),
+        });
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
             ("Sanctions", sanctions.collect()),

@@ -187,6 +187,12 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
     let address = format!("127.0.0.5:{}", fleet.reservation.base_port + 1);
     assert_eq!(targets[3], json!({"targets": [address], "labels": {"group": "payments", "replica": "3"}}));
 
+    let initialize = "replica init --group fleet/groups/votes.toml --key-file state/host4/votes/replica.key \
+                      --output-directory manual";
+    assert_command_fails(path, initialize, "pass the TLS options");
+    let expected = "lacks api.tls and snapshots.retention_s";
+    assert_command_fails(path, &format!("{initialize} --profile monitor/profile.toml"), expected);
+
     // An outdated manifest must not bring a removed key back.
     fleet.edit_manifest("\"host4\"]", "\"host3\"]");
     assert_command_fails(

@@ -6,7 +6,7 @@ use nix::sys::signal::Signal;
 use serde_json::json;
 
 use crate::harness::{
-    Group, REPLICA_COUNT, assert_command_fails, create_request, run_json_command, wait_until,
+    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_json_command, wait_until,
 };
 
 fn fetch_text(group: &Group, replica: u16, path: &str) -> String {
@@ -103,4 +103,38 @@ fn metrics_count_messages_and_match_the_dashboard_alerts_and_manual() {
     );
     let peers = run_json_command(group.get_path(), "peers --group group.toml");
     assert!(peers["peers"][1]["received_bytes"].as_u64() > Some(0), "{peers}");
+}
+
+#[test]
+fn sighup_reloads_certificates_and_keeps_them_if_the_new_files_are_unusable() {
+    let mut group =
+        Group::initialize("--set api.tls.certificate_file=../api.pem --set api.tls.key_file=../api.key");
+    let path = group.get_path().to_owned();
+    let install_certificate = |name: &str| {
+        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+        fs::write(path.join("api.key"), certified.signing_key.serialize_pem()).unwrap();
+        for file_name in ["api.pem", name] {
+            fs::write(path.join(file_name), certified.cert.pem()).unwrap();
+        }
+    };
+    let is_trusted = |name: &str| {
+        let arguments = format!("peers --group group.toml --replica 0 --tls-ca-file {name}");
+        create_command(&path, &arguments).output().unwrap().status.success()
+    };
+    install_certificate("old.pem");
+    group.start_replica(0);
+    wait_until("the old certificate is served", || is_trusted("old.pem"));
+
+    fs::write(path.join("api.pem"), "").unwrap();
+    group.signal_replica(0, Signal::SIGHUP);
+    wait_until("the failure is logged", || {
+        fs::read_to_string(path.join("replica-0.log")).unwrap().contains("api.pem")
+    });
+    assert!(is_trusted("old.pem"));
+
+    install_certificate("new.pem");
+    assert!(!is_trusted("new.pem"));
+    group.signal_replica(0, Signal::SIGHUP);
+    wait_until("the new certificate is served", || is_trusted("new.pem"));
+    assert!(group.stop_replica(0, Signal::SIGTERM));
 }

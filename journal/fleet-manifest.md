@@ -1,0 +1,28 @@
+# Setting up a fleet from a manifest
+
+## Problem
+
+60 groups of 13 to 40 members need about 1,600 keys, configurations and units, which took over 5,000 manual steps, with
+TLS left to the operator. A change of one host needed a proposal and a quorum of approvals in each of its groups.
+
+## Decisions
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Where keys are made | Centrally, in one step: one machine would hold a quorum of every group | On each host, at the price of a second command per host |
+| Ports | `base_port` plus the group's index: inserting a group would move running ones | The host picks its lowest unused port and publishes it with the key. One number serves UDP and TCP |
+| TLS | Self-signed host certificates in one bundle: a trust anchor can issue for any name, so one host could be `f + 1` witnesses | One authority per role signs the hosts' public keys, with the address from the manifest |
+| Changes | Passing 60 proposal ids to every host | Each host computes the difference between the manifest and the newest epoch, and approves proposals with exactly those changes |
+| A voting data directory | Whenever it is missing: a restored key would vote with an empty memory | Only while the marker that `keygen` wrote exists |
+
+Hosts that approve at once each make a proposal. Each then approves every equal proposal that it sees after its own is in
+the log, so the first one collects all approvals. A declarative change has one danger: an outdated manifest would bring
+back a convicted member or a retired key with an unrelated change. A key from an earlier epoch is therefore refused.
+
+## Leader order
+
+The estimate follows the four hops, and waits for a quorum at the last two. The first version ranked leaders by the time
+within which a quorum of entry replicas has its receipt, so that `f` liars could not move it. On seven members along a
+line, that statistic ignored the far end, which is what sets p99. The ranking now uses the worst entry replica, names it,
+and offers `--exclude`. A link counts with the larger of its two ends' reports; two colluders can still fake the link
+between themselves.
