@@ -82,7 +82,7 @@ async fn collect_approvals(
             .find(|key| key.get_public_key() == member.public_key)
             .context("a member has an unknown key")?;
         let (unused_address, config_path) =
-            ("0.0.0.0:1".parse()?, directory.join(format!("{}/config.toml", member.replica)));
+            ("127.0.0.1:1".parse()?, directory.join(format!("{}/config.toml", member.replica)));
         let config = NodeConfig::new(membership.group_id, member.replica, unused_address, unused_address);
         write_key_file(&config_path.with_file_name(&config.key_file), &key)?;
         fs::write(&config_path, config.to_toml()?)?;
