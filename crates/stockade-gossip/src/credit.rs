@@ -1,139 +1,155 @@
-//! Credit for the control frames of one link, such as adverts and requests.
+//! The standing requests of one link: cumulative credit for control frames, batches and symbols.
 //!
 //! Invariant: a correct sender never exceeds its credit, under any delay, loss, reordering or pause, because an
-//! overrun is judged by the serial numbers that the receiver granted and never by the rate of arrival.
+//! overrun is judged by the amounts that the receiver granted and never by the rate of arrival. Credit is never
+//! revoked, is independent of views and epochs, and advances over lost frames.
 //! Memory: O(1).
 
-use std::time::Duration;
-
+use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::Instant;
 
-/// The highest rate at which a receiver grants frames. A correct sender needs about half of it at most.
-pub const FRAMES_PER_S: u64 = 400;
-/// Frames that may be in flight beyond the highest serial number seen, and the credit of a new link.
-pub const FRAME_BURST: u64 = 1_000;
-const MIN_FRAMES_PER_S: u64 = 125;
+use crate::TokenBucket;
 
 #[derive(Debug, PartialEq, Eq)]
-pub struct CreditOverrun;
+pub(crate) struct CreditOverrun;
 
-/// The credit fields of a frame.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub struct CreditHeader {
-    /// The number of frames that the sender has sent on this link.
-    pub serial: u64,
-    /// The highest serial number that the receiver may use.
+/// One kind of credit in both directions, as its sender states it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    /// What the sender has spent on this link.
+    pub spent: u64,
+    /// What the receiver may spend on this link.
     pub granted: u64,
 }
 
-#[derive(Debug)]
-pub struct FrameCredit {
-    sent_serial: u64,
-    send_limit: u64,
-    granted: u64,
-    granted_at: Instant,
-    frame_interval: Duration,
-    highest_serial: u64,
-    received_count: u64,
+/// The credit fields of a control frame.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CreditHeader {
+    /// `frames.spent` is also the frame's serial number.
+    pub frames: Grant,
+    pub batch_bytes: Grant,
+    pub symbol_bytes: Grant,
 }
 
-impl FrameCredit {
-    pub fn new(now: Instant) -> Self {
+/// How fast credit is granted, and how much of it may be unspent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CreditLimit {
+    pub rate_per_s: u64,
+    pub window: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Credit {
+    spent: u64,
+    spending_limit: u64,
+    granted: u64,
+    grants: TokenBucket,
+    window: u64,
+    /// The most that the peer has shown to have spent, lost frames included.
+    peer_spent: u64,
+    received: u64,
+}
+
+impl Credit {
+    pub fn new(initial: u64, limit: CreditLimit) -> Self {
         Self {
-            sent_serial: 0,
-            send_limit: FRAME_BURST,
-            granted: FRAME_BURST,
-            granted_at: now,
-            frame_interval: Duration::from_micros(1_000_000 / FRAMES_PER_S),
-            highest_serial: 0,
-            received_count: 0,
+            spent: 0,
+            spending_limit: initial,
+            granted: initial,
+            grants: TokenBucket::new(limit.rate_per_s, limit.window),
+            window: limit.window,
+            peer_spent: 0,
+            received: 0,
         }
     }
 
-    /// Sets the rate of further grants, within the supported range. Credit that was granted stays valid.
-    pub fn set_rate(&mut self, frames_per_s: u64) {
-        self.frame_interval =
-            Duration::from_micros(1_000_000 / frames_per_s.clamp(MIN_FRAMES_PER_S, FRAMES_PER_S));
+    /// Applies to further grants. Credit that was granted stays valid.
+    pub fn set_limit(&mut self, limit: CreditLimit) {
+        self.grants = TokenBucket::new(limit.rate_per_s, limit.window);
+        self.window = limit.window;
     }
 
-    /// Spends credit on one frame. `None` if there is none; the caller then sends only [`Self::get_header`].
-    pub fn spend_credit(&mut self, now: Instant) -> Option<CreditHeader> {
-        (self.sent_serial < self.send_limit).then(|| {
-            self.sent_serial += 1;
-            self.get_header(now)
-        })
+    /// Spends `amount` if all of it is available, and returns whether it was.
+    pub fn try_spend(&mut self, amount: u64) -> bool {
+        let is_available = amount <= self.spending_limit - self.spent;
+        if is_available {
+            self.spent += amount;
+        }
+        is_available
     }
 
-    /// Grants the credit that has accrued, and returns a header that spends none.
-    pub fn get_header(&mut self, now: Instant) -> CreditHeader {
-        let accrued = ((now - self.granted_at).as_micros() / self.frame_interval.as_micros())
-            .min(FRAME_BURST.into()) as u32;
-        self.granted_at = if u64::from(accrued) == FRAME_BURST {
-            now
-        } else {
-            self.granted_at + self.frame_interval * accrued
-        };
-        self.granted = (self.granted + u64::from(accrued)).min(self.highest_serial + FRAME_BURST);
-        CreditHeader { serial: self.sent_serial, granted: self.granted }
+    /// Grants the credit that has accrued.
+    pub fn issue_grant(&mut self, now: Instant) -> Grant {
+        let added =
+            (self.peer_spent + self.window).saturating_sub(self.granted).min(self.grants.get_available(now));
+        self.grants.consume_with_debt(now, added);
+        self.granted += added;
+        Grant { spent: self.spent, granted: self.granted }
     }
 
-    /// Accounts for a received header, whose frame `spends_credit` or not.
-    pub fn receive_header(&mut self, header: CreditHeader, spends_credit: bool) -> Result<(), CreditOverrun> {
-        let received_count = self.received_count + u64::from(spends_credit);
-        if header.serial.max(received_count) > self.granted {
+    /// Accounts for a received frame that spent `amount`.
+    pub fn receive_amount(&mut self, amount: u64) -> Result<(), CreditOverrun> {
+        if self.received + amount > self.granted {
             return Err(CreditOverrun);
         }
-        self.received_count = received_count;
-        self.highest_serial = self.highest_serial.max(header.serial).max(received_count);
-        self.send_limit = self.send_limit.max(header.granted);
+        self.received += amount;
+        self.peer_spent = self.peer_spent.max(self.received);
         Ok(())
     }
 
-    /// Returns how many of the peer's frames are lost or still in flight behind a later one.
-    pub fn get_missing_count(&self) -> u64 {
-        self.highest_serial - self.received_count
+    pub fn receive_grant(&mut self, grant: Grant) -> Result<(), CreditOverrun> {
+        if grant.spent > self.granted {
+            return Err(CreditOverrun);
+        }
+        self.peer_spent = self.peer_spent.max(grant.spent);
+        self.spending_limit = self.spending_limit.max(grant.granted);
+        Ok(())
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use proptest::{prelude::*, test_runner::RngSeed};
 
     use super::*;
+
+    const LIMIT: CreditLimit = CreditLimit { rate_per_s: 400, window: 1_000 };
 
     proptest! {
         #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(1), cases: 32, ..ProptestConfig::default() })]
 
         #[test]
-        fn a_greedy_correct_sender_never_overruns(steps in prop::collection::vec((0..4u8, 0..3_000usize), 1..60)) {
+        fn a_greedy_correct_sender_never_overruns(steps in prop::collection::vec((0..5u8, 0..3_000usize), 1..60)) {
             let mut now = Instant(0);
-            let (mut sender, mut receiver, mut in_flight) = (FrameCredit::new(now), FrameCredit::new(now), Vec::new());
+            let (mut sender, mut receiver, mut in_flight) = (Credit::new(500, LIMIT), Credit::new(500, LIMIT), Vec::new());
             for (operation, amount) in steps {
                 match operation {
-                    0 => in_flight.extend((0..amount).map_while(|_| sender.spend_credit(now))),
+                    0 => in_flight.extend((0..amount).map_while(|_| sender.try_spend(3).then(|| sender.issue_grant(now)))),
                     1 => in_flight.truncate(amount),
-                    2 => for header in in_flight.drain(..).rev() {
-                        prop_assert_eq!(receiver.receive_header(header, true), Ok(()));
+                    2 => for grant in in_flight.drain(..).rev() {
+                        prop_assert_eq!(receiver.receive_amount(3).and(receiver.receive_grant(grant)), Ok(()));
                     },
+                    3 => receiver.set_limit(CreditLimit { window: 3 + amount as u64, ..LIMIT }),
                     _ => {
                         now = now + Duration::from_millis(amount as u64);
-                        prop_assert_eq!(sender.receive_header(receiver.get_header(now), false), Ok(()));
+                        prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now)), Ok(()));
                     }
                 }
             }
             // Credit returns even if every frame in flight is lost.
-            prop_assert_eq!(receiver.receive_header(sender.get_header(now), false), Ok(()));
+            prop_assert_eq!(receiver.receive_grant(sender.issue_grant(now)), Ok(()));
             now = now + Duration::from_secs(1);
-            prop_assert_eq!(sender.receive_header(receiver.get_header(now), false), Ok(()));
-            prop_assert!(sender.spend_credit(now).is_some());
+            prop_assert_eq!(sender.receive_grant(receiver.issue_grant(now)), Ok(()));
+            prop_assert!(sender.try_spend(3));
         }
     }
 
     #[test]
-    fn detects_a_flood_that_repeats_one_serial_number() {
-        let mut receiver = FrameCredit::new(Instant(0));
-        let header = CreditHeader { serial: 1, granted: 0 };
-        let accepted_count = (0..5_000).filter(|_| receiver.receive_header(header, true).is_ok()).count();
-        assert_eq!(accepted_count as u64, FRAME_BURST);
+    fn detects_a_flood_that_understates_what_it_spent() {
+        let mut receiver = Credit::new(500, LIMIT);
+        assert_eq!((0..5_000).filter(|_| receiver.receive_amount(1).is_ok()).count(), 500);
+        assert_eq!(receiver.receive_grant(Grant { spent: 501, granted: 0 }), Err(CreditOverrun));
     }
 }

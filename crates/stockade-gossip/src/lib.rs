@@ -1,4 +1,27 @@
-//! Adverts, hedged requests and quotas. The crate performs no I/O and knows nothing of consensus.
+//! Advert-request-deliver gossip under per-member quotas. The crate performs no I/O and knows nothing of consensus.
+//!
+//! # Rules
+//!
+//! 1. **No byte is delivered without a request.** Control frames, batches and symbols have *standing requests*:
+//!    cumulative credit per link, granted in advance. Everything else answers an explicit request. Exceeding either is
+//!    blamable.
+//! 2. **A body travels in two hops.** Its source codes it into one slice per other member ([`Layout`]), and each of
+//!    those forwards its slice to all. Any `n - 1 - f` slices restore it, so the sends and bytes of a body do not
+//!    depend on what `f` members do.
+//! 3. **Batches go to the leader only** ([`LaneSender`], [`LaneCollector`]), with parity, until it acknowledges them.
+//! 4. **What is still missing is requested** from the members that advertise it, ranked by what they have delivered.
+//!    Two are asked at once if a vote waits, and otherwise a second after one round trip ([`Fetcher`]).
+//! 5. **Every buffer and quota belongs to one member** ([`Limits`]), so no member can evict another's state.
+//!
+//! # The worst delay that `f` members can cause
+//!
+//! | Path | Delay |
+//! |---|---|
+//! | A body from an honest source | None beyond the two hops through the slowest honest relay |
+//! | A batch to an honest leader | None, apart from their use of the leader's link within their credit |
+//! | A requested artifact | One round trip for each hedge that reaches only withholders. A withholder then ranks last |
+//!
+//! `examples/withholders.rs` disseminates bodies among 13 members, four of which withhold everything.
 //!
 //! The [`Fetcher`] asks a second holder when the first does not answer:
 //!
@@ -23,12 +46,25 @@
 //! assert!(!fetcher.is_needed(&"chunk"));
 //! ```
 
-mod adverts;
+mod assembly;
+mod coding;
 mod credit;
 mod fetcher;
+mod frame;
+mod gossip;
+mod lane_collector;
+mod lane_sender;
+mod limits;
 mod token_bucket;
+mod tuning;
 
-pub use adverts::*;
-pub use credit::*;
+pub use coding::{BodyId, CodedBody, Layout, Symbol, decode_body};
+pub use credit::{CreditHeader, Grant};
 pub use fetcher::*;
-pub use token_bucket::*;
+pub use frame::{Frame, MalformedFrame};
+pub use gossip::{CheckPurpose, Gossip, Received, Transmit};
+pub use lane_collector::LaneCollector;
+pub use lane_sender::LaneSender;
+pub use limits::Limits;
+pub use token_bucket::TokenBucket;
+pub use tuning::{INITIAL_BYTE_CREDIT, INITIAL_FRAME_CREDIT, MAX_BODY_BYTES};

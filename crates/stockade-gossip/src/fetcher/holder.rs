@@ -115,6 +115,13 @@ impl<K: Clone> Holder<K> {
         }
     }
 
+    /// Forgets the measurements, and keeps the requests, whose responses may still arrive.
+    pub fn reset_rank(&mut self) {
+        (self.is_proven, self.failure_level) = (false, 0);
+        self.response_times = [Duration::ZERO; 2];
+        self.backoff_until = Instant::default();
+    }
+
     pub fn get_tier(&self, now: Instant) -> Tier {
         if now < self.backoff_until || self.has_overdue_request() {
             Tier::Failing

@@ -241,6 +241,11 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.holders[peer.to_index()].round_trip = round_trip.min(REQUEST_TIMEOUT);
     }
 
+    /// Forgets the rank of the previous holder of `peer`'s id.
+    pub fn reset_rank(&mut self, peer: ReplicaId) {
+        self.holders[peer.to_index()].reset_rank();
+    }
+
     /// Sets the members that are the last choice whatever they deliver.
     pub fn set_demoted(&mut self, demoted: MemberSet) {
         self.demoted = demoted;

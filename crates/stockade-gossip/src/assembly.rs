@@ -1,0 +1,165 @@
+//! Collects the symbols of bodies and decodes each body once.
+//!
+//! Invariants:
+//! - A member's symbols evict only its own, and it contributes at most one slice to a body.
+//! - A body is hashed and decoded only if its source is the leader and sent a slice, or if `f + 1` members did, so
+//!   `f` members cannot start any work.
+//! - A corrupt slice costs one hash. Nothing here is blamable, since a hostile source can cause it at any relay.
+//!
+//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most [`MAX_BODIES_PER_MEMBER`] bodies.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
+
+use crate::{BodyId, Limits, Symbol, TokenBucket, decode_body, tuning::MAX_BODIES_PER_MEMBER};
+
+#[derive(Debug, Default)]
+struct Slice {
+    /// The first `verified_count` have a valid path.
+    symbols: Vec<Symbol>,
+    verified_count: usize,
+    /// Including the symbols that were dropped as corrupt.
+    charged_bytes: u64,
+    is_corrupt: bool,
+}
+
+#[derive(Debug, Default)]
+struct Assembly {
+    slices: BTreeMap<ReplicaId, Slice>,
+    symbol_count: usize,
+}
+
+impl Assembly {
+    /// Returns `source_count` valid symbols with distinct indexes, verifying no more than that takes.
+    fn select_symbols(&mut self) -> Option<Vec<&Symbol>> {
+        let mut selected = BTreeMap::new();
+        for slice in self.slices.values_mut() {
+            while slice.symbols.get(slice.verified_count).is_some_and(Symbol::verify_path) {
+                slice.verified_count += 1;
+            }
+            slice.is_corrupt |= slice.verified_count < slice.symbols.len();
+            self.symbol_count -= slice.symbols.drain(slice.verified_count..).count();
+            for symbol in &slice.symbols {
+                selected.insert(symbol.index, symbol);
+                if selected.len() == symbol.layout.source_count {
+                    return Some(selected.into_values().collect());
+                }
+            }
+        }
+        None
+    }
+}
+
+/// The bodies to which one member has contributed, oldest first.
+#[derive(Debug, Default)]
+struct Contributions {
+    bodies: VecDeque<BodyId>,
+    charged_bytes: u64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Assembler {
+    assemblies: BTreeMap<BodyId, Assembly>,
+    /// Indexed by replica id.
+    contributions: Vec<Contributions>,
+    /// The assemblies that have got a further symbol and may have enough.
+    candidates: BTreeSet<BodyId>,
+    /// The newest decoded bodies, whose late symbols are dropped.
+    decoded: VecDeque<BodyId>,
+    /// By source.
+    decoding_budgets: BTreeMap<ReplicaId, TokenBucket>,
+}
+
+impl Assembler {
+    pub fn new() -> Self {
+        Self {
+            assemblies: BTreeMap::new(),
+            contributions: (0..MAX_MEMBERS).map(|_| Contributions::default()).collect(),
+            candidates: BTreeSet::new(),
+            decoded: VecDeque::new(),
+            decoding_budgets: BTreeMap::new(),
+        }
+    }
+
+    pub fn insert_symbol(&mut self, sender: ReplicaId, symbol: Symbol, limits: &Limits) {
+        let (id, layout) = (symbol.body, symbol.layout);
+        if !self.assemblies.contains_key(&id) && self.decoded.iter().rev().any(|decoded| *decoded == id) {
+            return;
+        }
+        let contributions = &mut self.contributions[sender.to_index()];
+        let assembly = self.assemblies.entry(id).or_default();
+        let slice = assembly.slices.entry(sender).or_insert_with(|| {
+            contributions.bodies.push_back(id);
+            Slice::default()
+        });
+        if slice.is_corrupt || slice.symbols.len() >= layout.slice_length {
+            return;
+        }
+        slice.charged_bytes += symbol.frame.len() as u64;
+        contributions.charged_bytes += symbol.frame.len() as u64;
+        slice.symbols.push(symbol);
+        assembly.symbol_count += 1;
+        if assembly.symbol_count >= layout.source_count {
+            self.candidates.insert(id);
+        }
+        while let Contributions { bodies, charged_bytes } = &self.contributions[sender.to_index()]
+            && (bodies.len() > MAX_BODIES_PER_MEMBER || *charged_bytes > limits.symbol_buffer_bytes)
+            && let Some(&oldest) = bodies.front()
+        {
+            self.remove_slice(oldest, sender);
+        }
+    }
+
+    fn remove_slice(&mut self, id: BodyId, sender: ReplicaId) {
+        let contributions = &mut self.contributions[sender.to_index()];
+        contributions.bodies.retain(|body| *body != id);
+        let Some(assembly) = self.assemblies.get_mut(&id) else { return };
+        let Some(slice) = assembly.slices.remove(&sender) else { return };
+        contributions.charged_bytes -= slice.charged_bytes;
+        assembly.symbol_count -= slice.symbols.len();
+        if assembly.slices.is_empty() {
+            self.assemblies.remove(&id);
+            self.candidates.remove(&id);
+        }
+    }
+
+    /// Returns the source and the content of the next body that can be restored.
+    pub fn poll_body(
+        &mut self,
+        now: Instant,
+        leader: ReplicaId,
+        one_honest: usize,
+        limits: &Limits,
+    ) -> Option<(ReplicaId, Bytes)> {
+        while let Some(id) = self.candidates.pop_first() {
+            let Some(assembly) = self.assemblies.get_mut(&id) else { continue };
+            let is_credible = assembly.slices.len() >= one_honest
+                || (id.source == leader && assembly.slices.contains_key(&leader));
+            let Some(symbols) = is_credible.then(|| assembly.select_symbols()).flatten() else { continue };
+            let budget = (self.decoding_budgets.entry(id.source))
+                .or_insert_with(|| TokenBucket::new(0, MAX_BODIES_PER_MEMBER as u64));
+            budget.set_rate(limits.bodies_per_s);
+            let body = budget.try_consume(now, 1).then(|| decode_body(&symbols)).flatten();
+            for sender in assembly.slices.keys().copied().collect::<Vec<_>>() {
+                self.remove_slice(id, sender);
+            }
+            if self.decoded.len() >= MAX_BODIES_PER_MEMBER {
+                self.decoded.pop_front();
+            }
+            self.decoded.push_back(id);
+            if let Some(body) = body {
+                return Some((id.source, body));
+            }
+        }
+        None
+    }
+
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        while let Some(&id) = self.contributions[member.to_index()].bodies.front() {
+            self.remove_slice(id, member);
+        }
+        self.decoding_budgets.remove(&member);
+    }
+}

@@ -1,0 +1,131 @@
+//! Reed-Solomon coding of a body into one slice of symbols per relay.
+//!
+//! Invariant: symbols that one root commits to decode without a panic, whether or not they are a codeword.
+//! Rationale: the code is only a transport, and the receiver checks what it decodes. The hashes need only resist a
+//! second preimage, because a source that finds a collision could as well send an invalid body.
+
+mod layout;
+mod symbol;
+
+use bytes::Bytes;
+use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use stockade_types::{Digest, ReplicaId};
+
+pub use self::{
+    layout::Layout,
+    symbol::{BodyId, Symbol},
+};
+
+const HASH_BYTES: usize = 16;
+type Hash = [u8; HASH_BYTES];
+
+fn truncate_digest(digest: Digest) -> Hash {
+    std::array::from_fn(|index| digest.0[index])
+}
+
+fn hash_leaf(data: &[u8]) -> Hash {
+    truncate_digest(Digest::of_parts("stockade/symbol", [data]))
+}
+
+fn hash_node(left: &[u8], right: &[u8]) -> Hash {
+    truncate_digest(Digest::of_parts("stockade/symbol-node", [left, right]))
+}
+
+/// The symbols of one body. The relay of rank `i` gets the `i`-th run of `slice_length` symbols.
+#[derive(Clone, Debug)]
+pub struct CodedBody {
+    pub symbols: Vec<Symbol>,
+}
+
+impl CodedBody {
+    /// Returns `None` if [`Layout::new`] does.
+    pub fn encode(source: ReplicaId, relay_count: usize, mut body: Vec<u8>) -> Option<Self> {
+        let (body_bytes, layout) = (body.len(), Layout::new(relay_count, body.len())?);
+        let Layout { source_count, symbol_bytes, .. } = layout;
+        body.resize(source_count * symbol_bytes, 0);
+        let mut encoder =
+            ReedSolomonEncoder::new(source_count, layout.get_symbol_count() - source_count, symbol_bytes)
+                .ok()?;
+        body.chunks(symbol_bytes).try_for_each(|data| encoder.add_original_shard(data)).ok()?;
+        let parity = encoder.encode().ok()?;
+        let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.recovery_iter()).collect();
+        Self::commit_to_symbols(source, relay_count, body_bytes, &data)
+    }
+
+    /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
+    pub fn commit_to_symbols(
+        source: ReplicaId,
+        relay_count: usize,
+        body_bytes: usize,
+        data: &[&[u8]],
+    ) -> Option<Self> {
+        let layout = Layout::new(relay_count, body_bytes)?;
+        let mut hashes: Vec<Hash> = data.iter().map(|data| hash_leaf(data)).collect();
+        hashes.resize(1 << layout.get_path_length(), Hash::default());
+        let mut levels = Vec::new();
+        while hashes.len() > 1 {
+            let parents = hashes.chunks(2).map(|pair| hash_node(&pair[0], &pair[1])).collect();
+            levels.push(std::mem::replace(&mut hashes, parents));
+        }
+        let body =
+            BodyId { source, relay_count: relay_count as u8, body_bytes: body_bytes as u32, root: hashes[0] };
+        let symbols = data.iter().enumerate().map(|(index, data)| {
+            let path = levels.iter().enumerate().map(|(level, hashes)| &hashes[(index >> level) ^ 1]);
+            Symbol::new(body, layout, index as u16, path, data)
+        });
+        Some(Self { symbols: symbols.collect() })
+    }
+}
+
+/// Restores a body from at least `source_count` symbols of one [`BodyId`] with distinct indexes.
+pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
+    let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
+    let Layout { source_count, symbol_bytes, .. } = layout;
+    let mut decoder =
+        ReedSolomonDecoder::new(source_count, layout.get_symbol_count() - source_count, symbol_bytes).ok()?;
+    let mut parts = vec![None; source_count];
+    for symbol in symbols {
+        let (index, data) = (usize::from(symbol.index), symbol.get_data());
+        match index.checked_sub(source_count) {
+            Some(parity_index) => decoder.add_recovery_shard(parity_index, data).ok()?,
+            None => {
+                parts[index] = Some(data);
+                decoder.add_original_shard(index, data).ok()?
+            }
+        }
+    }
+    let restored = decoder.decode().ok()?;
+    let mut body = Vec::with_capacity(source_count * symbol_bytes);
+    for (index, part) in parts.into_iter().enumerate() {
+        body.extend_from_slice(part.or_else(|| restored.restored_original(index))?);
+    }
+    body.truncate(id.body_bytes as usize);
+    Some(body.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_sufficient_subset_restores_the_body_and_altered_symbols_fail() {
+        let mut random = fastrand::Rng::with_seed(1);
+        for (relay_count, body_bytes) in [(3, 1), (12, 61_563), (39, 4_097), (127, 200), (12, 1_500_001)] {
+            let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
+            let coded = CodedBody::encode(ReplicaId::from_index(0), relay_count, body.clone()).unwrap();
+            let mut symbols: Vec<_> = coded.symbols.iter().collect();
+            assert!(symbols.iter().all(|symbol| symbol.verify_path()));
+            let (first, source_count) = (symbols[0], symbols[0].layout.source_count);
+            assert_eq!(Symbol::decode(first.frame.clone()).as_ref(), Some(first));
+            assert_eq!(Symbol::decode(first.frame.slice(..first.frame.len() - 1)), None);
+            let mut altered = first.frame.to_vec();
+            *altered.last_mut().unwrap() ^= 1;
+            assert!(!Symbol::decode(altered.into()).unwrap().verify_path());
+            for _ in 0..2 {
+                assert!(decode_body(&symbols[..source_count]).unwrap() == body);
+                assert_eq!(decode_body(&symbols[..source_count - 1]), None);
+                random.shuffle(&mut symbols);
+            }
+        }
+    }
+}

@@ -1,0 +1,423 @@
+//! One member's links: charges every frame to its sender, forwards slices, and sends requests.
+//!
+//! Invariant: a frame is blamed on its sender only if no correct member could have sent it, whatever the delay,
+//! loss, reordering, pause, restart or epoch change. Credit belongs to the link; quotas belong to the member and
+//! survive a reconnect.
+//! Memory: the assembler's and the fetcher's bounds, and the frames of one call until they are polled.
+
+use std::{collections::VecDeque, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stockade_types::{
+    Channel, Instant, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MemberSet, Reason, ReplicaId, Thresholds,
+};
+
+use crate::{
+    CodedBody, CreditHeader, FetchSpec, Fetcher, Frame, HolderCounters, Limits, Outcome, ResponseError,
+    Symbol, TokenBucket,
+    assembly::Assembler,
+    credit::{Credit, CreditOverrun},
+    tuning::*,
+};
+
+/// A frame for the transport.
+#[derive(Clone, Debug)]
+pub struct Transmit {
+    pub peer: ReplicaId,
+    pub channel: Channel,
+    pub frame: Bytes,
+}
+
+/// The content of a frame that was within its sender's credit.
+#[derive(Debug)]
+pub enum Received<C, A> {
+    /// A later frame of the link has a higher `serial`.
+    Control {
+        serial: u64,
+        body: C,
+    },
+    Batch(Bytes),
+    OverdueBatch(Bytes),
+    /// Answer it with [`Gossip::serve_request`] or [`Gossip::send_response`].
+    Request {
+        request_id: u64,
+        artifact: A,
+    },
+    /// Verify `body`, then call [`Gossip::record_outcome`].
+    Response {
+        request_id: u64,
+        artifact: A,
+        body: Option<Bytes>,
+    },
+}
+
+/// What a signature check is for. Each purpose has its own quota, so that one cannot starve the other.
+#[derive(Clone, Copy, Debug)]
+pub enum CheckPurpose {
+    /// Evidence and relayed records, which third parties can make an honest member send.
+    Evidence,
+    /// The frames without which a view, an epoch or a restart cannot complete.
+    Consensus,
+}
+
+#[derive(Debug)]
+struct Link {
+    frames: Credit,
+    batch_bytes: Credit,
+    symbol_bytes: Credit,
+}
+
+impl Link {
+    fn issue_header(&mut self, now: Instant) -> CreditHeader {
+        CreditHeader {
+            frames: self.frames.issue_grant(now),
+            batch_bytes: self.batch_bytes.issue_grant(now),
+            symbol_bytes: self.symbol_bytes.issue_grant(now),
+        }
+    }
+
+    fn receive_header(&mut self, header: CreditHeader, frame_count: u64) -> Result<(), CreditOverrun> {
+        self.frames.receive_amount(frame_count)?;
+        self.frames.receive_grant(header.frames)?;
+        self.batch_bytes.receive_grant(header.batch_bytes)?;
+        self.symbol_bytes.receive_grant(header.symbol_bytes)
+    }
+}
+
+#[derive(Debug)]
+struct Quotas {
+    responses: TokenBucket,
+    /// Indexed by [`CheckPurpose`].
+    signature_checks: [TokenBucket; 2],
+    symbol_count: u64,
+}
+
+impl Quotas {
+    fn new(limits: &Limits) -> Self {
+        let rate = limits.assured_response_bytes_per_s;
+        Self {
+            responses: TokenBucket::new(rate, rate / 2),
+            signature_checks: [(); 2]
+                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, 4 * SIGNATURE_CHECKS_PER_S)),
+            symbol_count: 0,
+        }
+    }
+}
+
+fn get_charge(encoding: &[u8]) -> u64 {
+    (encoding.len() as u64).max(MIN_FRAME_CHARGE_BYTES)
+}
+
+/// The gossip state of one member. `A` names the artifacts that can be requested.
+#[derive(Debug)]
+pub struct Gossip<A> {
+    id: ReplicaId,
+    members: MemberSet,
+    /// The only source whose slices are forwarded.
+    leader: ReplicaId,
+    limits: Limits,
+    /// Both are indexed by replica id.
+    links: Vec<Option<Link>>,
+    quotas: Vec<Quotas>,
+    shared_responses: TokenBucket,
+    fetcher: Fetcher<A>,
+    assembler: Assembler,
+    /// Symbols from their source, with the time of the first. The source's credit bounds them.
+    unforwarded: Option<(Instant, Vec<Symbol>)>,
+    forwarded_count: u64,
+    transmits: VecDeque<Transmit>,
+}
+
+impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
+    /// `seed` is the source of the choice among holders.
+    pub fn new(id: ReplicaId, members: MemberSet, limits: Limits, seed: u64) -> Self {
+        Self {
+            id,
+            members,
+            leader: id,
+            limits,
+            links: (0..MAX_MEMBERS).map(|_| None).collect(),
+            quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
+            shared_responses: TokenBucket::new(
+                limits.shared_response_bytes_per_s,
+                limits.shared_response_bytes_per_s,
+            ),
+            fetcher: Fetcher::new(seed),
+            assembler: Assembler::new(),
+            unforwarded: None,
+            forwarded_count: 0,
+            transmits: VecDeque::new(),
+        }
+    }
+
+    pub fn set_members(&mut self, members: MemberSet, limits: Limits) {
+        (self.members, self.limits) = (members, limits);
+        self.shared_responses.set_rate(limits.shared_response_bytes_per_s);
+        self.quotas
+            .iter_mut()
+            .for_each(|quotas| quotas.responses.set_rate(limits.assured_response_bytes_per_s));
+        for link in self.links.iter_mut().flatten() {
+            link.frames.set_limit(limits.frames);
+            link.batch_bytes.set_limit(limits.batch_bytes);
+            link.symbol_bytes.set_limit(limits.symbol_bytes);
+        }
+    }
+
+    pub fn set_leader(&mut self, leader: ReplicaId) {
+        self.leader = leader;
+    }
+
+    /// Starts a new link or ends the link. Frames of the old link would be violations on the new one, and are dropped.
+    pub fn replace_link(&mut self, peer: ReplicaId, is_connected: bool) {
+        self.transmits.retain(|transmit| transmit.peer != peer);
+        let link = is_connected.then(|| Link {
+            frames: Credit::new(INITIAL_FRAME_CREDIT, self.limits.frames),
+            batch_bytes: Credit::new(INITIAL_BYTE_CREDIT, self.limits.batch_bytes),
+            symbol_bytes: Credit::new(INITIAL_BYTE_CREDIT, self.limits.symbol_bytes),
+        });
+        if std::mem::replace(&mut self.links[peer.to_index()], link).is_some() {
+            self.fetcher.handle_disconnected(peer);
+        }
+        if is_connected {
+            self.fetcher.handle_connected(peer);
+        }
+    }
+
+    /// Forgets what the previous holder of `member`'s id did.
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.quotas[member.to_index()] = Quotas::new(&self.limits);
+        self.assembler.reset_member(member);
+        self.fetcher.reset_rank(member);
+    }
+
+    pub fn set_round_trip(&mut self, peer: ReplicaId, round_trip: Duration) {
+        self.fetcher.set_round_trip(peer, round_trip);
+    }
+
+    /// Charges a frame to `peer`, and returns what the user must handle. `Err` names what `peer` is blamed for.
+    pub fn handle_frame<C: BorshDeserialize>(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        frame: Bytes,
+    ) -> Result<Option<Received<C, A>>, Reason> {
+        let Some(link) = &mut self.links[peer.to_index()] else { return Ok(None) };
+        // Both ends of a link have one wire version, so a correct member's frame decodes.
+        let frame = Frame::<C, A>::decode(frame).map_err(|_| Reason::MalformedFrame)?;
+        // A correct member spends only what this link has granted, and the transport delivers a frame at most once.
+        match &frame {
+            Frame::Control { credit, .. } | Frame::Request { credit, .. } => link.receive_header(*credit, 1),
+            Frame::Credit(credit) => link.receive_header(*credit, 0),
+            Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => {
+                link.batch_bytes.receive_amount(get_charge(encoding))
+            }
+            Frame::Symbol(symbol) => link.symbol_bytes.receive_amount(get_charge(&symbol.frame)),
+            Frame::Response { .. } => Ok(()),
+        }
+        .map_err(|CreditOverrun| Reason::CreditOverrun)?;
+        Ok(match frame {
+            Frame::Control { credit, body } => Some(Received::Control { serial: credit.frames.spent, body }),
+            Frame::Request { request_id, artifact, .. } => Some(Received::Request { request_id, artifact }),
+            Frame::Batch(encoding) => Some(Received::Batch(encoding)),
+            Frame::OverdueBatch(encoding) => Some(Received::OverdueBatch(encoding)),
+            Frame::Credit(_) => None,
+            Frame::Symbol(symbol) => {
+                self.handle_symbol(now, peer, symbol);
+                None
+            }
+            Frame::Response { request_id, body } => match self.fetcher.match_response(peer, request_id) {
+                Ok(artifact) => Some(Received::Response { request_id, artifact, body }),
+                Err(ResponseError::Late) => None,
+                // A correct member answers each request of this link at most once.
+                Err(ResponseError::Unrequested) => return Err(Reason::UnrequestedDelivery),
+            },
+        })
+    }
+
+    fn handle_symbol(&mut self, now: Instant, peer: ReplicaId, symbol: Symbol) {
+        if !self.members.contains(peer) || u64::from(symbol.body.body_bytes) > self.limits.max_body_bytes {
+            return;
+        }
+        self.quotas[peer.to_index()].symbol_count += 1;
+        if symbol.body.source == peer {
+            self.unforwarded.get_or_insert((now, Vec::new())).1.push(symbol.clone());
+        }
+        self.assembler.insert_symbol(peer, symbol, &self.limits);
+    }
+
+    /// Returns `false`, and sends nothing but grants, if the peer has granted no credit. Also `false` without a link.
+    pub fn send_control<C: BorshSerialize>(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        channel: Channel,
+        body: &C,
+    ) -> bool {
+        self.send_with_credit(now, peer, channel, |credit| Frame::<&C, A>::Control { credit, body }.encode())
+    }
+
+    fn send_with_credit(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        channel: Channel,
+        encode_frame: impl FnOnce(CreditHeader) -> Bytes,
+    ) -> bool {
+        let Some(link) = &mut self.links[peer.to_index()] else { return false };
+        let has_credit = link.frames.try_spend(1);
+        let credit = link.issue_header(now);
+        if has_credit {
+            self.transmits.push_back(Transmit { peer, channel, frame: encode_frame(credit) });
+        } else if channel == Channel::Duplicated {
+            // Two members that both lack credit would otherwise wait for each other.
+            let frame = Frame::<(), A>::Credit(credit).encode();
+            self.transmits.push_back(Transmit { peer, channel: Channel::Datagram, frame });
+        }
+        has_credit
+    }
+
+    /// Returns `false`, and sends nothing, if the peer has no link or has granted too little credit.
+    pub fn send_batch(
+        &mut self,
+        peer: ReplicaId,
+        channel: Channel,
+        encoding: &Bytes,
+        is_overdue: bool,
+    ) -> bool {
+        let link = self.links[peer.to_index()].as_mut();
+        let has_credit = link.is_some_and(|link| link.batch_bytes.try_spend(get_charge(encoding)));
+        if has_credit {
+            let frame: Frame<(), A> = if is_overdue {
+                Frame::OverdueBatch(encoding.clone())
+            } else {
+                Frame::Batch(encoding.clone())
+            };
+            self.transmits.push_back(Transmit { peer, channel, frame: frame.encode() });
+        }
+        has_credit
+    }
+
+    /// Omits the symbols for which the peer has granted no credit.
+    fn send_symbols(&mut self, peer: ReplicaId, symbols: &[Symbol]) {
+        let Some(link) = &mut self.links[peer.to_index()] else { return };
+        for symbol in
+            symbols.iter().take_while(|symbol| link.symbol_bytes.try_spend(get_charge(&symbol.frame)))
+        {
+            let channel = if symbol.frame.len() <= MAX_DATAGRAM_FRAME_BYTES {
+                Channel::Datagram
+            } else {
+                Channel::Batch
+            };
+            self.transmits.push_back(Transmit { peer, channel, frame: symbol.frame.clone() });
+        }
+    }
+
+    /// Codes `body` for the other members. `None` if it is empty or longer than [`MAX_BODY_BYTES`].
+    pub fn encode_body(&self, body: Vec<u8>) -> Option<CodedBody> {
+        CodedBody::encode(self.id, self.members.without(self.id).len(), body)
+    }
+
+    /// Sends each other member its slice.
+    pub fn disperse_body(&mut self, body: &CodedBody) {
+        let slice_length = body.symbols.first().map_or(1, |symbol| symbol.layout.slice_length);
+        for (peer, slice) in self.members.without(self.id).iter().zip(body.symbols.chunks(slice_length)) {
+            self.send_symbols(peer, slice);
+        }
+    }
+
+    /// Returns when [`Self::forward_slices`] is due at the latest.
+    pub fn get_forwarding_deadline(&self) -> Option<Instant> {
+        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + MAX_FORWARDING_DELAY)
+    }
+
+    /// Sends the symbols that came from the leader to every other member. Call it together with another send.
+    pub fn forward_slices(&mut self) {
+        let Some((_, mut symbols)) = self.unforwarded.take() else { return };
+        symbols.retain(|symbol| symbol.body.source == self.leader);
+        self.forwarded_count += symbols.len() as u64;
+        for peer in self.members.without(self.id).without(self.leader).iter() {
+            self.send_symbols(peer, &symbols);
+        }
+    }
+
+    /// Returns the source and the content of a restored body. Only the source can have made the content invalid.
+    pub fn poll_body(&mut self, now: Instant) -> Option<(ReplicaId, Bytes)> {
+        let one_honest = Thresholds::from_member_count(self.members.len()).one_honest;
+        self.assembler.poll_body(now, self.leader, one_honest, &self.limits)
+    }
+
+    /// Replaces the set of needs, and sends the requests that are due. `demoted` holders are the last choice.
+    pub fn request_artifacts(&mut self, now: Instant, needs: Vec<(A, FetchSpec)>, demoted: MemberSet) {
+        self.fetcher.set_demoted(demoted);
+        self.fetcher.set_needs(now, needs);
+        while let Some((peer, request_id, artifact)) = self.fetcher.poll_request(now) {
+            let encode_frame = |credit| Frame::<(), A>::Request { credit, request_id, artifact }.encode();
+            if !self.send_with_credit(now, peer, Channel::Control, encode_frame) {
+                self.fetcher.record_outcome(now, peer, request_id, Outcome::Missing);
+            }
+        }
+    }
+
+    /// Returns when [`Self::request_artifacts`] is next due if nothing else happens.
+    pub fn get_request_deadline(&self) -> Option<Instant> {
+        self.fetcher.get_deadline()
+    }
+
+    pub fn record_outcome(&mut self, now: Instant, peer: ReplicaId, request_id: u64, outcome: Outcome) {
+        self.fetcher.record_outcome(now, peer, request_id, outcome);
+    }
+
+    /// Answers with the result of `read_artifact`, or refuses at once if the peer's quota and the shared one are spent.
+    pub fn serve_request(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        request_id: u64,
+        read_artifact: impl FnOnce() -> Option<Bytes>,
+    ) {
+        let budgets = [&mut self.quotas[peer.to_index()].responses, &mut self.shared_responses];
+        let budget = budgets
+            .into_iter()
+            .find_map(|budget| budget.try_consume(now, REQUEST_CHARGE_BYTES).then_some(budget));
+        let body = budget.and_then(|budget| {
+            read_artifact().inspect(|body| budget.consume_with_debt(now, body.len() as u64))
+        });
+        self.send_response(
+            peer,
+            if body.is_some() { Channel::Repair } else { Channel::Control },
+            request_id,
+            body,
+        );
+    }
+
+    /// Answers a request whose quota the caller keeps.
+    pub fn send_response(&mut self, peer: ReplicaId, channel: Channel, request_id: u64, body: Option<Bytes>) {
+        let frame = Frame::<(), A>::Response { request_id, body }.encode();
+        self.transmits.push_back(Transmit { peer, channel, frame });
+    }
+
+    /// Returns whether `peer`'s quota allows `count` more signature checks.
+    pub fn charge_signature_checks(
+        &mut self,
+        now: Instant,
+        peer: ReplicaId,
+        purpose: CheckPurpose,
+        count: usize,
+    ) -> bool {
+        self.quotas[peer.to_index()].signature_checks[purpose as usize].try_consume(now, count as u64)
+    }
+
+    pub fn poll_transmit(&mut self) -> Option<Transmit> {
+        self.transmits.pop_front()
+    }
+
+    pub fn get_holder_counters(&self, peer: ReplicaId) -> HolderCounters {
+        self.fetcher.get_counters(peer)
+    }
+
+    /// Returns the number of symbols that `member` has sent here, or that this member has forwarded.
+    pub fn get_symbol_count(&self, member: ReplicaId) -> u64 {
+        if member == self.id { self.forwarded_count } else { self.quotas[member.to_index()].symbol_count }
+    }
+}

@@ -1,0 +1,66 @@
+//! The quotas that follow from a group's size and parameters.
+
+use stockade_types::{BULK_WINDOW_BYTES, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
+
+use crate::{Layout, credit::CreditLimit, tuning::*};
+
+/// The header of a block with 256 tips, and the batch that crosses its byte limit.
+const BODY_OVERHEAD_BYTES: u64 = (16 << 10) + MAX_BATCH_BODY_BYTES as u64 + 1_024;
+
+/// What a member grants to each other member, and what it keeps for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Limits {
+    /// A longer body is neither forwarded nor decoded.
+    pub max_body_bytes: u64,
+    /// The symbols that are kept from one member.
+    pub symbol_buffer_bytes: u64,
+    pub(crate) bodies_per_s: u64,
+    pub(crate) frames: CreditLimit,
+    pub(crate) batch_bytes: CreditLimit,
+    pub(crate) symbol_bytes: CreditLimit,
+    pub(crate) assured_response_bytes_per_s: u64,
+    pub(crate) shared_response_bytes_per_s: u64,
+}
+
+impl Limits {
+    /// `max_payload_bytes` bounds the batches of one body.
+    pub fn new(thresholds: Thresholds, parameters: &Parameters, max_payload_bytes: u64) -> Self {
+        let blocks_per_s = 1_000u64.div_ceil(parameters.block_interval_ms);
+        let get_slice_bytes = |payload_bytes: u64| {
+            let get_bytes = |limit: usize| {
+                let body_bytes = (payload_bytes + BODY_OVERHEAD_BYTES).min(limit as u64) as usize;
+                Layout::new(thresholds.member_count - 1, body_bytes)
+                    .map_or(0, |layout| layout.get_slice_bytes() as u64)
+            };
+            get_bytes(MAX_PACKET_BODY_BYTES).max(get_bytes(MAX_BODY_BYTES))
+        };
+        let largest_slice_bytes = get_slice_bytes(max_payload_bytes);
+        // The margin covers blocks of uneven size, whose spare symbols do not average out.
+        let symbol_rate =
+            get_slice_bytes(parameters.capacity_bytes_per_s / blocks_per_s) * blocks_per_s * 5 / 4;
+        let response_rate = parameters.capacity_bytes_per_s.max(Parameters::default().capacity_bytes_per_s)
+            / CAPACITY_PER_RESPONSE_RATE;
+        let batch_window = parameters.lane_window_bytes + BULK_WINDOW_BYTES;
+        Self {
+            max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
+            symbol_buffer_bytes: 2 * largest_slice_bytes,
+            bodies_per_s: 2 * blocks_per_s + 2,
+            frames: CreditLimit {
+                rate_per_s: BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,
+                window: INITIAL_FRAME_CREDIT,
+            },
+            // One window per second lets an owner send everything again to each new leader.
+            batch_bytes: CreditLimit {
+                rate_per_s: parameters.capacity_bytes_per_s.max(batch_window),
+                window: batch_window,
+            },
+            // The window covers a round trip of half a second at the capacity.
+            symbol_bytes: CreditLimit {
+                rate_per_s: symbol_rate,
+                window: symbol_rate / 2 + largest_slice_bytes,
+            },
+            assured_response_bytes_per_s: response_rate / thresholds.max_faulty.max(1) as u64,
+            shared_response_bytes_per_s: response_rate,
+        }
+    }
+}
