@@ -5,7 +5,7 @@ use stockade_types::{
     Membership, Parameters,
 };
 
-use crate::LedgerState;
+use crate::{LedgerState, tuning::*};
 
 /// A voter prepares a block only if its timestamp is within this distance of the voter's clock.
 pub const MAX_CLOCK_SKEW_MS: u64 = 15_000;
@@ -32,16 +32,32 @@ pub fn get_min_timestamp_step(block_interval_ms: u64) -> u64 {
     block_interval_ms * 15 / 16
 }
 
-/// Returns the backlog up to which the leader adds any batch.
-pub fn get_soft_backlog_limit(parameters: &Parameters) -> u64 {
-    parameters.capacity_bytes_per_s * CAPACITY_BURST_MS / 1_000
+/// Returns the bound on the batches that travel with one block, which is three intervals of the capacity.
+pub fn get_max_payload_bytes(parameters: &Parameters) -> u64 {
+    (3 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000).min(MAX_PIPELINE_BYTES / 2)
 }
 
-/// Returns the backlog that no block may exceed. Above the soft limit it leaves room for one large message, and
-/// for the fair share of lanes with little traffic.
+/// Returns the stated bytes above its final block at which the leader stops proposing.
+pub(crate) fn get_pipeline_limit(parameters: &Parameters) -> u64 {
+    (parameters.capacity_bytes_per_s / 2).min(MAX_PIPELINE_BYTES) + BULK_WINDOW_BYTES
+}
+
+/// Returns the stated bytes above its final block at which a voter defers further proposals.
+pub(crate) fn get_voter_pipeline_limit(parameters: &Parameters) -> u64 {
+    get_pipeline_limit(parameters) * 5 / 4
+}
+
+/// Returns the bound on the batches that ordering holds, apart from those that storage recovered at the start.
+pub fn get_max_held_bytes(parameters: &Parameters) -> u64 {
+    // The pipeline and the chain of `prepared` may be different forks. Each ends with the block that crosses the limit.
+    let chain_bytes = get_voter_pipeline_limit(parameters) + get_hard_backlog_limit(parameters);
+    2 * chain_bytes + RETAINED_FINAL_BYTES + 2 * MAX_ADVANCE_BYTES
+}
+
+/// Returns the backlog that no block may exceed: a burst, one large message, and two blocks for light lanes.
 pub fn get_hard_backlog_limit(parameters: &Parameters) -> u64 {
     let block_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
-    get_soft_backlog_limit(parameters) + BULK_WINDOW_BYTES + 2 * block_bytes
+    parameters.capacity_bytes_per_s * CAPACITY_BURST_MS / 1_000 + BULK_WINDOW_BYTES + 2 * block_bytes
 }
 
 /// What a chain of headers implies for its next block.

@@ -1,37 +1,75 @@
-//! Chooses the tips of a block, dividing the group's capacity max-min fairly among lanes.
+//! Chooses the batches of a block, dividing its budget max-min fairly among lanes.
 //!
-//! Invariant: while the group is saturated, backlogged lanes get equal bytes over time (start-time fair
-//! queueing), and a lane below its equal share is never delayed by the others.
+//! Invariants:
+//! - A lane that asks for no more than its max-min share is never delayed by the others. The rest get equal bytes over
+//!   time (start-time fair queueing).
+//! - A body holds at most the budget and one batch, and the excess is taken from the next budgets. A large message
+//!   therefore travels with several blocks, and the last of them orders it.
+//!
+//! Memory: O(lanes).
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
-use stockade_types::{LaneTip, MAX_LANES, Membership};
+use stockade_types::{Batch, LaneTip, MAX_LANES, MAX_MEMBERS, Membership};
 
-use crate::{get_hard_backlog_limit, get_soft_backlog_limit};
+use crate::{get_hard_backlog_limit, select_largest, tuning::*};
 
-/// The tips that a block could name for one lane.
+/// The batches that a block could order for one lane.
 #[derive(Debug)]
-pub struct LaneCandidates {
+pub(crate) struct LaneQueue {
     pub previous: LaneTip,
-    /// In ascending order, each at a message boundary and within one window of `previous`.
-    pub tips: Vec<LaneTip>,
+    /// The chain above `previous`, within one window. It ends at a message boundary.
+    pub batches: Vec<Arc<Batch>>,
+}
+
+impl LaneQueue {
+    /// Returns the charged bytes of the first `count` batches.
+    fn get_bytes(&self, count: usize) -> u64 {
+        count.checked_sub(1).map_or(0, |index| self.batches[index].header.offset - self.previous.offset)
+    }
+
+    /// Returns the least count from `count` on that ends at a message boundary.
+    fn round_up(&self, count: usize) -> usize {
+        (count..self.batches.len()).find(|&count| self.is_boundary(count)).unwrap_or(self.batches.len())
+    }
+
+    fn is_boundary(&self, count: usize) -> bool {
+        count == 0 || self.batches[count - 1].is_message_boundary()
+    }
+}
+
+/// What a block does for one [`LaneQueue`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct LaneChoice {
+    /// The indexes of the batches that travel with the block.
+    pub carried: std::ops::Range<usize>,
+    /// The block orders this many batches.
+    pub ordered_count: usize,
 }
 
 #[derive(Debug)]
-pub struct CutScheduler {
+pub(crate) struct CutScheduler {
     /// The virtual time at which each lane's last scheduled bytes end.
     finish_times: [u64; MAX_LANES],
     virtual_time: u64,
+    /// Each lane's newest batch that has travelled.
+    carried_tips: [Option<LaneTip>; MAX_LANES],
+    excess_bytes: u64,
 }
 
 impl Default for CutScheduler {
     fn default() -> Self {
-        Self { finish_times: [0; MAX_LANES], virtual_time: 0 }
+        Self {
+            finish_times: [0; MAX_LANES],
+            virtual_time: 0,
+            carried_tips: [None; MAX_LANES],
+            excess_bytes: 0,
+        }
     }
 }
 
 /// Returns the max-min fair share of `total_bytes`: what the smaller lanes do not need goes to the others.
-pub fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
+fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
     demands.sort_unstable();
     for (index, &demand) in demands.iter().enumerate() {
         let share = total_bytes / (demands.len() - index) as u64;
@@ -43,79 +81,92 @@ pub fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
     demands.last().copied().unwrap_or(0)
 }
 
-impl CutScheduler {
-    /// Returns the cut and the backlog after it. `lanes` must be in ascending order of lane.
-    pub fn choose_cut(
-        &mut self,
-        lanes: &[LaneCandidates],
-        mut backlog_bytes: u64,
-        membership: &Membership,
-    ) -> (Vec<LaneTip>, u64) {
-        let parameters = &membership.epoch.parameters;
-        let (soft_limit, hard_limit) =
-            (get_soft_backlog_limit(parameters), get_hard_backlog_limit(parameters));
-        // Half of the capacity, so that the backlog drains even if every lane uses its guaranteed share.
-        let total_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000;
-        let get_demand = |lane: &LaneCandidates| {
-            let sizes = lane.tips.iter().map(|tip| tip.offset - lane.previous.offset);
-            sizes.take_while(|&size_bytes| size_bytes <= total_bytes).last().unwrap_or(0)
-        };
-        let guaranteed_bytes = compute_fair_share(lanes.iter().map(get_demand).collect(), total_bytes);
-        let mut chosen: Vec<LaneTip> = lanes.iter().map(|lane| lane.previous).collect();
-        let mut queue: BinaryHeap<_> = (lanes.iter().enumerate())
-            .map(|(index, lane)| {
-                Reverse((self.finish_times[lane.previous.lane.to_index()].max(self.virtual_time), index, 0))
-            })
-            .collect();
-        while let Some(Reverse((start_time, index, tip_index))) = queue.pop() {
-            let Some(&tip) = lanes[index].tips.get(tip_index) else { continue };
-            let added_bytes = tip.offset - chosen[index].offset;
-            let is_guaranteed = tip.offset - lanes[index].previous.offset <= guaranteed_bytes;
-            if backlog_bytes + added_bytes > hard_limit || (backlog_bytes >= soft_limit && !is_guaranteed) {
-                continue;
-            }
-            if backlog_bytes < soft_limit {
-                self.virtual_time = start_time;
-            }
-            backlog_bytes += added_bytes;
-            chosen[index] = tip;
-            self.finish_times[tip.lane.to_index()] = start_time + added_bytes;
-            queue.push(Reverse((start_time + added_bytes, index, tip_index + 1)));
-        }
-        let advanced = chosen.into_iter().zip(lanes).filter(|(tip, lane)| *tip != lane.previous);
-        (advanced.map(|(tip, _)| tip).collect(), backlog_bytes)
+/// Returns the part of `capacity_bytes` that a block may use. Only load at half of the members raises it above a
+/// third, so `f` members cannot raise it with filler.
+pub(crate) fn compute_budget(queues: &[LaneQueue], capacity_bytes: u64, member_count: usize) -> u64 {
+    let mut demands = [0; MAX_MEMBERS];
+    for queue in queues {
+        demands[queue.previous.lane.get_owner().to_index()] += queue.get_bytes(queue.batches.len());
     }
+    let median_bytes = select_largest(demands, member_count.div_ceil(2)).unwrap_or(0);
+    (BUDGET_FACTOR * member_count as u64 * median_bytes).clamp(capacity_bytes / BUDGET_FACTOR, capacity_bytes)
 }
 
-#[cfg(test)]
-mod tests {
-    use stockade_types::{LaneId, ReplicaId, testing::TestGroup};
-
-    use super::*;
-
-    #[test]
-    fn lane_above_an_equal_split_gets_what_small_lanes_leave_while_the_group_is_saturated() {
-        let membership = TestGroup::new(40).membership;
+impl CutScheduler {
+    /// Returns one choice per queue. `backlog_bytes` is the level of the capacity's leaky bucket before the block.
+    pub fn choose_batches(
+        &mut self,
+        queues: &[LaneQueue],
+        budget_bytes: u64,
+        backlog_bytes: u64,
+        membership: &Membership,
+    ) -> Vec<LaneChoice> {
         let parameters = &membership.epoch.parameters;
-        let total_bytes = parameters.capacity_bytes_per_s * parameters.block_interval_ms / 2_000;
-        let create_lane = |index: usize| {
-            let previous = LaneTip::empty(LaneId::main_of(ReplicaId::from_index(index)));
-            let (batch_bytes, batch_count) = match index {
-                0 => (total_bytes / 20, 1),
-                1..27 => (total_bytes / 400, 1),
-                _ => (total_bytes / 20, 30),
-            };
-            let tips = (1..=batch_count).map(|sequence| LaneTip {
-                sequence,
-                offset: sequence * batch_bytes,
-                ..previous
-            });
-            LaneCandidates { previous, tips: tips.collect() }
+        let get_carried_count = |queue: &LaneQueue| {
+            let tip = self.carried_tips[queue.previous.lane.to_index()];
+            queue.batches.iter().position(|batch| Some(batch.to_tip()) == tip).map_or(0, |index| index + 1)
         };
-        let (lanes, backlog_bytes) =
-            ((0..40).map(create_lane).collect::<Vec<_>>(), get_soft_backlog_limit(parameters));
-        let (cut, new_backlog_bytes) = CutScheduler::default().choose_cut(&lanes, backlog_bytes, &membership);
-        assert_eq!(cut.first(), lanes[0].tips.first());
-        assert!(new_backlog_bytes - backlog_bytes <= total_bytes);
+        let mut choices: Vec<_> = (queues.iter().map(get_carried_count))
+            .map(|count| LaneChoice { carried: count..count, ordered_count: 0 })
+            .collect();
+        let demands: Vec<_> = (queues.iter().zip(&choices))
+            .map(|(queue, choice)| queue.get_bytes(queue.batches.len()) - queue.get_bytes(choice.carried.end))
+            .collect();
+        let share_bytes = compute_fair_share(demands.clone(), budget_bytes);
+        let mut advance_bytes: u64 = queues
+            .iter()
+            .zip(&choices)
+            .map(|(queue, choice)| queue.get_bytes(queue.round_up(choice.carried.end)))
+            .sum();
+        let mut backlog_room = get_hard_backlog_limit(parameters).saturating_sub(backlog_bytes);
+        // Heavy lanes leave room for the light lanes of this block and the next.
+        let reserved_room = 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
+        let mut used_bytes = self.excess_bytes;
+
+        let create_turn = |(index, queue): (usize, &LaneQueue)| {
+            let start_time = self.finish_times[queue.previous.lane.to_index()].max(self.virtual_time);
+            Reverse((demands[index] > share_bytes, start_time, index))
+        };
+        let mut turns: BinaryHeap<_> = queues.iter().enumerate().map(create_turn).collect();
+        while let Some(Reverse((is_heavy, start_time, index))) = turns.pop() {
+            let (queue, choice) = (&queues[index], &mut choices[index]);
+            let (first, message_end) = (choice.carried.end, queue.round_up(choice.ordered_count + 1));
+            let message_bytes = queue.get_bytes(message_end) - queue.get_bytes(choice.ordered_count);
+            let uncarried_bytes = queue.get_bytes(message_end).saturating_sub(queue.get_bytes(first));
+            let is_spent = is_heavy && used_bytes >= budget_bytes;
+            if choice.ordered_count == queue.batches.len() || (is_spent && uncarried_bytes > 0) {
+                continue;
+            }
+            if !is_heavy || message_end <= first + 1 || used_bytes + uncarried_bytes <= budget_bytes {
+                if message_bytes + if is_heavy || first > choice.ordered_count { reserved_room } else { 0 }
+                    > backlog_room
+                {
+                    continue;
+                }
+                backlog_room -= message_bytes;
+                (choice.carried.end, choice.ordered_count) = (first.max(message_end), message_end);
+            } else if first > choice.ordered_count {
+                choice.carried.end += 1;
+            } else if advance_bytes + message_bytes <= MAX_ADVANCE_BYTES {
+                advance_bytes += message_bytes;
+                choice.carried.end += 1;
+            } else {
+                continue;
+            }
+            let added_bytes = queue.get_bytes(choice.carried.end) - queue.get_bytes(first);
+            used_bytes += added_bytes;
+            // A light lane is served out of turn, so its bytes must not count against it once it becomes heavy.
+            if is_heavy {
+                self.virtual_time = start_time;
+                self.finish_times[queue.previous.lane.to_index()] = start_time + added_bytes;
+            }
+            turns.push(Reverse((is_heavy, start_time + added_bytes, index)));
+        }
+        self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
+        for (queue, choice) in queues.iter().zip(&choices) {
+            self.carried_tips[queue.previous.lane.to_index()] =
+                choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());
+        }
+        choices
     }
 }

@@ -1,20 +1,24 @@
 //! Turns admitted messages into the signed batches of the replica's own lanes.
 //!
 //! Invariant: no batch is sealed beyond its lane's window, and no sequence is signed twice in an incarnation.
-//! Memory: the pending messages and the unordered batches together stay within one window.
+//! Memory: the pending messages and the unordered batches together stay within one window, and large messages wait
+//! for their window within [`MAX_PENDING_LARGE_BYTES`].
 
 use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BATCH_CHARGE_BYTES, Batch, BatchContent, Digest, LaneTip, MAX_BATCH_BODY_BYTES, MAX_INLINE_MESSAGE_BYTES,
-    MIN_RECORD_CHARGE_BYTES, Message, Parameters, SecretKey, get_message_charge,
+    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, BatchContent, Digest, LaneTip, MAX_BATCH_BODY_BYTES,
+    MAX_INLINE_MESSAGE_BYTES, MIN_RECORD_CHARGE_BYTES, Message, Parameters, SecretKey, get_message_charge,
 };
 
 /// Upper bound on the charge of the messages in one batch. It keeps batches of tiny messages small.
 const MAX_BATCH_CHARGE_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64;
 /// Part of the main window that messages cannot use, so that an overloaded replica can still send records.
 const RECORD_RESERVE_BYTES: u64 = 4 * MIN_RECORD_CHARGE_BYTES + MAX_BATCH_CHARGE_BYTES;
+
+/// The bulk window holds one message of the largest size, so several that arrive together wait for it here.
+pub const MAX_PENDING_LARGE_BYTES: u64 = 8 * BULK_WINDOW_BYTES;
 
 #[derive(Debug)]
 pub struct LaneWriter {
@@ -25,6 +29,14 @@ pub struct LaneWriter {
     tips: [LaneTip; 2],
     pending: VecDeque<Message>,
     pending_bytes: u64,
+    pending_large: VecDeque<Message>,
+    pending_large_bytes: u64,
+}
+
+/// Returns what the fragments of `message` add to the offset of a bulk lane.
+fn get_fragments_charge(message: &Message) -> u64 {
+    let length = message.get_encoding().len();
+    length as u64 + length.div_ceil(MAX_BATCH_BODY_BYTES) as u64 * BATCH_CHARGE_BYTES
 }
 
 pub fn is_large_message(message: &Message) -> bool {
@@ -33,7 +45,16 @@ pub fn is_large_message(message: &Message) -> bool {
 
 impl LaneWriter {
     pub fn new(group_id: Digest, key: SecretKey, incarnation: u64, tips: [LaneTip; 2]) -> Self {
-        Self { group_id, key, incarnation, tips, pending: VecDeque::new(), pending_bytes: 0 }
+        Self {
+            group_id,
+            key,
+            incarnation,
+            tips,
+            pending: VecDeque::new(),
+            pending_bytes: 0,
+            pending_large: VecDeque::new(),
+            pending_large_bytes: 0,
+        }
     }
 
     pub fn get_tips(&self) -> [LaneTip; 2] {
@@ -52,7 +73,7 @@ impl LaneWriter {
     pub fn get_unordered_bytes(&self, final_tip: LaneTip) -> u64 {
         let is_bulk = final_tip.lane.is_bulk();
         let sealed_bytes = self.tips[usize::from(is_bulk)].offset.saturating_sub(final_tip.offset);
-        sealed_bytes + if is_bulk { 0 } else { self.pending_bytes }
+        sealed_bytes + if is_bulk { self.pending_large_bytes } else { self.pending_bytes }
     }
 
     /// Returns whether `message` fits the window of its lane, whose final tip is `final_tip`.
@@ -62,15 +83,13 @@ impl LaneWriter {
         final_tip: LaneTip,
         parameters: &Parameters,
     ) -> bool {
-        let window_bytes = parameters.get_window_bytes(final_tip.lane);
-        let length = message.get_encoding().len();
-        let required_bytes = if final_tip.lane.is_bulk() {
-            length as u64 + length.div_ceil(MAX_BATCH_BODY_BYTES) as u64 * BATCH_CHARGE_BYTES
-        } else {
-            // Peers' credit trails the final tip by a one-way delay, so the last eighth would only queue.
-            get_message_charge(message) + RECORD_RESERVE_BYTES + window_bytes / 8
-        };
-        self.get_unordered_bytes(final_tip) + required_bytes <= window_bytes
+        if final_tip.lane.is_bulk() {
+            return self.pending_large_bytes + get_fragments_charge(message) <= MAX_PENDING_LARGE_BYTES;
+        }
+        // The leader's credit trails the final tip by a one-way delay, so the last eighth would only queue.
+        let required_bytes =
+            get_message_charge(message) + RECORD_RESERVE_BYTES + parameters.lane_window_bytes / 8;
+        self.get_unordered_bytes(final_tip) + required_bytes <= parameters.lane_window_bytes
     }
 
     /// Returns whether any one batch fits the window of the main lane.
@@ -80,8 +99,13 @@ impl LaneWriter {
     }
 
     pub fn queue_message(&mut self, message: Message) {
-        self.pending_bytes += get_message_charge(&message);
-        self.pending.push_back(message);
+        if is_large_message(&message) {
+            self.pending_large_bytes += get_fragments_charge(&message);
+            self.pending_large.push_back(message);
+        } else {
+            self.pending_bytes += get_message_charge(&message);
+            self.pending.push_back(message);
+        }
     }
 
     /// Seals the oldest pending messages, or an empty batch if there are none.
@@ -103,7 +127,12 @@ impl LaneWriter {
         self.seal_batch(0, BatchContent::Record(record))
     }
 
-    pub fn seal_fragments(&mut self, message: &Message) -> Vec<Arc<Batch>> {
+    /// Seals the oldest large message if it fits the window of the bulk lane, whose final tip is `final_tip`.
+    pub fn seal_fragments(&mut self, final_tip: LaneTip) -> Option<Vec<Arc<Batch>>> {
+        let room_bytes = (final_tip.offset + BULK_WINDOW_BYTES).saturating_sub(self.tips[1].offset);
+        let message =
+            self.pending_large.pop_front_if(|message| get_fragments_charge(message) <= room_bytes)?;
+        self.pending_large_bytes -= get_fragments_charge(&message);
         let mut unsealed = message.get_encoding().clone();
         let mut fragments = Vec::new();
         while !unsealed.is_empty() {
@@ -111,7 +140,7 @@ impl LaneWriter {
             fragments
                 .push(self.seal_batch(1, BatchContent::Fragment { bytes, is_last: unsealed.is_empty() }));
         }
-        fragments
+        Some(fragments)
     }
 
     fn seal_batch(&mut self, tip_index: usize, content: BatchContent) -> Arc<Batch> {

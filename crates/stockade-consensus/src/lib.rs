@@ -1,6 +1,7 @@
 //! The parts of Stockade's ordering protocol: lanes, blocks, votes, view change and delivery. No I/O.
 //!
-//! [`Voter`] holds every rule on which safety depends. The other parts decide when a vote is useful.
+//! [`Orderer`] owns the blocks, votes, views and ledger, and [`LeaderMonitor`] only advises it. [`Voter`] holds every
+//! rule on which safety depends; the other parts decide when a vote is useful.
 //!
 //! A voter never prepares two blocks at one height of a view, even after a restart:
 //!
@@ -23,22 +24,37 @@
 
 mod block_rules;
 mod block_store;
+mod body_store;
+mod context;
 mod cut;
 mod dedup;
-mod lane;
+mod group_clock;
 mod lane_writer;
 mod ledger;
+mod monitor;
+mod orderer;
+mod peers;
+mod pipeline;
+mod timing;
+mod tuning;
 mod view_change;
 mod voter;
 mod votes;
 
 pub use block_rules::*;
 pub use block_store::*;
-pub use cut::*;
-pub use lane::*;
+pub use body_store::BatchRange;
+pub use context::Context;
+pub use group_clock::GroupClock;
 pub use lane_writer::*;
 pub use ledger::*;
-pub use view_change::*;
+pub use monitor::{Cause, LaneFacts, LeaderMonitor, Suspicion};
+pub use orderer::{
+    BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
+};
+pub use peers::{Peer, Peers, Position, SuspicionKind};
+pub use timing::Timing;
+pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};
 pub use voter::*;
 pub use votes::*;
 

@@ -1,8 +1,8 @@
 //! View-change reports, and the message with which a leader starts its view.
 //!
-//! Invariant: the highest prepared block among a quorum's reports for a view extends every block that an earlier
-//! view made final, because that quorum shares an honest member with the block's commit quorum.
-//! Memory: one report per member and one certificate.
+//! Invariant: a prepared block that ranks at least as high as a quorum's reports for a view extends every block that
+//! an earlier view made final, because that quorum shares an honest member with the block's commit quorum.
+//! Memory: two reports per member.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -11,7 +11,7 @@ use stockade_types::{
     BlockRef, CertificateError, Membership, PrepareCertificate, ReplicaId, Signature, Statement,
 };
 
-/// "I vote in no view below `view`, and `prepared` is my highest prepare certificate."
+/// "I vote in no view below `view`, and `prepared` is my highest available prepare certificate."
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ReportStatement {
     pub epoch: u64,
@@ -83,10 +83,10 @@ impl NewView {
 
 /// Holds each member's newest report. Signatures are verified once the replica leads the report's view.
 #[derive(Debug, Default)]
-pub struct ReportCollector {
+pub(crate) struct ReportCollector {
     unverified: BTreeMap<ReplicaId, Report>,
-    /// The verified reports of the view that is being collected.
-    collected: Option<NewView>,
+    /// The reports of the view that is being collected. Each has a valid signature and certificate.
+    verified: BTreeMap<ReplicaId, Report>,
 }
 
 impl ReportCollector {
@@ -94,38 +94,60 @@ impl ReportCollector {
         self.unverified.insert(signer, report);
     }
 
-    /// Returns the start of `view` once a quorum has reported. Adds the senders of invalid reports to `forgers`.
-    pub fn form_new_view(
-        &mut self,
-        view: u64,
-        membership: &Membership,
-        forgers: &mut Vec<ReplicaId>,
-    ) -> Option<NewView> {
-        let epoch = membership.epoch.number;
-        self.collected.take_if(|collected| collected.view != view);
-        let collected =
-            self.collected.get_or_insert(NewView { view, epoch, reports: Vec::new(), prepared: None });
-        for (signer, report) in self.unverified.extract_if(.., |_, report| report.view <= view) {
-            if report.view < view || collected.reports.iter().any(|known| known.0 == signer) {
+    /// Ends the view that was being collected.
+    pub fn discard_verified(&mut self) {
+        self.verified.clear();
+    }
+
+    /// Verifies the new reports for `view`. Returns `None` if there was none, and otherwise the senders of invalid ones.
+    pub fn verify_reports(&mut self, view: u64, membership: &Membership) -> Option<Vec<ReplicaId>> {
+        let mut forgers = None;
+        for (signer, mut report) in self.unverified.extract_if(.., |_, report| report.view <= view) {
+            if report.view < view || self.verified.contains_key(&signer) {
                 continue;
             }
             let statement = report.to_statement();
-            let is_highest =
-                statement.prepared > collected.prepared.as_ref().map(|certificate| certificate.block);
-            let higher_certificate = report.prepared.filter(|_| is_highest);
-            if statement.epoch != epoch
-                || statement.prepared.is_some_and(|block| block.view >= view)
-                || !membership.verify_statement(signer, &statement, &report.signature)
-                || higher_certificate
-                    .as_ref()
-                    .is_some_and(|certificate| certificate.verify(membership).is_err())
-            {
-                forgers.push(signer);
-                continue;
+            let twin =
+                self.verified.values().find(|known| known.to_statement().prepared == statement.prepared);
+            let is_valid = statement.epoch == membership.epoch.number
+                && statement.prepared.is_none_or(|block| block.view < view)
+                && membership.verify_statement(signer, &statement, &report.signature)
+                && (twin.is_some()
+                    || report.prepared.as_ref().is_none_or(|prepared| prepared.verify(membership).is_ok()));
+            report.prepared = twin.map_or(report.prepared, |twin| twin.prepared.clone());
+            forgers.get_or_insert_with(Vec::new).extend((!is_valid).then_some(signer));
+            if is_valid {
+                self.verified.insert(signer, report);
             }
-            collected.prepared = higher_certificate.or(collected.prepared.take());
-            collected.reports.push((signer, statement.prepared, report.signature));
         }
-        self.collected.take_if(|collected| collected.reports.len() >= membership.thresholds.quorum)
+        forgers
+    }
+
+    pub fn list_reported_blocks(&self) -> impl Iterator<Item = (ReplicaId, Option<BlockRef>)> {
+        self.verified.iter().map(|(&signer, report)| (signer, report.to_statement().prepared))
+    }
+
+    /// Returns the distinct reported blocks that rank at least as high as `quorum` reports, highest first.
+    pub fn list_anchors(&self, quorum: usize) -> Vec<Option<BlockRef>> {
+        let mut blocks: Vec<_> = self.list_reported_blocks().map(|(_, block)| block).collect();
+        blocks.sort_unstable();
+        let mut anchors: Vec<_> = blocks.into_iter().skip(quorum - 1).rev().collect();
+        anchors.dedup();
+        anchors
+    }
+
+    /// Returns the start of a view with `anchor`, which must be one of [`Self::list_anchors`].
+    pub fn form_new_view(&self, anchor: Option<BlockRef>) -> Option<NewView> {
+        let highest = self.verified.values().find(|report| report.to_statement().prepared == anchor)?;
+        let reports = self
+            .verified
+            .iter()
+            .map(|(&signer, report)| (signer, report.to_statement().prepared, report.signature));
+        Some(NewView {
+            view: highest.view,
+            epoch: highest.epoch,
+            reports: reports.filter(|report| report.1 <= anchor).collect(),
+            prepared: highest.prepared.clone(),
+        })
     }
 }

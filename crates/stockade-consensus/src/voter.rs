@@ -4,7 +4,9 @@
 //! - Within a view, each prepare is higher than the last and extends the *anchor*: first the block that the view's
 //!   reports name, then the previous prepare, or a certificate of this view that is at least as high. All prepare
 //!   certificates of a view therefore lie on one chain.
-//! - A commit vote names the highest prepare certificate of the current view or one of its ancestors.
+//! - `prepared` holds only *available* certificates, whose whole unfinalized chain the replica holds and has found
+//!   valid, and it never decreases within an epoch. Any other certificate only raises the anchor, in memory.
+//! - A commit vote names `prepared`, if that is of the current view, or one of its ancestors.
 //! - Nothing is signed for a view below the current one, so a report covers every earlier commit vote.
 //!
 //! The caller must sync [`Voter::take_changed_state`] before it sends anything that was signed here.
@@ -65,7 +67,7 @@ impl Voter {
         self.anchor.map(|anchor| if anchor.height <= final_block.height { final_block } else { anchor })
     }
 
-    /// Returns the highest prepare certificate's block if it is of the current view.
+    /// Returns the highest available certificate's block if it is of the current view.
     pub fn get_prepared_in_view(&self) -> Option<BlockRef> {
         self.state
             .prepared
@@ -135,7 +137,7 @@ impl Voter {
         }
     }
 
-    /// Records a verified prepare certificate of the current view.
+    /// Records a verified, available prepare certificate of the current view. The caller logs its chain first.
     pub fn observe_prepare_certificate(&mut self, certificate: Arc<PrepareCertificate>) {
         let block = certificate.block;
         let is_highest = self.state.prepared.as_ref().is_none_or(|known| known.block < block);
@@ -188,7 +190,7 @@ impl Voter {
         })
     }
 
-    /// Votes to commit `block` if it is the block of this view's highest prepare certificate or an ancestor.
+    /// Votes to commit `block` if it is the block of this view's highest available certificate or an ancestor.
     pub fn sign_commit(&self, block: BlockId, summary: Option<Digest>, blocks: &BlockStore) -> Option<Vote> {
         let prepared = BlockId::from(self.get_prepared_in_view()?);
         let is_covered = prepared == block

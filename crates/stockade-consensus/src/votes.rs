@@ -5,12 +5,12 @@
 //! quorum needs. A member whose signature fails is ignored from then on, so it can fail a batch only once.
 //! Memory: one vote per member, phase and height, for the heights that the caller admits.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     BlockRef, Certificate, CommitSignature, CommitStatement, Digest, MemberSet, Membership,
-    PrepareCertificate, PrepareStatement, Proof, ReplicaId, Signature, Statement,
+    PrepareCertificate, PrepareStatement, Proof, Proposal, ReplicaId, Signature, Statement,
 };
 
 /// Final heights whose votes are kept, to compare them with the votes that other members received.
@@ -34,6 +34,12 @@ pub struct Vote {
 }
 
 impl Vote {
+    /// A proposal's signature is its leader's prepare vote.
+    pub fn from_proposal(proposal: &Proposal) -> Self {
+        let Proposal { digest, signature, .. } = *proposal;
+        Self { phase: Phase::Prepare, height: proposal.header.height, digest, summary: None, signature }
+    }
+
     pub fn to_block_ref(&self, epoch: u64, view: u64) -> BlockRef {
         BlockRef { epoch, view, height: self.height, digest: self.digest }
     }
@@ -174,6 +180,14 @@ impl VoteTable {
             .map_or(MemberSet::EMPTY, |round| round.get_signers(digest, None))
     }
 
+    /// Returns the members that voted to commit `digest` at `height`, and so advertise its body.
+    pub fn get_committers(&self, height: u64, digest: Digest) -> MemberSet {
+        let tallies = self.rounds.get(&(Phase::Commit, height)).into_iter().flat_map(|round| &round.tallies);
+        tallies
+            .filter(|tally| tally.digest == digest)
+            .fold(MemberSet::EMPTY, |signers, tally| signers | tally.signers)
+    }
+
     /// Returns each block above `height` that has a prepare vote, with its preparers, in ascending order.
     pub fn get_prepared_blocks(
         &self,
@@ -232,13 +246,13 @@ impl VoteTable {
         })
     }
 
-    /// Returns the highest prepare certificate above `height` that the votes form.
+    /// Returns the highest prepare certificate within `heights` that the votes form.
     pub fn form_prepare_certificate(
         &mut self,
-        height: u64,
+        heights: RangeInclusive<u64>,
         membership: &Membership,
     ) -> Option<PrepareCertificate> {
-        let (block, _, votes) = self.verify_highest_quorum(Phase::Prepare, height, membership)?;
+        let (block, _, votes) = self.verify_highest_quorum(Phase::Prepare, heights, membership)?;
         Some(PrepareCertificate {
             block,
             signatures: votes.into_iter().map(|(signer, vote)| (signer, vote.signature)).collect(),
@@ -247,7 +261,8 @@ impl VoteTable {
 
     /// Returns the highest commit certificate above `height` that the votes form.
     pub fn form_certificate(&mut self, height: u64, membership: &Membership) -> Option<Certificate> {
-        let (block, summary, votes) = self.verify_highest_quorum(Phase::Commit, height, membership)?;
+        let (block, summary, votes) =
+            self.verify_highest_quorum(Phase::Commit, height.saturating_add(1)..=u64::MAX, membership)?;
         let signatures = votes.into_iter().map(|(signer, vote)| CommitSignature {
             signer,
             attests_summary: vote.summary.is_some(),
@@ -259,14 +274,16 @@ impl VoteTable {
     fn verify_highest_quorum(
         &mut self,
         phase: Phase,
-        above_height: u64,
+        heights: RangeInclusive<u64>,
         membership: &Membership,
     ) -> Option<VerifiedQuorum> {
         let (group_id, epoch, view) = (membership.group_id, membership.epoch.number, self.view);
+        if heights.is_empty() {
+            return None;
+        }
         // Each repetition distrusts at least one more member, so the loop ends.
         loop {
-            let mut rounds =
-                self.rounds.range_mut((phase, above_height.saturating_add(1))..=(phase, u64::MAX)).rev();
+            let mut rounds = self.rounds.range_mut((phase, *heights.start())..=(phase, *heights.end())).rev();
             let (height, (digest, summary, signers), round) = rounds.find_map(|(&(_, height), round)| {
                 Some((height, round.select_quorum(phase, membership)?, round))
             })?;

@@ -43,7 +43,7 @@ impl Limits {
         let batch_window = parameters.lane_window_bytes + BULK_WINDOW_BYTES;
         Self {
             max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
-            symbol_buffer_bytes: 2 * largest_slice_bytes,
+            symbol_buffer_bytes: 4 * largest_slice_bytes,
             bodies_per_s: 2 * blocks_per_s + 2,
             frames: CreditLimit {
                 rate_per_s: BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,

@@ -7,8 +7,9 @@
 
 use std::{ops::RangeInclusive, time::Duration};
 
-use stockade_consensus::MAX_CLOCK_SKEW_MS;
 use stockade_types::{Instant, Now, Thresholds};
+
+use crate::{MAX_CLOCK_SKEW_MS, Peers};
 
 const UPDATE_INTERVAL: Duration = Duration::from_millis(200);
 /// A leader uses its own clock while that is within this distance of the group's range.
@@ -22,7 +23,7 @@ const MAX_LAG_MS: i128 = 5_000;
 const CEILING_DECAY_DIVISOR: i128 = 32;
 
 #[derive(Debug)]
-pub(crate) struct GroupClock {
+pub struct GroupClock {
     /// The clocks without the `f` earliest and the `f` latest. `None` until a quorum was heard.
     range: Option<RangeInclusive<i128>>,
     correction: i128,
@@ -31,7 +32,7 @@ pub(crate) struct GroupClock {
 }
 
 /// Returns the offset of a wall clock that showed `unix_ms` at `instant`.
-pub(crate) fn to_clock_offset(instant: Instant, unix_ms: u64) -> i128 {
+fn to_clock_offset(instant: Instant, unix_ms: u64) -> i128 {
     i128::from(unix_ms) - i128::from(instant.0 / 1_000)
 }
 
@@ -42,17 +43,18 @@ impl GroupClock {
         Self { range: None, correction: 0, ceiling, updated_at: now.instant }
     }
 
-    pub fn update_bounds(
-        &mut self,
-        now: Now,
-        peer_offsets: impl Iterator<Item = i128>,
-        thresholds: Thresholds,
-    ) {
+    pub fn update_bounds(&mut self, now: Now, peers: &Peers, thresholds: Thresholds) {
         let elapsed = now.instant - self.updated_at;
         if elapsed < UPDATE_INTERVAL {
             return;
         }
         let own = to_clock_offset(now.instant, now.unix_ms);
+        let peer_offsets = peers.iter().filter(|peer| peer.is_responsive(now.instant)).filter_map(|peer| {
+            Some(
+                to_clock_offset(peer.heard_at?, peer.position.clock_ms)
+                    + peer.round_trip.as_millis() as i128 / 2,
+            )
+        });
         let mut offsets: Vec<_> = peer_offsets.chain([own]).collect();
         offsets.sort_unstable();
         if offsets.len() >= thresholds.quorum {
@@ -67,6 +69,13 @@ impl GroupClock {
         let high = self.range.as_ref().map_or(own, |range| own.max(*range.end()));
         self.ceiling = decayed.max(high).min(own + i128::from(MAX_CLOCK_SKEW_MS));
         self.updated_at = now.instant;
+    }
+
+    /// Returns by how much the own clock is ahead of the group's range; negative if it is behind.
+    pub fn get_own_offset_ms(&self, now: Now) -> i64 {
+        let own = to_clock_offset(now.instant, now.unix_ms);
+        let offset = self.range.as_ref().map_or(0, |range| own - own.clamp(*range.start(), *range.end()));
+        offset.clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     /// Returns the time for a proposal: the own clock, or the group's if that differs by seconds.

@@ -1,0 +1,57 @@
+//! The replica's state that ordering reads but does not own.
+
+use std::{cell::Cell, time::Duration};
+
+use stockade_types::{Epoch, Instant, MemberSet, Membership, Now, Parameters, ReplicaId};
+
+use crate::{GroupClock, Peers, Timing};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Context<'a> {
+    pub now: Now,
+    pub id: ReplicaId,
+    pub is_voter: bool,
+    pub is_draining: bool,
+    /// The epoch of the delivered log.
+    pub membership: &'a Membership,
+    /// The epoch that the next closing block must name.
+    pub pending_epoch: Option<&'a Epoch>,
+    /// The members that are demoted or disconnected, or that this replica has seen violate the protocol.
+    pub unfit_members: MemberSet,
+    pub peers: &'a Peers,
+    pub timing: &'a Timing,
+    pub clock: &'a GroupClock,
+    /// When the replica next runs its rules if no input arrives.
+    pub deadline: &'a Cell<Instant>,
+}
+
+impl Context<'_> {
+    /// Returns whether `due_at` has come, and otherwise schedules a wake-up for it.
+    pub fn poll_deadline(&self, due_at: Instant) -> bool {
+        if due_at > self.now.instant {
+            self.deadline.set(self.deadline.get().min(due_at));
+        }
+        due_at <= self.now.instant
+    }
+
+    pub fn get_parameters(&self) -> &Parameters {
+        &self.membership.epoch.parameters
+    }
+
+    pub fn get_block_interval(&self) -> Duration {
+        Duration::from_millis(self.get_parameters().block_interval_ms)
+    }
+
+    /// Returns the round trip to `member`, which is zero for the replica itself.
+    pub fn get_round_trip(&self, member: ReplicaId) -> Duration {
+        if member == self.id { Duration::ZERO } else { self.peers[member].round_trip }
+    }
+
+    pub fn select_responsive_members(&self) -> MemberSet {
+        self.peers.select_members(|peer| peer.is_responsive(self.now.instant))
+    }
+
+    pub(crate) fn is_member_draining(&self, member: ReplicaId) -> bool {
+        if member == self.id { self.is_draining } else { self.peers[member].position.is_draining }
+    }
+}

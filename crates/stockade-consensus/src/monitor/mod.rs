@@ -1,0 +1,400 @@
+//! Decides whether to suspect the leader. Suspicion is retractable and affects only liveness.
+//!
+//! There are four grounds: the leader is silent, makes no progress, is slow, or is unfit. A cause that is the leader's
+//! own conduct is an *accusation*, which other members may join. Slow delivery also depends on the voters, so only a
+//! member that cannot measure it joins that suspicion.
+//! Memory: one entry per member, and the samples of [`delays`].
+
+mod delays;
+mod succession;
+
+use std::{fmt, time::Duration};
+
+use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
+
+use self::{
+    delays::LeaderDelays,
+    succession::{Departure, Succession},
+};
+use crate::{Context, Orderer, SuspicionKind, timing::get_transfer_time, tuning::*};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    AlmostSilent,
+    Silent,
+    Unfit,
+    Draining,
+    InvalidBlock,
+    NoProgress,
+    SlowTurnaround,
+    SlowDelivery,
+    OmittedLane,
+    UnclosedEpoch,
+    StaleTimestamp,
+    Joined,
+    Abstained,
+}
+
+impl fmt::Display for Cause {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::AlmostSilent => "the leader's silence is close to the timeout",
+            Self::Silent => "the leader is silent or is not a voter",
+            Self::Unfit => "the leader is demoted or has misbehaved",
+            Self::Draining => "the leader is draining",
+            Self::InvalidBlock => "the leader proposed an invalid block",
+            Self::NoProgress => "no block was certified within the timeout",
+            Self::SlowTurnaround => {
+                "the leader proposes this replica's batches late, or its bodies do not arrive"
+            }
+            Self::SlowDelivery => "this replica's batches become final late",
+            Self::OmittedLane => "the leader omits a batch that this replica has handed to it",
+            Self::UnclosedEpoch => "the leader does not close the epoch",
+            Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
+            Self::Joined => "other members persistently accuse the leader",
+            Self::Abstained => "other members measure slow commits, and this replica cannot measure them",
+        })
+    }
+}
+
+/// The monitor's advice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Suspicion {
+    pub cause: Option<Cause>,
+    /// The leader of every view below this one is suspected. 0 without a cause.
+    pub until_view: u64,
+    /// A proof of the leader's misbehavior exists, which every member will see.
+    pub is_proved: bool,
+}
+
+impl Suspicion {
+    pub fn get_kind(&self) -> SuspicionKind {
+        match self.cause {
+            None | Some(Cause::Joined | Cause::Abstained) => SuspicionKind::Indirect,
+            Some(Cause::AlmostSilent) => SuspicionKind::Early,
+            Some(Cause::SlowDelivery) => SuspicionKind::SlowCommits,
+            Some(_) => SuspicionKind::Accusation,
+        }
+    }
+}
+
+/// What the replica knows about lanes and about itself that bears on the leader.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LaneFacts {
+    /// The replica is a voter that has caught up, in the newest epoch.
+    pub is_current: bool,
+    pub has_unordered_batches: bool,
+    /// The most bytes that the own main lane has sealed within one block interval, among its unordered batches.
+    pub largest_block_demand: u64,
+    /// When this replica handed the leader another member's batch that is still not proposed.
+    pub omitted_since: Option<Instant>,
+    /// The members against which this replica holds a proof.
+    pub convicted: MemberSet,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Accuser {
+    accusing_since: Option<Instant>,
+    dispute_count: u32,
+    next_dispute_at: Instant,
+}
+
+#[derive(Debug)]
+pub struct LeaderMonitor {
+    suspicion: Suspicion,
+    delays: LeaderDelays,
+    succession: Succession,
+    grace_until: Instant,
+    /// When the cause may change, if that should not wait for the next tick.
+    review_at: Option<Instant>,
+    progress_at: Instant,
+    /// Since when the replica has known of work that should lead to a certificate.
+    waiting_since: Option<Instant>,
+    has_view_progress: bool,
+    closing_since: Option<Instant>,
+    /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
+    failed_view_count: u32,
+    failed_view_decay_at: Instant,
+    accusers: [Accuser; MAX_MEMBERS],
+    next_dispute_at: Instant,
+    /// Until when a dispute of at most `f` members is joined.
+    disputed_until: Instant,
+    /// Until when the leader counts as suspected by `f + 1` members for causes of their own.
+    widely_suspected_until: Instant,
+    /// The previous leader, if it was slow, and when it is reported provided that its successor is not.
+    slow_leader: Option<(ReplicaId, Instant)>,
+}
+
+impl LeaderMonitor {
+    pub fn new(now: Instant) -> Self {
+        Self {
+            suspicion: Suspicion::default(),
+            delays: LeaderDelays::default(),
+            succession: Succession::default(),
+            grace_until: now,
+            review_at: None,
+            progress_at: now,
+            waiting_since: Some(now),
+            has_view_progress: false,
+            closing_since: None,
+            failed_view_count: 0,
+            failed_view_decay_at: now,
+            accusers: [Accuser::default(); MAX_MEMBERS],
+            next_dispute_at: now,
+            disputed_until: now,
+            widely_suspected_until: now,
+            slow_leader: None,
+        }
+    }
+
+    pub fn get_suspicion(&self) -> Suspicion {
+        self.suspicion
+    }
+
+    /// Call it when the replica becomes a voter.
+    pub fn start_grace(&mut self, now: Instant) {
+        self.grace_until = now + STARTUP_GRACE;
+    }
+
+    /// Call it at the start of each view and epoch.
+    pub fn start_view(&mut self, now: Instant) {
+        (self.suspicion, self.delays) = Default::default();
+        (self.progress_at, self.waiting_since, self.closing_since) = (now, Some(now), None);
+        (self.disputed_until, self.widely_suspected_until, self.has_view_progress) = (now, now, false);
+        self.accusers.iter_mut().for_each(|accuser| accuser.accusing_since = None);
+        self.failed_view_decay_at = now + PEAK_LIFETIME;
+    }
+
+    /// Records that `view` has ended. Call it before [`Self::start_view`].
+    pub fn record_view_end(&mut self, context: &Context, view: u64) {
+        let (now, leader) = (context.now.instant, context.membership.get_leader(view));
+        let is_disputed = self.suspicion.cause.is_some()
+            && now >= self.widely_suspected_until
+            && !self.is_widely_suspected(context, view);
+        self.succession.record_replaced_leader(context, leader, is_disputed);
+        self.failed_view_count += 1;
+        let is_slow = leader != context.id
+            && context.peers[leader].is_responsive(now)
+            && matches!(self.suspicion.cause, Some(Cause::SlowTurnaround | Cause::OmittedLane));
+        self.slow_leader = is_slow.then_some((leader, now + SUCCESSOR_TRIAL));
+    }
+
+    /// Only a commit certificate counts as progress.
+    pub fn record_progress(&mut self, now: Instant) {
+        (self.progress_at, self.waiting_since, self.has_view_progress) = (now, None, true);
+        if now >= self.failed_view_decay_at {
+            self.failed_view_count = self.failed_view_count.saturating_sub(1);
+            self.failed_view_decay_at = now + PEAK_LIFETIME;
+        }
+    }
+
+    /// Starts measuring a batch of the own main lane that is being sent.
+    pub fn record_batch(&mut self, now: Instant, sequence: u64) {
+        // A batch that was sent earlier waits for the view change, which is not the leader's delay.
+        if self.has_view_progress {
+            self.delays.start_sample(now, sequence);
+        }
+    }
+
+    /// Records that a body had to be requested, and arrived `duration` later.
+    pub fn record_repair(&mut self, duration: Duration) {
+        self.delays.record_repair(duration);
+    }
+
+    /// Call it after each block that was proposed or became final.
+    pub fn measure_delays(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) {
+        self.delays.complete_samples(context, orderer, facts, self.succession.get_slack(context));
+    }
+
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.accusers[member.to_index()] = Accuser::default();
+        self.succession.reset_member(member);
+        self.slow_leader.take_if(|(leader, _)| *leader == member);
+    }
+
+    /// Returns a replaced leader that was slow while its successor is not.
+    pub fn poll_slow_leader(&mut self, now: Instant) -> Option<ReplicaId> {
+        let (leader, _) = self.slow_leader.take_if(|(_, due_at)| now >= *due_at)?;
+        (self.succession.get_failed_leader_count() < 2
+            && self.delays.is_turnaround_normal()
+            && self.suspicion.cause.is_none())
+        .then_some(leader)
+    }
+
+    /// Returns when [`Self::watch_leader`] is due before the next tick.
+    pub fn get_deadline(&self) -> Option<Instant> {
+        self.review_at
+    }
+
+    /// Updates the suspicion. Call it on each tick, at [`Self::get_deadline`] and after a conviction.
+    pub fn watch_leader(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) {
+        let (now, view, leader) =
+            (context.now.instant, orderer.get_view(), orderer.get_leader(context.membership));
+        self.succession.expire_entries(context);
+        self.review_at = None;
+        let is_connected = context.is_voter
+            && now >= self.grace_until
+            && context.select_responsive_members().len() + 1 >= context.membership.thresholds.quorum;
+        let own_cause = if is_connected && facts.is_current {
+            self.measure_delays(context, orderer, facts);
+            self.find_own_cause(context, orderer, facts)
+        } else {
+            // The replica is itself cut off or behind, so what it measured says nothing about the leader.
+            (self.progress_at, self.waiting_since, self.delays) = (now, None, LeaderDelays::default());
+            None
+        };
+        let cause = own_cause
+            .or_else(|| is_connected.then(|| self.find_indirect_cause(context, orderer, facts)).flatten());
+        if cause != self.suspicion.cause {
+            tracing::debug!(view, ?cause, "suspicion changed");
+        }
+        let until_view = cause.map_or(0, |cause| {
+            self.succession.find_next_view(context, orderer, self.classify_cause(context, leader, cause))
+        });
+        self.suspicion = Suspicion { cause, until_view, is_proved: facts.convicted.contains(leader) };
+        if self.is_widely_suspected(context, view) {
+            self.widely_suspected_until = now + JOIN_DELAY;
+        }
+    }
+
+    fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Departure {
+        let (now, peer) = (context.now.instant, &context.peers[leader]);
+        let is_innocent = match cause {
+            Cause::AlmostSilent | Cause::Silent => {
+                !(peer.is_linked && peer.position.is_voter)
+                    && !context.unfit_members.contains(leader)
+                    && !self.succession.has_recent_predecessor(now)
+            }
+            Cause::Joined => now < self.disputed_until,
+            _ => false,
+        };
+        if is_innocent { Departure::Innocent } else { Departure::Failed }
+    }
+
+    /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
+    fn scale_timeout(&self, context: &Context, timeout: Duration) -> Duration {
+        let views_per_doubling = (context.membership.thresholds.one_honest as u32 / 2).max(2);
+        let scaled = (timeout + 2 * context.timing.processing_delay)
+            * (1 << (self.failed_view_count / views_per_doubling).min(6));
+        (scaled + self.succession.get_slack(context)).min(MAX_TIMEOUT).max(timeout)
+    }
+
+    /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
+    fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
+        let timeout = self.scale_timeout(context, SILENCE_TIMEOUT + context.timing.round_trip / 4) - lead;
+        let peer = &context.peers[leader];
+        let is_heard = peer.is_heard_within(context.now.instant, timeout)
+            && (peer.position.is_voter || peer.position.epoch < context.membership.epoch.number);
+        if is_heard {
+            self.review_at = peer.heard_at.map(|heard_at| heard_at + timeout);
+        }
+        leader != context.id && !is_heard
+    }
+
+    fn find_own_cause(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) -> Option<Cause> {
+        let (now, leader, parameters) =
+            (context.now.instant, orderer.get_leader(context.membership), context.get_parameters());
+        if orderer.has_unfinalized_blocks() || facts.has_unordered_batches {
+            self.waiting_since.get_or_insert(now);
+        }
+        self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
+        // It covers the leader's longest interval, a commit, and a repair of the body.
+        let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
+            + 2 * orderer.get_paced_interval(context);
+        // In one round of fair queueing, each lane sends a batch within the least budget.
+        let round_bytes =
+            2 * (context.membership.thresholds.member_count * stockade_types::MAX_BATCH_BODY_BYTES) as u64;
+        let omission_timeout = progress_timeout + get_transfer_time(BUDGET_FACTOR * round_bytes, parameters);
+        let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
+            proposal.view == orderer.get_view()
+                && !orderer.is_anchor(proposal)
+                && context.clock.is_timestamp_stale(context.now, added_at, proposal.header.timestamp_ms)
+        });
+        let grounds = [
+            (Cause::Silent, self.check_silence(context, leader, Duration::ZERO)),
+            (Cause::Unfit, context.unfit_members.contains(leader)),
+            (Cause::Draining, self.succession.find_handover_view(context, orderer).is_some()),
+            (Cause::InvalidBlock, orderer.has_invalid_block()),
+            (Cause::SlowTurnaround, self.delays.is_turnaround_slow(now)),
+            (
+                Cause::NoProgress,
+                now > self.waiting_since.unwrap_or(self.progress_at + IDLE_BLOCK_INTERVAL) + progress_timeout,
+            ),
+            (Cause::OmittedLane, facts.omitted_since.is_some_and(|since| now - since > omission_timeout)),
+            (
+                Cause::UnclosedEpoch,
+                self.closing_since.is_some_and(|since| now - since > CLOSING_TIMEOUT + progress_timeout),
+            ),
+            (Cause::StaleTimestamp, is_timestamp_stale),
+            (Cause::SlowDelivery, self.delays.is_delivery_slow(now)),
+        ];
+        grounds.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
+    }
+
+    /// Returns a cause that counts only together with the suspicions of other members.
+    fn find_indirect_cause(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        facts: &LaneFacts,
+    ) -> Option<Cause> {
+        let (now, view) = (context.now.instant, orderer.get_view());
+        let accusers = self.select_persistent_accusers(context, view);
+        let witnesses = accusers | select_suspecting_members(context, view, SuspicionKind::SlowCommits);
+        let one_honest = context.membership.thresholds.one_honest;
+        if accusers.len() >= one_honest || self.join_dispute(now, accusers) {
+            Some(Cause::Joined)
+        } else if witnesses.len() >= one_honest && !self.delays.is_measuring(now) {
+            Some(Cause::Abstained)
+        } else {
+            let (leader, lead) =
+                (orderer.get_leader(context.membership), (context.timing.round_trip / 2).min(MAX_EARLY_LEAD));
+            (facts.is_current && self.check_silence(context, leader, lead)).then_some(Cause::AlmostSilent)
+        }
+    }
+
+    /// Returns whether `f + 1` members, and so an honest one, suspect the leader of `view` for causes of their own.
+    fn is_widely_suspected(&self, context: &Context, view: u64) -> bool {
+        let count_members = |kind| {
+            select_suspecting_members(context, view, kind).len()
+                + usize::from(self.suspicion.get_kind() == kind)
+        };
+        count_members(SuspicionKind::Accusation) + count_members(SuspicionKind::SlowCommits)
+            >= context.membership.thresholds.one_honest
+    }
+
+    fn select_persistent_accusers(&mut self, context: &Context, view: u64) -> MemberSet {
+        let (now, accusing) =
+            (context.now.instant, select_suspecting_members(context, view, SuspicionKind::Accusation));
+        let is_persistent = |member: &ReplicaId| {
+            let since = &mut self.accusers[member.to_index()].accusing_since;
+            *since = since.or(Some(now)).filter(|_| accusing.contains(*member));
+            since.is_some_and(|since| now - since >= JOIN_DELAY)
+        };
+        context.membership.members.iter().filter(is_persistent).collect()
+    }
+
+    /// A leader that harms at most `f` members draws no quorum, so their accusations are honored within a budget.
+    fn join_dispute(&mut self, now: Instant, accusers: MemberSet) -> bool {
+        if now >= self.next_dispute_at
+            && accusers.iter().any(|member| now >= self.accusers[member.to_index()].next_dispute_at)
+        {
+            (self.disputed_until, self.next_dispute_at) = (now + JOIN_DELAY, now + DISPUTE_INTERVAL);
+            for member in accusers.iter() {
+                let accuser = &mut self.accusers[member.to_index()];
+                accuser.next_dispute_at = now + DISPUTE_INTERVAL * (1 << accuser.dispute_count.min(4));
+                accuser.dispute_count += 1;
+            }
+        }
+        now < self.disputed_until
+    }
+}
+
+fn select_suspecting_members(context: &Context, view: u64, kind: SuspicionKind) -> MemberSet {
+    context.peers.select_members(|peer| {
+        peer.position.suspected_until > view
+            && peer.position.suspicion_kind == kind
+            && (peer.position.epoch, peer.position.view) == (context.membership.epoch.number, view)
+            && peer.is_responsive(context.now.instant)
+    })
+}

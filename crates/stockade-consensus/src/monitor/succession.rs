@@ -1,0 +1,173 @@
+//! Remembers how leaders ended, and derives from that the next candidate and the slack that it gets.
+//!
+//! Invariants:
+//! - `f` leaders that fail in a row earn their successor no slack beyond what the members measure of their own hosts
+//!   and links, because all of them may be colluders.
+//! - After a run of short views no connected member is skipped. One honest leave vote lets colluders name any view up
+//!   to its target, so while honest members skip candidates, the colluders can keep every honest one from leading.
+//!
+//! Memory: one entry per member.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::{Instant, MemberSet, ReplicaId};
+
+use crate::{Context, Orderer, tuning::*};
+
+/// Why a leader is replaced, as far as that decides its successor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Departure {
+    /// It has shut down, or at most `f` members accuse it.
+    Innocent,
+    Failed,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Succession {
+    /// Views in a row that ended within [`STABLE_VIEW_DURATION`] of the previous one, and when that number is reset.
+    short_view_count: usize,
+    stable_at: Instant,
+    /// Leaders that failed in short succession, and when that number next falls.
+    failed_leader_count: usize,
+    failed_leader_decay_at: Instant,
+    /// Leaders that were replaced, oldest first, with the time; at most one per member.
+    replaced_leaders: VecDeque<(ReplicaId, Instant)>,
+    /// Whether at most `f` members had a cause of their own against the newest of `replaced_leaders`.
+    is_predecessor_disputed: bool,
+}
+
+fn get_slack_at_level(level: usize) -> Duration {
+    level.min(MAX_SLACK_LEVEL).checked_sub(1).map_or(Duration::ZERO, |power| BASE_SLACK * (1 << (2 * power)))
+}
+
+impl Succession {
+    /// Failed leaders suggest that the group itself is slow. `f + 1` of them include an honest one, which proves it.
+    pub fn get_slack(&self, context: &Context) -> Duration {
+        let measured = (context.timing.processing_delay + context.timing.queue_delay) * 8;
+        get_slack_at_level(self.failed_leader_count.saturating_sub(1))
+            .min(measured.saturating_sub(BASE_SLACK))
+            .max(get_slack_at_level(
+                self.failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty),
+            ))
+    }
+
+    pub fn get_failed_leader_count(&self) -> usize {
+        self.failed_leader_count
+    }
+
+    pub fn has_recent_predecessor(&self, now: Instant) -> bool {
+        self.replaced_leaders.back().is_some_and(|entry| now - entry.1 < REPEATED_FAILURE_INTERVAL)
+    }
+
+    pub fn record_replaced_leader(&mut self, context: &Context, leader: ReplicaId, is_disputed: bool) {
+        let now = context.now.instant;
+        let has_failed = (leader == context.id || context.peers[leader].is_linked)
+            && !context.is_member_draining(leader)
+            && !context.unfit_members.contains(leader);
+        self.replaced_leaders.retain(|entry| entry.0 != leader);
+        self.replaced_leaders.push_back((leader, now));
+        self.is_predecessor_disputed = has_failed && is_disputed;
+        (self.short_view_count, self.stable_at) = (self.short_view_count + 1, now + STABLE_VIEW_DURATION);
+        if has_failed {
+            let max_count = context.membership.thresholds.max_faulty + MAX_SLACK_LEVEL;
+            self.failed_leader_count = (self.failed_leader_count + 1).min(max_count);
+            self.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+        }
+    }
+
+    pub fn expire_entries(&mut self, context: &Context) {
+        let now = context.now.instant;
+        self.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
+        if now >= self.stable_at {
+            self.short_view_count = 0;
+        }
+        if now >= self.failed_leader_decay_at {
+            // A count that does not exceed `f` has proved nothing, so it need not outlast the highest level.
+            let count = self.failed_leader_count;
+            let is_proved = count > context.membership.thresholds.max_faulty;
+            self.failed_leader_count =
+                if is_proved { count - 1 } else { count.saturating_sub(1).min(MAX_SLACK_LEVEL) };
+            self.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+        }
+    }
+
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.replaced_leaders.retain(|entry| entry.0 != member);
+    }
+
+    /// Returns the next view whose leader is caught up, votes in time, and is not known to be slow or hostile.
+    ///
+    /// After an innocent departure that is the best such entry of the leader order. Neighbors in the order tend to
+    /// share an operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders.
+    /// If the successor of a disputed leader fails, that leader returns, so a false dispute gives colluders one turn.
+    pub fn find_next_view(&self, context: &Context, orderer: &Orderer, departure: Departure) -> u64 {
+        let (view, membership) = (orderer.get_view(), context.membership);
+        let (max_faulty, order_length) =
+            (membership.thresholds.max_faulty, membership.epoch.leader_order.len() as u64);
+        let find_view = |first_index: u64, candidates: MemberSet| {
+            let views = (first_index..first_index + order_length)
+                .map(|index| find_view_of(view, index, order_length));
+            views.into_iter().find(|&view| candidates.contains(membership.get_leader(view)))
+        };
+        let next_view = if self.short_view_count >= max_faulty + 3 {
+            // Colluders cannot make these conditions false for an honest member.
+            find_view(view % order_length + 1, select_available_members(context))
+        } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
+            Some(handover_view)
+        } else if departure == Departure::Innocent {
+            find_view(0, self.select_candidates(context, orderer))
+        } else {
+            let disputed =
+                self.replaced_leaders.back().filter(|_| self.is_predecessor_disputed).map(|entry| entry.0);
+            let returning =
+                disputed.into_iter().collect::<MemberSet>() & select_timely_members(context, orderer);
+            find_view(0, returning).or_else(|| {
+                find_view(view % order_length + max_faulty as u64, self.select_candidates(context, orderer))
+            })
+        };
+        next_view.unwrap_or(view + 1)
+    }
+
+    /// Returns the view of a draining leader's successor. Without a candidate, the draining leader keeps leading.
+    ///
+    /// The search starts `f` entries *earlier* in the leader order and goes backward. That is beyond any run of
+    /// colluders, and a rolling restart in the order's direction causes at most two handovers.
+    pub fn find_handover_view(&self, context: &Context, orderer: &Orderer) -> Option<u64> {
+        let (view, membership) = (orderer.get_view(), context.membership);
+        context.is_member_draining(membership.get_leader(view)).then_some(())?;
+        let (order_length, max_faulty) =
+            (membership.epoch.leader_order.len() as u64, membership.thresholds.max_faulty as u64);
+        let candidates = self.select_candidates(context, orderer);
+        let mut views =
+            (0..order_length).map(|index| view + (2 * order_length - max_faulty - index) % order_length);
+        views.find(|&view| candidates.contains(membership.get_leader(view)))
+    }
+
+    fn select_candidates(&self, context: &Context, orderer: &Orderer) -> MemberSet {
+        let replaced = self.replaced_leaders.iter().rev().take(context.membership.thresholds.max_faulty);
+        select_timely_members(context, orderer) - replaced.map(|entry| entry.0).collect()
+    }
+}
+
+/// Returns the first view above `view` that the entry at `index` of the leader order leads.
+fn find_view_of(view: u64, index: u64, order_length: u64) -> u64 {
+    view + 1 + (index + order_length - (view + 1) % order_length) % order_length
+}
+
+fn select_available_members(context: &Context) -> MemberSet {
+    let voters = context
+        .peers
+        .select_members(|peer| peer.is_responsive(context.now.instant) && peer.position.is_voter);
+    let fit = voters.with(context.id) - context.unfit_members;
+    fit.iter().filter(|&member| !context.is_member_draining(member)).collect()
+}
+
+/// Returns the available members, except the leader, whose commit votes arrive in time to matter.
+fn select_timely_members(context: &Context, orderer: &Orderer) -> MemberSet {
+    let delay = 2 * context.timing.round_trip + 4 * context.timing.processing_delay + INITIAL_ROUND_TRIP;
+    let min_height = orderer
+        .get_final_height()
+        .saturating_sub(delay.div_duration_f64(context.get_block_interval()) as u64 + 1);
+    let timely = context.peers.select_members(|peer| peer.commit_height >= min_height).with(context.id);
+    (timely & select_available_members(context)).without(orderer.get_leader(context.membership))
+}

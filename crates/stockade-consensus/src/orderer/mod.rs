@@ -1,0 +1,341 @@
+//! Chained PBFT with a stable leader, as one component that owns the blocks, votes, views and ledger.
+//!
+//! Inputs only record facts. [`Orderer::make_progress`] then derives every action from the current state, so a lost,
+//! repeated or reordered frame needs no special handling. Nothing that [`OrderEvent::Signed`] carries may leave the
+//! replica before the log and [`Orderer::take_changed_state`] are synced.
+
+mod finality;
+mod proposing;
+mod repair;
+mod views;
+mod voting;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use stockade_types::{
+    Batch, Certificate, Digest, Instant, LaneId, LaneTip, LogRecord, Membership, Proof, Proposal, Reason,
+    ReplicaId, SecretKey, Signature, SigningState,
+};
+
+pub use self::repair::{BlockArtifact, Need};
+use crate::{
+    BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter,
+    body_store::{BodyError, BodyStore},
+    pipeline::Pipeline,
+    tuning::*,
+};
+
+/// Certificates need a quorum on one height, so this many recent heights get a vote, not only the highest.
+pub const VOTES_PER_PHASE: usize = 3;
+
+/// What the leader sends to each member directly.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SignedProposal {
+    pub proposal: Arc<Proposal>,
+    /// The owner's signature of each tip of the cut. Empty if an anchor is proposed again.
+    pub tip_signatures: Vec<Signature>,
+}
+
+/// What is erasure-coded. It repeats the proposal, so that a member whom the leader skips gets that too.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
+pub struct BlockBody {
+    pub proposal: Arc<Proposal>,
+    /// The encoded batches that the block orders, and fragments that a later block will order.
+    pub batches: Vec<Bytes>,
+}
+
+/// Splits a Borsh `Vec<Bytes>` off the front of `encoding` without copying its elements.
+fn split_byte_strings(encoding: &mut Bytes) -> Option<Vec<Bytes>> {
+    use bytes::Buf;
+    // An element is a batch, so a hostile count cannot make the result larger than its input.
+    let count = encoding.try_get_u32_le().ok().filter(|&count| count as usize <= encoding.len() / 64)?;
+    let split_element = |_| {
+        let length = encoding.try_get_u32_le().ok()? as usize;
+        (length <= encoding.len()).then(|| encoding.split_to(length))
+    };
+    (0..count).map(split_element).collect()
+}
+
+impl BlockBody {
+    pub fn decode(encoding: Bytes) -> Option<Self> {
+        let mut unread = &encoding[..];
+        let proposal = BorshDeserialize::deserialize(&mut unread).ok()?;
+        let batches = split_byte_strings(&mut encoding.slice_ref(unread))?;
+        Some(Self { proposal, batches })
+    }
+}
+
+/// A statement of this replica.
+#[derive(Clone, Debug)]
+pub enum Signed {
+    Vote(Vote),
+    /// The body is `None` if an anchor is proposed again.
+    Proposal(SignedProposal, Option<BlockBody>),
+    Report(Report),
+    /// The replica has voted to leave every view below this one.
+    Leave(u64),
+}
+
+#[derive(Debug)]
+pub enum OrderEvent {
+    Append(LogRecord),
+    /// Pass it to [`Orderer::publish_statement`] once it is synced.
+    Signed {
+        epoch: u64,
+        view: u64,
+        statement: Signed,
+    },
+    Blame(ReplicaId, Reason),
+    /// Both signatures are verified.
+    Proof(Proof),
+    /// A block of the current view has joined the pipeline.
+    Proposed(Arc<Proposal>),
+    /// A commit certificate of the current view was formed.
+    Certified {
+        height: u64,
+    },
+    /// A body of the current view had to be requested, and arrived this much later.
+    Repaired(Duration),
+    LeftView {
+        view: u64,
+    },
+}
+
+#[derive(Debug)]
+pub struct Orderer {
+    voter: Voter,
+    ledger: Ledger,
+    votes: VoteTable,
+    /// Commit votes that were in flight when their view ended still form certificates.
+    previous_view_votes: VoteTable,
+    blocks: BlockStore,
+    bodies: BodyStore,
+    pipeline: Pipeline,
+    /// Verified certificates above the final height, by height; bounded like the vote table's heights.
+    certificates: BTreeMap<u64, Arc<Certificate>>,
+    /// The highest block of the current view that is known to have a prepare certificate.
+    anchored_height: u64,
+    /// Whether a proposal, batch, certificate or view arrived since the pipeline was last updated.
+    has_new_data: bool,
+    /// The highest proposal that the best chain lacks, and since when one has been lacking.
+    missing_block: Option<BlockId>,
+    missing_block_since: Option<Instant>,
+    views: views::ViewState,
+    proposer: proposing::Proposer,
+    /// Drained by the caller after each call.
+    events: VecDeque<OrderEvent>,
+}
+
+impl Orderer {
+    pub fn new(membership: &Membership, key: SecretKey, state: SigningState, ledger: Ledger) -> Self {
+        let mut orderer = Self {
+            voter: Voter::new(membership.group_id, key, state),
+            votes: VoteTable::default(),
+            previous_view_votes: VoteTable::default(),
+            blocks: BlockStore::default(),
+            bodies: BodyStore::default(),
+            pipeline: Pipeline::new(&ledger),
+            certificates: BTreeMap::new(),
+            anchored_height: 0,
+            has_new_data: true,
+            missing_block: None,
+            missing_block_since: None,
+            views: Default::default(),
+            proposer: Default::default(),
+            events: VecDeque::new(),
+            ledger,
+        };
+        orderer.voter.enter_epoch(membership.epoch.number);
+        orderer.reset_view_state();
+        orderer
+    }
+
+    /// Restores what the log holds above the final block.
+    ///
+    /// A crash can leave an own proposal in the log that the signing state does not cover. It was never sent, and its
+    /// height is signed again, so it is skipped.
+    pub fn restore_unfinalized(
+        &mut self,
+        context: &Context,
+        proposals: Vec<Arc<Proposal>>,
+        batches: Vec<Arc<Batch>>,
+    ) {
+        for proposal in proposals {
+            let is_uncovered = context.membership.get_leader(proposal.view) == context.id
+                && Some(proposal.to_block_ref()) > self.voter.get_state().last_prepare;
+            if proposal.header.epoch == context.membership.epoch.number && !is_uncovered {
+                self.store_proposal(proposal);
+            }
+        }
+        batches.into_iter().for_each(|batch| self.bodies.restore_batch(batch));
+    }
+
+    /// Runs every rule that the inputs since the last call have enabled, except finality and proposing.
+    pub fn make_progress(&mut self, context: &Context, suspicion: Suspicion) {
+        self.advance_view(context, suspicion);
+        self.form_certificates(context);
+        self.update_pipeline(context);
+        self.record_available_certificate(context);
+        if context.is_voter {
+            self.cast_prepares(context);
+            self.cast_commits();
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<OrderEvent> {
+        self.events.pop_front()
+    }
+
+    fn push_statement(&mut self, statement: Signed) {
+        let SigningState { epoch, view, .. } = *self.voter.get_state();
+        self.events.push_back(OrderEvent::Signed { epoch, view, statement });
+    }
+
+    /// Counts a synced statement of `epoch` and `view`. Returns whether it is still current, and so must be sent.
+    pub fn publish_statement(
+        &mut self,
+        id: ReplicaId,
+        (epoch, view): (u64, u64),
+        statement: &Signed,
+    ) -> bool {
+        let is_current = epoch == self.voter.get_state().epoch
+            && (view == self.get_view() || matches!(statement, Signed::Leave(_)));
+        match statement {
+            _ if !is_current => {}
+            Signed::Vote(vote) => _ = self.votes.insert_vote(id, *vote, true),
+            Signed::Report(report) => self.views.publish_report(id, report.clone()),
+            Signed::Leave(next_view) => self.views.publish_leave(*next_view),
+            Signed::Proposal(..) => {}
+        }
+        is_current
+    }
+
+    pub fn get_signing_state(&self) -> &SigningState {
+        self.voter.get_state()
+    }
+
+    pub fn take_changed_state(&mut self) -> Option<SigningState> {
+        self.voter.take_changed_state()
+    }
+
+    /// See [`Voter::record_lanes`].
+    pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
+        self.voter.record_lanes(incarnation, lane_tips);
+    }
+
+    /// See [`Voter::record_rejoin`].
+    pub fn record_rejoin(&mut self, nonce: Digest) {
+        self.voter.record_rejoin(nonce);
+    }
+
+    pub fn get_ledger(&self) -> &Ledger {
+        &self.ledger
+    }
+
+    /// Returns the votes of the current view.
+    pub fn get_votes(&self) -> &VoteTable {
+        &self.votes
+    }
+
+    pub fn get_view(&self) -> u64 {
+        self.voter.get_view()
+    }
+
+    pub fn get_leader(&self, membership: &Membership) -> ReplicaId {
+        membership.get_leader(self.get_view())
+    }
+
+    /// Returns whether the start of the current view is verified.
+    pub fn has_anchor(&self) -> bool {
+        self.get_anchor().is_some()
+    }
+
+    fn get_anchor(&self) -> Option<BlockId> {
+        self.voter.get_anchor(self.get_final_block())
+    }
+
+    fn get_prepared_block(&self) -> Option<BlockId> {
+        self.voter.get_state().prepared.as_ref().map(|certificate| certificate.block.into())
+    }
+
+    fn get_final_block(&self) -> BlockId {
+        let head = self.ledger.get_head();
+        BlockId { height: head.height, digest: head.digest }
+    }
+
+    pub fn get_final_height(&self) -> u64 {
+        self.ledger.get_head().height
+    }
+
+    /// Returns the height of the newest verified certificate, or the final height.
+    pub fn get_certified_height(&self) -> u64 {
+        self.certificates.last_key_value().map_or(self.get_final_height(), |(&height, _)| height)
+    }
+
+    pub fn get_final_tip(&self, lane: LaneId) -> LaneTip {
+        self.ledger.get_state().lane_tips[lane.to_index()]
+    }
+
+    /// Returns the lane's tip after the newest block of the view, or its final tip until the view has started.
+    pub fn get_proposed_tip(&self, lane: LaneId) -> LaneTip {
+        if self.has_anchor() {
+            self.pipeline.end.lane_tips[lane.to_index()]
+        } else {
+            self.get_final_tip(lane)
+        }
+    }
+
+    pub fn has_unfinalized_blocks(&self) -> bool {
+        !self.pipeline.blocks.is_empty()
+    }
+
+    /// Returns the newest block's proposal and its time of arrival.
+    pub(crate) fn get_newest_proposal(&self) -> Option<(&Proposal, Instant)> {
+        self.pipeline.blocks.back().map(|block| (&*block.proposal, block.added_at))
+    }
+
+    /// Returns whether `proposal` is of the block from which the view continues, or of an earlier one.
+    pub(crate) fn is_anchor(&self, proposal: &Proposal) -> bool {
+        proposal.header.height <= self.views.base_height
+    }
+
+    /// Returns whether the current leader has proposed a block whose body is invalid.
+    pub(crate) fn has_invalid_block(&self) -> bool {
+        (self.pipeline.blocks.iter()).any(|block| {
+            block.body == Err(BodyError::Invalid)
+                && block.proposal.view == self.get_view()
+                && !self.is_anchor(&block.proposal)
+        })
+    }
+
+    /// Returns the size of the largest block that is not final.
+    pub(crate) fn get_largest_block_bytes(&self) -> u64 {
+        self.pipeline.blocks.iter().map(|block| block.stated_bytes).max().unwrap_or(0)
+    }
+
+    /// Returns whether a correct leader may have stopped proposing: at its bound, or at the end of the epoch.
+    pub(crate) fn is_pipeline_full(&self, context: &Context) -> bool {
+        self.pipeline.end.is_closed
+            || self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH * 3 / 4
+            || self.pipeline.get_stated_bytes() >= crate::get_pipeline_limit(context.get_parameters()) / 2
+    }
+
+    /// Returns the time within which a block normally becomes final.
+    fn get_normal_commit_time(context: &Context) -> Duration {
+        context.timing.voter_round_trip * 3 / 2 + 2 * context.get_block_interval() + NORMAL_PROCESSING_TIME
+    }
+
+    /// Returns the block interval, stretched while blocks take longer to become final than the network explains.
+    pub fn get_paced_interval(&self, context: &Context) -> Duration {
+        let age =
+            self.pipeline.blocks.front().map_or(Duration::ZERO, |block| context.now.instant - block.added_at);
+        let stretch = age.div_duration_f64(Self::get_normal_commit_time(context)).powi(2);
+        context.get_block_interval().mul_f64(stretch.clamp(1.0, MAX_INTERVAL_STRETCH))
+    }
+}

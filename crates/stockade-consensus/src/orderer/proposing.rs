@@ -1,0 +1,193 @@
+//! The leader's part: proposes a cut of the lanes at most once per block interval.
+//!
+//! Invariants:
+//! - The leader proposes only tips whose signatures it has verified, on a chain that it holds, so no owner can make
+//!   an honest leader's block invalid or unavailable.
+//! - The bytes above the final block stay near what the budget orders in a normal commit. Slow hosts or links
+//!   therefore slow the heaviest lanes instead of building a queue.
+
+use std::{sync::Arc, time::Duration};
+
+use stockade_types::{
+    Batch, BlockHeader, FORMAT_VERSION, Instant, LaneId, LaneTip, MemberSet, Proposal, Reason, Signature,
+    Statement,
+};
+
+use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, voting::log_body};
+use crate::{
+    BlockId, Context,
+    cut::{CutScheduler, LaneQueue, compute_budget},
+    get_max_payload_bytes, get_pipeline_limit,
+    tuning::*,
+};
+
+#[derive(Debug, Default)]
+pub(super) struct Proposer {
+    scheduler: CutScheduler,
+    /// The start of the block interval in which the last block was proposed.
+    interval_start: Instant,
+}
+
+/// Returns the owners of the batches whose signatures are invalid.
+fn find_forgers(context: &Context, batches: &[&Arc<Batch>]) -> MemberSet {
+    let membership = context.membership;
+    let foreign = || batches.iter().filter(|batch| batch.header.lane.get_owner() != context.id);
+    let signed_bytes: Vec<_> =
+        foreign().map(|batch| batch.to_statement().to_signed_bytes(membership.group_id)).collect();
+    let checks: Vec<_> = (foreign().zip(&signed_bytes))
+        .map(|(batch, bytes)| (batch.header.lane.get_owner(), bytes.as_slice(), batch.signature))
+        .collect();
+    if checks.is_empty() || membership.verify_signatures(&checks) {
+        return MemberSet::EMPTY;
+    }
+    checks.iter().filter(|check| !membership.verify_signature(check)).map(|check| check.0).collect()
+}
+
+impl Orderer {
+    /// Returns when the leader proposes next, if it then has batches.
+    pub fn get_next_proposal_time(&self, context: &Context) -> Instant {
+        self.proposer.interval_start + self.get_paced_interval(context)
+    }
+
+    /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip.
+    pub fn propose_block<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
+        &mut self,
+        context: &Context,
+        get_chain: impl Fn(LaneTip) -> Chain,
+    ) {
+        let end = BlockId { height: self.pipeline.end.height, digest: self.pipeline.end.digest };
+        if !context.is_voter
+            || self.get_leader(context.membership) != context.id
+            || self.get_anchor() != Some(end)
+        {
+            return;
+        }
+        let (now, parameters) = (context.now.instant, context.get_parameters());
+        let is_first_in_view = self.voter.get_last_prepare_in_view().is_none();
+        if self.pipeline.end.is_closed
+            || self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH
+            || self.pipeline.get_stated_bytes() >= get_pipeline_limit(parameters)
+        {
+            // An anchor that cannot have a child is prepared again, so that this view can commit it.
+            if let Some(anchor) = self.pipeline.blocks.back().filter(|_| is_first_in_view) {
+                self.sign_proposal(context, anchor.proposal.header.clone(), Vec::new(), None);
+            }
+            return;
+        }
+        let (interval_start, interval) = (self.proposer.interval_start, self.get_paced_interval(context));
+        if !is_first_in_view && !context.poll_deadline(interval_start + interval) {
+            return;
+        }
+        let next_epoch = context.pending_epoch.map(|epoch| epoch.compute_digest());
+        let queues = self.collect_queues(context, get_chain);
+        // Batches that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
+        if queues.is_empty()
+            && next_epoch.is_none()
+            && !is_first_in_view
+            && !context.poll_deadline(interval_start + IDLE_BLOCK_INTERVAL)
+        {
+            return;
+        }
+        // A late wake-up shifts neither the cadence nor the timestamp that shows it, unless the leader was idle.
+        let is_punctual = !is_first_in_view && now < interval_start + interval + interval / 4;
+        self.proposer.interval_start = if is_punctual { interval_start + interval } else { now };
+        let lateness_ms = (now - self.proposer.interval_start).as_millis() as u64;
+        let timestamp_ms = (context.clock.get_proposal_time_ms(context.now).saturating_sub(lateness_ms))
+            .max(self.pipeline.end.get_earliest_timestamp(parameters));
+        let mut backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
+        let budget_bytes = self.get_block_budget(context, &queues, interval);
+        let choices =
+            self.proposer.scheduler.choose_batches(&queues, budget_bytes, backlog_bytes, context.membership);
+
+        let lanes = || queues.iter().zip(&choices);
+        let tips: Vec<_> =
+            lanes().filter_map(|(queue, choice)| queue.batches[..choice.ordered_count].last()).collect();
+        // A correct owner sends only batches that it signed with the key of their incarnation.
+        let forgers = find_forgers(context, &tips);
+        self.events.extend(forgers.iter().map(|forger| OrderEvent::Blame(forger, Reason::InvalidSignature)));
+        let (mut cut, mut tip_signatures, mut ordered, mut carried) =
+            (Vec::new(), Vec::new(), Vec::new(), Vec::new());
+        for (queue, choice) in lanes().filter(|(queue, _)| !forgers.contains(queue.previous.lane.get_owner()))
+        {
+            carried.extend(queue.batches[choice.carried.clone()].iter().map(|batch| batch.encoding.clone()));
+            ordered.extend_from_slice(&queue.batches[..choice.ordered_count]);
+            if let Some(tip) = queue.batches[..choice.ordered_count].last() {
+                backlog_bytes += tip.header.offset - queue.previous.offset;
+                cut.push(tip.to_tip());
+                tip_signatures.push(tip.signature);
+            }
+        }
+        let header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: context.membership.group_id,
+            epoch: context.membership.epoch.number,
+            view: self.get_view(),
+            height: end.height + 1,
+            parent: end.digest,
+            timestamp_ms,
+            backlog_bytes,
+            cut,
+            next_epoch,
+        };
+        self.bodies
+            .insert_batches(BlockId { height: header.height, digest: header.compute_digest() }, ordered);
+        self.sign_proposal(context, header, tip_signatures, Some(carried));
+    }
+
+    fn collect_queues<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
+        &self,
+        context: &Context,
+        get_chain: impl Fn(LaneTip) -> Chain,
+    ) -> Vec<LaneQueue> {
+        let lanes = context.peers.members.with(context.id).iter().flat_map(LaneId::both_of);
+        let queues = lanes.filter_map(|lane| {
+            let previous = self.pipeline.end.lane_tips[lane.to_index()];
+            let window_end = previous.offset + context.get_parameters().get_window_bytes(lane);
+            let mut batches: Vec<_> =
+                get_chain(previous).take_while(|batch| batch.header.offset <= window_end).cloned().collect();
+            batches.truncate(batches.iter().rposition(|batch| batch.is_message_boundary())? + 1);
+            Some(LaneQueue { previous, batches })
+        });
+        queues.collect()
+    }
+
+    fn get_block_budget(&self, context: &Context, queues: &[LaneQueue], interval: Duration) -> u64 {
+        let parameters = context.get_parameters();
+        let capacity_bytes = (parameters.capacity_bytes_per_s as f64 * interval.as_secs_f64()) as u64;
+        let budget_bytes = compute_budget(queues, capacity_bytes, context.membership.thresholds.member_count)
+            .min(get_max_payload_bytes(parameters));
+        let window_bytes =
+            (budget_bytes as f64 * Self::get_normal_commit_time(context).div_duration_f64(interval)) as u64;
+        window_bytes
+            .saturating_sub(self.pipeline.get_stated_bytes())
+            .clamp(budget_bytes / MIN_BUDGET_DIVISOR, budget_bytes)
+    }
+
+    fn sign_proposal(
+        &mut self,
+        context: &Context,
+        header: BlockHeader,
+        tip_signatures: Vec<Signature>,
+        batches: Option<Vec<bytes::Bytes>>,
+    ) {
+        let block = BlockId { height: header.height, digest: header.compute_digest() };
+        let Some(vote) = self.voter.sign_prepare(block, header.parent, self.get_final_block(), &self.blocks)
+        else {
+            return;
+        };
+        let proposal = Arc::new(Proposal {
+            view: self.get_view(),
+            header,
+            signature: vote.signature,
+            digest: block.digest,
+        });
+        self.store_proposal(proposal.clone());
+        self.update_pipeline(context);
+        // The body is synced with the proposal, so that a restart of the whole group finds it.
+        self.events
+            .extend(self.pipeline.blocks.iter_mut().filter(|block| block.body.is_ok()).flat_map(log_body));
+        let body = batches.map(|batches| BlockBody { proposal: proposal.clone(), batches });
+        self.push_statement(Signed::Proposal(SignedProposal { proposal, tip_signatures }, body));
+        self.push_statement(Signed::Vote(vote));
+    }
+}

@@ -1,0 +1,380 @@
+//! Receives proposals, bodies and votes, keeps the pipeline on the best chain, and decides when to vote.
+//!
+//! Invariants:
+//! - A prepare needs no body, but a valid header chain whose tips their owners signed. `f + 1` prepares, or being on
+//!   the anchor's chain, replace the signature check.
+//! - A commit needs an available certificate: the replica holds, has validated, has executed and has logged its whole
+//!   unfinalized chain. A saved message is therefore on `q - f` honest disks.
+//! - A proposal beyond the bound on unfinalized blocks is deferred. The bound does not apply to a certified chain.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stockade_types::{
+    Batch, BatchStatement, LogRecord, PrepareStatement, Proof, Proposal, Reason, ReplicaId, Statement,
+};
+
+use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
+use crate::{
+    BlockId, Context, PathError, Phase, Vote, VoteTable, get_max_held_bytes, get_voter_pipeline_limit,
+    pipeline::{Pipeline, PipelineBlock},
+    select_largest,
+    tuning::*,
+};
+
+/// Appends the batches of a held block, once per view.
+pub(super) fn log_body(block: &mut PipelineBlock) -> impl Iterator<Item = OrderEvent> {
+    let was_logged = std::mem::replace(&mut block.is_body_logged, true);
+    let batches = block.body.iter().filter(move |_| !was_logged).flatten();
+    batches.map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone())))
+}
+
+impl Orderer {
+    pub(super) fn is_height_in_window(&self, height: u64) -> bool {
+        let base_height = self.views.base_height.max(self.get_final_height());
+        (VoteTable::get_lowest_height(base_height)..=base_height + MAX_HEIGHT_AHEAD).contains(&height)
+    }
+
+    /// Stores a vote from `signer`'s link. Returns its stored vote of this view if that names another block.
+    pub fn handle_vote(&mut self, signer: ReplicaId, view: u64, vote: Vote) -> Option<Vote> {
+        if !self.is_height_in_window(vote.height) {
+            None
+        } else if view == self.get_view() {
+            self.votes.insert_vote(signer, vote, false)
+        } else {
+            if view == self.previous_view_votes.get_view() && vote.phase == Phase::Commit {
+                self.previous_view_votes.insert_vote(signer, vote, false);
+            }
+            None
+        }
+    }
+
+    /// Handles a proposal from `peer`'s link. `Err` names what `peer` is blamed for.
+    pub fn handle_proposal(
+        &mut self,
+        context: &Context,
+        peer: ReplicaId,
+        signed: SignedProposal,
+    ) -> Result<(), Reason> {
+        let SignedProposal { proposal, tip_signatures } = signed;
+        if peer != context.membership.get_leader(proposal.view)
+            || !self.is_height_in_window(proposal.header.height)
+        {
+            return Ok(());
+        }
+        let (block, tip_count) = (proposal.to_block_ref().into(), proposal.header.cut.len());
+        if self.accept_proposal(context, proposal)? && tip_signatures.len() == tip_count {
+            self.bodies.set_tip_signatures(block, tip_signatures);
+        }
+        Ok(())
+    }
+
+    /// Handles a decoded body. Nothing in it is blamable, since its source is not authenticated by a link.
+    pub fn handle_body(&mut self, context: &Context, body: BlockBody) {
+        let BlockBody { proposal, batches } = body;
+        let block = BlockId::from(proposal.to_block_ref());
+        if !self.is_height_in_window(block.height)
+            || self.accept_proposal(context, proposal.clone()) != Ok(true)
+            || self.bodies.has_decoded_copy(block)
+        {
+            return;
+        }
+        // A copy keeps a stored batch from holding the whole body in memory.
+        let decode_batch = |encoding: &Bytes| {
+            Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok().map(Arc::new)
+        };
+        self.bodies.insert_decoded_copy(
+            block,
+            &proposal.header.cut,
+            batches.iter().map_while(decode_batch).collect(),
+        );
+        self.has_new_data = true;
+    }
+
+    /// Verifies and stores a proposal. Returns whether its block is stored and above the final block.
+    pub(super) fn accept_proposal(
+        &mut self,
+        context: &Context,
+        proposal: Arc<Proposal>,
+    ) -> Result<bool, Reason> {
+        let (block, membership) = (proposal.to_block_ref(), context.membership);
+        if block.epoch != membership.epoch.number
+            || block.view > self.get_view()
+            || block.height <= self.get_final_height()
+        {
+            return Ok(false);
+        }
+        if self.blocks.get_proposal(block.into()).is_some_and(|stored| stored.view >= block.view) {
+            return Ok(true);
+        }
+        // A correct member sends only proposals of this epoch that it signed, or that passed these two checks.
+        if proposal.header.view > block.view
+            || proposal.header.cut.len() > 2 * membership.thresholds.member_count
+        {
+            return Err(Reason::MalformedFrame);
+        }
+        let leader = membership.get_leader(block.view);
+        if !membership.verify_statement(leader, &PrepareStatement { block }, &proposal.signature) {
+            return Err(Reason::InvalidSignature);
+        }
+        // The vote table cannot be relied on for this proof, because it may hold an invalid vote of the leader.
+        if let Some(stored) =
+            self.blocks.get_proposals_at(block.view, block.height).next().filter(|_| leader != context.id)
+        {
+            let [first, second] = [stored, &proposal]
+                .map(|signed| (PrepareStatement { block: signed.to_block_ref() }, signed.signature));
+            self.events.push_back(OrderEvent::Proof(Proof::Prepare { signer: leader, first, second }));
+        }
+        if block.view == self.get_view() && leader != context.id && self.is_height_in_window(block.height) {
+            self.votes.insert_vote(leader, Vote::from_proposal(&proposal), true);
+        }
+        self.store_proposal(proposal);
+        Ok(true)
+    }
+
+    pub(super) fn store_proposal(&mut self, proposal: Arc<Proposal>) {
+        let certified = self.certificates.last_key_value().map(|(_, certificate)| certificate.block.into());
+        let targets = [self.get_anchor(), self.get_prepared_block(), certified];
+        self.blocks.insert_proposal(proposal, |stored| {
+            targets.contains(&Some(stored))
+                || self.pipeline.find_index(stored).is_some()
+                || self.views.is_reported(stored)
+        });
+        self.has_new_data = true;
+    }
+
+    pub(super) fn form_certificates(&mut self, context: &Context) {
+        let lowest_height = self.anchored_height.max(self.get_final_height()) + 1;
+        if let Some(certificate) =
+            self.votes.form_prepare_certificate(lowest_height..=u64::MAX, context.membership)
+        {
+            self.voter.observe_certified_block(certificate.block);
+            (self.anchored_height, self.has_new_data) = (certificate.block.height, true);
+        }
+        let certified_height = self.get_certified_height();
+        let certificate = self.votes.form_certificate(certified_height, context.membership);
+        self.events.extend(
+            certificate.iter().map(|certificate| OrderEvent::Certified { height: certificate.block.height }),
+        );
+        if let Some(certificate) = certificate
+            .or_else(|| self.previous_view_votes.form_certificate(certified_height, context.membership))
+        {
+            self.insert_certificate(Arc::new(certificate));
+        }
+    }
+
+    pub(super) fn insert_certificate(&mut self, certificate: Arc<stockade_types::Certificate>) {
+        self.voter.observe_certified_block(certificate.block);
+        self.certificates.insert(certificate.block.height, certificate);
+        self.has_new_data = true;
+    }
+
+    /// Returns the best known chain: through the highest certificate, then the anchor, then this view's proposals.
+    /// The count is that of its blocks up to the anchor.
+    fn choose_route(&mut self) -> (Vec<Arc<Proposal>>, usize) {
+        let (mut end, view) = (self.get_final_block(), self.get_view());
+        let certified = self.certificates.last_key_value().map(|(_, certificate)| certificate.block.into());
+        let mut route = Vec::new();
+        self.missing_block = None;
+        for target in [certified, self.get_anchor().or(self.get_prepared_block())].into_iter().flatten() {
+            match self.blocks.resolve_path(end, target) {
+                Ok(path) if !path.is_empty() => {
+                    route.extend(path);
+                    end = target;
+                }
+                Err(PathError::Missing(block)) => self.missing_block = self.missing_block.or(Some(block)),
+                _ => {}
+            }
+        }
+        let anchored_count = route.len();
+        while let Some(child) =
+            self.blocks.get_proposals_at(view, end.height + 1).find(|child| child.header.parent == end.digest)
+        {
+            end = child.to_block_ref().into();
+            route.push(child.clone());
+        }
+        if let Some(highest) = self.blocks.get_highest(view)
+            && let Err(PathError::Missing(block)) =
+                self.blocks.resolve_path(end, highest.to_block_ref().into())
+        {
+            self.missing_block = self.missing_block.or(Some(block));
+        }
+        (route, anchored_count)
+    }
+
+    pub(super) fn update_pipeline(&mut self, context: &Context) {
+        if !std::mem::take(&mut self.has_new_data) {
+            return;
+        }
+        let (route, anchored_count) = self.choose_route();
+        let kept_count = self.pipeline.keep_common_prefix(&route, &mut self.ledger);
+        for (index, proposal) in route.into_iter().enumerate().skip(kept_count) {
+            let is_deferred = index >= anchored_count
+                && (index >= 2 * MAX_PIPELINE_DEPTH
+                    || self.pipeline.get_stated_bytes()
+                        >= get_voter_pipeline_limit(context.get_parameters()));
+            if is_deferred
+                || !self.pipeline.append_block(context.now.instant, proposal.clone(), context.membership)
+            {
+                break;
+            }
+            self.events
+                .extend((proposal.view == self.get_view()).then(|| OrderEvent::Proposed(proposal.clone())));
+            self.events.push_back(OrderEvent::Append(LogRecord::Proposal(proposal)));
+        }
+        let accepted_count = self.count_accepted_blocks(context, &self.pipeline);
+        self.pipeline.resolve_bodies(&mut self.bodies, context.membership, accepted_count);
+        for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_ok()) {
+            let requested_at =
+                block.requested_at.take().filter(|_| block.proposal.header.view == self.voter.get_view());
+            self.events.extend(
+                requested_at.map(|requested_at| OrderEvent::Repaired(context.now.instant - requested_at)),
+            );
+        }
+        self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
+
+        let final_block = self.get_final_block();
+        let is_pinned = |block: BlockId| {
+            let is_prepared = |prepared: BlockId| {
+                prepared == block
+                    || (prepared.height > block.height && self.blocks.resolve_path(block, prepared).is_ok())
+            };
+            self.pipeline.find_index(block).is_some()
+                || self
+                    .voter
+                    .get_state()
+                    .prepared
+                    .as_ref()
+                    .is_some_and(|certificate| is_prepared(certificate.block.into()))
+        };
+        let limit_bytes =
+            get_max_held_bytes(context.get_parameters()) - RETAINED_FINAL_BYTES - 2 * MAX_ADVANCE_BYTES;
+        self.bodies.evict_bodies(final_block.height, limit_bytes, is_pinned);
+    }
+
+    /// Returns the number of blocks of `pipeline` that a commit certificate or `f + 1` reports cover.
+    pub(super) fn count_accepted_blocks(&self, context: &Context, pipeline: &Pipeline) -> usize {
+        let reported = self.views.list_reported_blocks().filter_map(|block| pipeline.find_index(block));
+        let certified = self
+            .certificates
+            .values()
+            .filter_map(|certificate| pipeline.find_index(certificate.block.into()));
+        select_largest(reported, context.membership.thresholds.one_honest)
+            .max(certified.max())
+            .map_or(0, |index| index + 1)
+    }
+
+    /// Raises `prepared` to the highest certificate at or below the highest held block, and logs its chain.
+    pub(super) fn record_available_certificate(&mut self, context: &Context) {
+        let final_height = self.get_final_height();
+        let prepared_height =
+            self.voter.get_prepared_in_view().map_or(0, |block| block.height).max(final_height);
+        let held_height = final_height + self.pipeline.count_held_blocks() as u64;
+        let heights = prepared_height + 1..=held_height.min(self.anchored_height);
+        if let Some(certificate) = self.votes.form_prepare_certificate(heights, context.membership)
+            && let Some(index) = self.pipeline.find_index(certificate.block.into())
+        {
+            self.events.extend(self.pipeline.blocks.iter_mut().take(index + 1).flat_map(log_body));
+            self.voter.observe_prepare_certificate(Arc::new(certificate));
+        }
+    }
+
+    /// Returns whether the owners signed the tips of the block at `index`. A tip that its owner has stated on its own
+    /// link needs no signature check.
+    fn verify_tips(&mut self, context: &Context, index: usize) -> bool {
+        let (block, membership) = (&mut self.pipeline.blocks[index], context.membership);
+        if block.is_authentic.is_none() {
+            let create_check = |(index, tip): (usize, &stockade_types::LaneTip)| {
+                let (lane, owner) = (tip.lane, tip.lane.get_owner());
+                let incarnation = membership.epoch.get_member(owner)?.incarnation;
+                let statement =
+                    BatchStatement { lane, incarnation, sequence: tip.sequence, digest: tip.digest };
+                if context.peers[owner].has_stated_batch(&statement) {
+                    return Some(None);
+                }
+                let signature = self.bodies.get_tip_signature(block.get_id(), index, tip)?;
+                Some(Some((owner, statement.to_signed_bytes(membership.group_id), signature)))
+            };
+            let checks: Option<Vec<_>> =
+                block.proposal.header.cut.iter().enumerate().map(create_check).collect();
+            block.is_authentic = checks.map(|checks| {
+                let checks: Vec<_> =
+                    checks.iter().flatten().map(|check| (check.0, check.1.as_slice(), check.2)).collect();
+                checks.is_empty() || membership.verify_signatures(&checks)
+            });
+        }
+        block.is_authentic == Some(true)
+    }
+
+    pub(super) fn cast_prepares(&mut self, context: &Context) {
+        let (final_block, view) = (self.get_final_block(), self.get_view());
+        let (leader, one_honest) =
+            (self.get_leader(context.membership), context.membership.thresholds.one_honest);
+        let Some(anchor) = self.get_anchor() else { return };
+        let last_height = self.voter.get_last_prepare_in_view().map_or(0, |block| block.height);
+        if self.pipeline.end.height <= last_height || leader == context.id {
+            return;
+        }
+        // An honest member has checked the tips and the timestamps of these blocks.
+        let is_endorsed = |block: BlockId| {
+            block == anchor || self.votes.get_preparers(block.height, block.digest).len() >= one_honest
+        };
+        let endorsed_count = self
+            .pipeline
+            .blocks
+            .iter()
+            .rposition(|block| is_endorsed(block.get_id()))
+            .map_or(0, |index| index + 1);
+        let block_count = self.pipeline.blocks.len();
+        let authentic_count = (endorsed_count..block_count)
+            .find(|&index| !self.verify_tips(context, index))
+            .unwrap_or(block_count);
+        for index in authentic_count.saturating_sub(VOTES_PER_PHASE)..authentic_count {
+            let proposal = self.pipeline.blocks[index].proposal.clone();
+            let header = &proposal.header;
+            // Block time cannot go back, so the faulty members and one wrong clock must not suffice to advance it.
+            let is_timely = context.clock.is_timestamp_acceptable(context.now, header.timestamp_ms)
+                || (index < endorsed_count && header.timestamp_ms < context.now.unix_ms)
+                || proposal.digest == anchor.digest
+                || self.votes.get_preparers(header.height, proposal.digest).without(leader).len()
+                    >= one_honest;
+            let is_justified =
+                |digest| context.pending_epoch.is_some_and(|epoch| epoch.compute_digest() == digest);
+            if proposal.view == view
+                && header.height > last_height
+                && is_timely
+                && header.next_epoch.is_none_or(is_justified)
+                && let Some(vote) = self.voter.sign_prepare(
+                    proposal.to_block_ref().into(),
+                    header.parent,
+                    final_block,
+                    &self.blocks,
+                )
+            {
+                self.push_statement(Signed::Vote(vote));
+            }
+        }
+    }
+
+    pub(super) fn cast_commits(&mut self) {
+        let Some(prepared) = self.voter.get_prepared_in_view() else { return };
+        // After a start, `prepared` may name a chain that is not held.
+        let held_index = self
+            .pipeline
+            .find_index(prepared.into())
+            .filter(|&index| index < self.pipeline.count_held_blocks());
+        let Some(prepared_index) = held_index else { return };
+        self.events.extend(self.pipeline.blocks.iter_mut().take(prepared_index + 1).flat_map(log_body));
+        for index in (prepared_index + 1).saturating_sub(VOTES_PER_PHASE)..=prepared_index {
+            let block = &mut self.pipeline.blocks[index];
+            if !block.has_commit_vote
+                && (index == prepared_index || block.proposal.view == prepared.view)
+                && let Some(summary) = self.ledger.get_executed_summary(block.get_id().height)
+                && let Some(vote) = self.voter.sign_commit(block.get_id(), Some(summary), &self.blocks)
+            {
+                block.has_commit_vote = true;
+                self.push_statement(Signed::Vote(vote));
+            }
+        }
+    }
+}

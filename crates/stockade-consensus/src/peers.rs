@@ -1,0 +1,152 @@
+//! What the other members have stated about themselves, and what their links have measured.
+//!
+//! Memory: one entry per replica id, with at most [`MAX_RECENT_BATCHES`] statements.
+
+use std::{collections::VecDeque, time::Duration};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
+
+use crate::tuning::*;
+
+/// Covers the batches that an owner seals within a long round trip.
+const MAX_RECENT_BATCHES: usize = 16;
+
+/// What a suspicion rests on, which decides how other members count it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SuspicionKind {
+    /// The suspicions of other members.
+    #[default]
+    Indirect,
+    /// A silence that is about to reach the timeout. It counts only for a member whose own timeout has passed.
+    Early,
+    /// The sender's commit latency. Members that cannot measure their own may join.
+    SlowCommits,
+    /// The leader's own conduct toward the sender. All members may join.
+    Accusation,
+}
+
+/// A replica's position and its opinion of the leader. Each status replaces the previous one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Position {
+    pub epoch: u64,
+    pub view: u64,
+    /// Height of the newest delivered block.
+    pub height: u64,
+    /// The sender's wall clock.
+    pub clock_ms: u64,
+    pub is_voter: bool,
+    /// The sender is about to stop, and asks not to lead.
+    pub is_draining: bool,
+    /// Whether the sender has verified the start of `view`.
+    pub has_anchor: bool,
+    /// Whether the sender holds all blocks that the group retains.
+    pub has_retained_history: bool,
+    /// Whether the sender gets slices from the leader. If not, it is excused for forwarding none.
+    pub has_slices: bool,
+    /// The sender has irrevocably voted to leave every view below this one.
+    pub next_view: u64,
+    /// The sender suspects the leader of every view below this one. Retractable.
+    pub suspected_until: u64,
+    pub suspicion_kind: SuspicionKind,
+    /// The round trip within which the sender reaches a quorum of responsive members.
+    pub quorum_round_trip_ms: u16,
+    /// The same for members whose votes arrive in time for its certificates.
+    pub voter_round_trip_ms: u16,
+    /// The recent peak of the sender's own delays in syncs and wake-ups.
+    pub processing_delay_ms: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct Peer {
+    pub is_linked: bool,
+    pub round_trip: Duration,
+    /// The round trip without queueing.
+    pub base_round_trip: Duration,
+    pub position: Position,
+    pub heard_at: Option<Instant>,
+    /// The height of the newest commit vote that arrived.
+    pub commit_height: u64,
+    /// The newest batches that the peer has stated as its own on the current link. The signatures are not verified.
+    pub recent_batches: VecDeque<(BatchStatement, Signature)>,
+}
+
+impl Default for Peer {
+    fn default() -> Self {
+        Self {
+            is_linked: false,
+            round_trip: INITIAL_ROUND_TRIP,
+            base_round_trip: MAX_ROUND_TRIP,
+            position: Position::default(),
+            heard_at: None,
+            commit_height: 0,
+            recent_batches: VecDeque::new(),
+        }
+    }
+}
+
+impl Peer {
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip.min(MAX_ROUND_TRIP);
+        self.base_round_trip = self.round_trip.min(self.base_round_trip + BASE_ROUND_TRIP_RISE);
+    }
+
+    pub fn record_batch(&mut self, statement: BatchStatement, signature: Signature) {
+        if !self.has_stated_batch(&statement) {
+            if self.recent_batches.len() >= MAX_RECENT_BATCHES {
+                self.recent_batches.pop_front();
+            }
+            self.recent_batches.push_back((statement, signature));
+        }
+    }
+
+    pub fn has_stated_batch(&self, statement: &BatchStatement) -> bool {
+        self.recent_batches.iter().rev().any(|(stated, _)| stated == statement)
+    }
+
+    pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {
+        self.is_linked && self.heard_at.is_some_and(|heard_at| now - heard_at < timeout)
+    }
+
+    pub fn is_responsive(&self, now: Instant) -> bool {
+        self.is_heard_within(now, RESPONSIVE_TIMEOUT)
+    }
+}
+
+#[derive(Debug)]
+pub struct Peers {
+    /// Indexed by replica id.
+    peers: Vec<Peer>,
+    /// The other members of the current epoch that are not disconnected.
+    pub members: MemberSet,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self { peers: vec![Peer::default(); MAX_MEMBERS], members: MemberSet::EMPTY }
+    }
+}
+
+impl Peers {
+    /// Returns the entries of [`Self::members`].
+    pub fn iter(&self) -> impl Iterator<Item = &Peer> {
+        self.members.iter().map(|member| &self[member])
+    }
+
+    pub fn select_members(&self, predicate: impl Fn(&Peer) -> bool) -> MemberSet {
+        self.members.iter().filter(|&member| predicate(&self[member])).collect()
+    }
+}
+
+impl std::ops::Index<ReplicaId> for Peers {
+    type Output = Peer;
+    fn index(&self, peer: ReplicaId) -> &Peer {
+        &self.peers[peer.to_index()]
+    }
+}
+
+impl std::ops::IndexMut<ReplicaId> for Peers {
+    fn index_mut(&mut self, peer: ReplicaId) -> &mut Peer {
+        &mut self.peers[peer.to_index()]
+    }
+}

@@ -1,0 +1,135 @@
+//! The one chain of blocks above the final block that the replica validates, executes and votes on.
+//!
+//! Invariant: the blocks are consecutive, start at the final block's child and passed validation. The *held* prefix
+//! has valid bodies and is executed in the ledger.
+//! Memory: one entry per block, which the voters' bound limits; the batches are shared with the body store.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use stockade_types::{Batch, Instant, Membership, Proposal};
+
+use crate::{
+    BatchRange, BlockId, ChainEnd, Ledger,
+    body_store::{BodyError, BodyStore},
+};
+
+#[derive(Debug)]
+pub(crate) struct PipelineBlock {
+    pub proposal: Arc<Proposal>,
+    pub ranges: Vec<BatchRange>,
+    pub stated_bytes: u64,
+    pub body: Result<Vec<Arc<Batch>>, BodyError>,
+    pub added_at: Instant,
+    /// When every responsive voter had prepared the block, and so had forwarded its slice.
+    pub relayed_at: Option<Instant>,
+    /// When the body was first requested.
+    pub requested_at: Option<Instant>,
+    /// Whether the owners signed the tips. `None` until all signatures are known.
+    pub is_authentic: Option<bool>,
+    /// Both are for the current view.
+    pub is_body_logged: bool,
+    pub has_commit_vote: bool,
+}
+
+impl PipelineBlock {
+    pub fn get_id(&self) -> BlockId {
+        self.proposal.to_block_ref().into()
+    }
+}
+
+#[derive(Debug)]
+pub(crate) struct Pipeline {
+    pub blocks: VecDeque<PipelineBlock>,
+    pub end: ChainEnd,
+}
+
+impl Pipeline {
+    pub fn new(ledger: &Ledger) -> Self {
+        Self { blocks: VecDeque::new(), end: ChainEnd::from_ledger(ledger.get_state()) }
+    }
+
+    pub fn find_index(&self, block: BlockId) -> Option<usize> {
+        let index = block.height.checked_sub(self.blocks.front()?.get_id().height)? as usize;
+        self.blocks.get(index).is_some_and(|stored| stored.get_id() == block).then_some(index)
+    }
+
+    pub fn get_stated_bytes(&self) -> u64 {
+        self.blocks.iter().map(|block| block.stated_bytes).sum()
+    }
+
+    /// Drops the blocks from the first one that differs from `route`, and returns how many remain.
+    pub fn keep_common_prefix(&mut self, route: &[Arc<Proposal>], ledger: &mut Ledger) -> usize {
+        let common = self
+            .blocks
+            .iter_mut()
+            .zip(route)
+            .take_while(|(block, proposal)| block.proposal.digest == proposal.digest);
+        // A block that is proposed again keeps its body and its execution.
+        let kept_count = common.map(|(block, proposal)| block.proposal = proposal.clone()).count();
+        if kept_count < self.blocks.len() {
+            self.blocks.truncate(kept_count);
+            ledger.undo_above(ledger.get_head().height + kept_count as u64);
+            self.end = ChainEnd::from_ledger(ledger.get_state());
+            self.blocks
+                .iter()
+                .for_each(|block| self.end.append_block(&block.proposal.header, block.proposal.digest));
+        }
+        kept_count
+    }
+
+    /// Returns `false` if `proposal` is not a valid next block.
+    pub fn append_block(&mut self, now: Instant, proposal: Arc<Proposal>, membership: &Membership) -> bool {
+        if self.end.validate_child(&proposal.header, membership).is_err() {
+            return false;
+        }
+        let to_range = |&tip: &stockade_types::LaneTip| {
+            let previous = self.end.lane_tips[tip.lane.to_index()];
+            BatchRange {
+                tip,
+                previous_sequence: previous.sequence,
+                stated_bytes: tip.offset - previous.offset,
+            }
+        };
+        let ranges: Vec<_> = proposal.header.cut.iter().map(to_range).collect();
+        self.end.append_block(&proposal.header, proposal.digest);
+        self.blocks.push_back(PipelineBlock {
+            proposal,
+            stated_bytes: ranges.iter().map(|range| range.stated_bytes).sum(),
+            body: Err(BodyError::Missing(Vec::new())),
+            ranges,
+            added_at: now,
+            relayed_at: None,
+            requested_at: None,
+            is_authentic: None,
+            is_body_logged: false,
+            has_commit_vote: false,
+        });
+        true
+    }
+
+    /// Looks up and validates the lacking bodies. An honest member has accepted the first `accepted_count` blocks.
+    pub fn resolve_bodies(&mut self, bodies: &mut BodyStore, membership: &Membership, accepted_count: usize) {
+        for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.body.is_err()) {
+            block.body =
+                bodies.resolve_body(block.get_id(), &block.ranges, membership, index < accepted_count);
+        }
+    }
+
+    /// Returns the number of blocks from the first one on whose bodies are held and valid.
+    pub fn count_held_blocks(&self) -> usize {
+        self.blocks.iter().take_while(|block| block.body.is_ok()).count()
+    }
+
+    pub fn execute_held_blocks(&self, ledger: &mut Ledger, membership: &Membership) {
+        let executed_count = (ledger.get_executed_head().height - ledger.get_head().height) as usize;
+        for block in self.blocks.iter().skip(executed_count) {
+            let Ok(batches) = &block.body else { return };
+            ledger.execute_block(
+                &block.proposal.header,
+                block.proposal.digest,
+                batches,
+                &membership.epoch.parameters,
+            );
+        }
+    }
+}

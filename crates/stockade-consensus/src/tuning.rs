@@ -1,0 +1,92 @@
+//! The tuning constants of ordering and leader monitoring, with their rationale.
+
+use std::time::Duration;
+
+use stockade_types::BULK_WINDOW_BYTES;
+
+const fn from_ms(duration_ms: u64) -> Duration {
+    Duration::from_millis(duration_ms)
+}
+
+// Bounds on what is not final.
+
+/// The leader proposes while fewer blocks are not final. Voters allow twice as many, since their final block may trail.
+pub(crate) const MAX_PIPELINE_DEPTH: usize = 32;
+/// Proposals and votes are accepted up to this many blocks above the final block or the start of the view.
+pub(crate) const MAX_HEIGHT_AHEAD: u64 = 96;
+/// The leader's bound on the bytes that are not final is half a second of the capacity, up to this.
+pub(crate) const MAX_PIPELINE_BYTES: u64 = 36 << 20;
+/// The leader sends fragments ahead of the block that orders them for at most this many bytes of messages.
+pub(crate) const MAX_ADVANCE_BYTES: u64 = 2 * BULK_WINDOW_BYTES;
+/// Final bodies that are kept, so that a peer that lags by a few blocks is served without a disk read.
+pub(crate) const RETAINED_FINAL_BYTES: u64 = 6 << 20;
+/// A request names, and a response ends with, the range that reaches this size.
+pub(crate) const MAX_RESPONSE_BYTES: u64 = 240 << 10;
+
+// Proposing.
+
+/// An idle leader proposes an empty block this often, so that block time advances and messages expire.
+pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
+/// Load at fewer than half of the members gets this fraction of the capacity, and broad load this multiple of itself.
+pub(crate) const BUDGET_FACTOR: u64 = 3;
+/// While commits are slow, a block still gets this fraction of its budget, so that light lanes do not wait.
+pub(crate) const MIN_BUDGET_DIVISOR: u64 = 8;
+/// Time beyond the network delay and two block intervals in which a block normally becomes final.
+pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
+/// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.
+pub(crate) const MAX_INTERVAL_STRETCH: f64 = 5.0;
+/// A body's transfer and processing are allowed the time that they take at the capacity, or at this rate if lower.
+pub(crate) const MAX_PROCESSING_BYTES_PER_S: u64 = 50_000_000;
+
+// Measurements of peers.
+
+/// A peer that has sent no status for this long does not count as responsive.
+pub(crate) const RESPONSIVE_TIMEOUT: Duration = from_ms(400);
+/// Assumed until the transport has measured the link.
+pub(crate) const INITIAL_ROUND_TRIP: Duration = from_ms(100);
+/// A larger measurement is treated as this value, so that a peer cannot inflate timeouts without bound.
+pub(crate) const MAX_ROUND_TRIP: Duration = from_ms(2_000);
+/// The base round trip rises by this much per measurement, so that it follows a longer route.
+pub(crate) const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
+/// Frames that were sent together are handled within this time of each other.
+pub(crate) const ARRIVAL_MARGIN: Duration = from_ms(12);
+/// A peak of the host's own delays, or of the voters' round trip, is remembered for about this long.
+pub(crate) const PEAK_LIFETIME: Duration = from_ms(1_000);
+/// The duration of a backlog overstates how long each frame waits, so a host's own delay counts only up to this.
+pub(crate) const MAX_PROCESSING_DELAY: Duration = from_ms(250);
+
+// Suspicion.
+
+pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(150);
+/// An early suspicion precedes the silence timeout by a one-way delay, but by no more than this.
+pub(crate) const MAX_EARLY_LEAD: Duration = from_ms(60);
+pub(crate) const PROGRESS_TIMEOUT: Duration = from_ms(500);
+/// Covers fetching the largest chain that is not final from one holder.
+pub(crate) const MAX_TIMEOUT: Duration = from_ms(30_000);
+pub(crate) const CLOSING_TIMEOUT: Duration = from_ms(3_000);
+/// No suspicion is raised for this long after a start, while the group's links come up.
+pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
+/// An accusation counts once it has lasted this long.
+pub(crate) const JOIN_DELAY: Duration = from_ms(2_000);
+/// The least interval between two handovers that at most `f` accusers cause. It doubles for an accuser with each use.
+pub(crate) const DISPUTE_INTERVAL: Duration = from_ms(300_000);
+/// The accumulated excess delay at which the leader is suspected, and the excess that is forgiven per second.
+pub(crate) const TURNAROUND_LIMIT: (Duration, Duration) = (from_ms(300), from_ms(15));
+pub(crate) const DELIVERY_LIMIT: (Duration, Duration) = (from_ms(1_500), from_ms(40));
+
+// Succession.
+
+/// A leader that fails this soon after its predecessor fails for the same reason: collusion, or a slow group.
+pub(crate) const REPEATED_FAILURE_INTERVAL: Duration = from_ms(30_000);
+/// A leader that was replaced is skipped as a candidate for this long.
+pub(crate) const AVOID_DURATION: Duration = from_ms(240_000);
+/// The slack at level 1. Each further level quadruples it.
+pub(crate) const BASE_SLACK: Duration = from_ms(40);
+pub(crate) const MAX_SLACK_LEVEL: usize = 4;
+/// A slow leader is reported only if its successor has led well for this long.
+pub(crate) const SUCCESSOR_TRIAL: Duration = from_ms(3_000);
+/// A view that lasts this long has ordered messages, unless many views have failed before it.
+pub(crate) const STABLE_VIEW_DURATION: Duration = from_ms(12_000);
+
+const _: () = assert!(2 * MAX_PIPELINE_DEPTH as u64 <= MAX_HEIGHT_AHEAD);
+const _: () = assert!(AVOID_DURATION.as_millis() < DISPUTE_INTERVAL.as_millis());
