@@ -34,6 +34,10 @@ impl Governance {
     /// Checks that `record` is valid and not redundant. Its lifetime is checked when a block orders it.
     pub fn check_record(&self, epochs: &EpochChain, record: &Record) -> Result<(), RecordError> {
         self.check_relevance(epochs, record, None)?;
+        // Old logs may contain weak keys, so only new records are held to this.
+        if let Record::Approval(approval) = record {
+            approval.statement.proposal.check_new_keys().map_err(ChangeError::from)?;
+        }
         self.verify_record(epochs, record)
     }
 

@@ -57,6 +57,10 @@ impl LaneWriter {
         }
     }
 
+    pub fn get_incarnation(&self) -> u64 {
+        self.incarnation
+    }
+
     pub fn get_tips(&self) -> [LaneTip; 2] {
         self.tips
     }

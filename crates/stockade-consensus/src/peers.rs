@@ -42,8 +42,6 @@ pub struct Position {
     pub has_anchor: bool,
     /// Whether the sender holds all blocks that the group retains.
     pub has_retained_history: bool,
-    /// Whether the sender gets slices from the leader. If not, it is excused for forwarding none.
-    pub has_slices: bool,
     /// The sender has irrevocably voted to leave every view below this one.
     pub next_view: u64,
     /// The sender suspects the leader of every view below this one. Retractable.

@@ -19,7 +19,7 @@ use stockade_types::{
 
 use crate::{BlockId, BlockStore, NewView, Phase, Report, ReportStatement, Vote};
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Voter {
     group_id: Digest,
     key: SecretKey,

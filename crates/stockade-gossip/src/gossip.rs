@@ -269,7 +269,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         let credit = link.issue_header(now);
         if has_credit {
             self.transmits.push_back(Transmit { peer, channel, frame: encode_frame(credit) });
-        } else if channel == Channel::Duplicated {
+        } else if matches!(channel, Channel::Datagram | Channel::Duplicated) {
             // Two members that both lack credit would otherwise wait for each other.
             let frame = Frame::<(), A>::Credit(credit).encode();
             self.transmits.push_back(Transmit { peer, channel: Channel::Datagram, frame });

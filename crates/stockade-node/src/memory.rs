@@ -4,17 +4,17 @@
 //! is therefore enforced once, against this sum. Kernel socket buffers and the page cache are not included.
 
 use serde::Serialize;
-use stockade_replica::wire::MAX_RUN_BYTES;
+use stockade_replica::get_max_data_path_bytes;
 use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
-use stockade_types::{BULK_WINDOW_BYTES, Membership, Thresholds};
+use stockade_types::{Membership, Thresholds};
 
 use crate::{
     ConfigError, NodeConfig,
     handle::{MAX_QUEUED_EVENT_BYTES, MAX_QUEUED_SUBMISSION_BYTES},
 };
 
-/// Code, stacks, storage indexes, votes, proposals and recently final batches.
+/// Code, stacks, storage indexes, votes and proposals.
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
@@ -27,8 +27,7 @@ const DEDUPLICATION_ENTRY_BYTES: u64 = 48;
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct MemoryBudget {
     pub base_bytes: u64,
-    /// Two windows of each lane: one for its chain and one for forks. Incomplete dispersals can exceed that by two
-    /// runs per lane, and each member's early shards by one more.
+    /// One window of each lane at the leader, each member's symbols, and the bodies of recent blocks.
     pub lane_bytes: u64,
     pub deduplication_bytes: u64,
     pub transport_bytes: u64,
@@ -47,8 +46,7 @@ impl MemoryBudget {
         let queue_bytes = MAX_QUEUED_SUBMISSION_BYTES + MAX_QUEUED_EVENT_BYTES + BACK_PRESSURE_BYTES;
         Self {
             base_bytes: BASE_BYTES,
-            lane_bytes: member_count as u64
-                * (2 * (parameters.lane_window_bytes + BULK_WINDOW_BYTES) + 5 * MAX_RUN_BYTES),
+            lane_bytes: get_max_data_path_bytes(membership),
             deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: (receive_bytes + send_bytes) as u64,
             queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + SERVICE_BYTES,

@@ -151,13 +151,8 @@ pub fn run_wrapped_service<P: Protocol>(
         .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
 
-    let replica_config = ReplicaConfig {
-        replica: config.replica,
-        key,
-        epochs: epochs.clone(),
-        seed: generate_seed(),
-        uplink_bytes_per_s: config.uplink_bytes_per_s,
-    };
+    let replica_config =
+        ReplicaConfig { replica: config.replica, key, epochs: epochs.clone(), seed: generate_seed() };
     let clock = Clock { origin: time::Instant::now() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, replay)?;
     let protocol = wrap_replica(replica, &replica_config);

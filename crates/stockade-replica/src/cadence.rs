@@ -82,10 +82,6 @@ impl Cadence {
         interval: Duration,
     ) {
         let step_ms = timestamp_ms.wrapping_sub(self.timestamp_ms);
-        if step_ms == 0 {
-            // A lossy link carries two copies.
-            return;
-        }
         let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
         let (lateness_us, interval_us) = (offset_us - self.offset_us, interval.as_micros() as i128);
         // At the least step, block time is losing a lead, so it does not show when the leader proposed.

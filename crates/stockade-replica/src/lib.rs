@@ -11,7 +11,7 @@
 //! let mut replicas = Vec::new();
 //! for (index, key) in group.keys.iter().cloned().enumerate() {
 //!     let (id, epochs) = (ReplicaId::from_index(index), group.epochs.clone());
-//!     let config = ReplicaConfig { replica: id, key, epochs, seed: [index as u8; 32], uplink_bytes_per_s: 1 << 24 };
+//!     let config = ReplicaConfig { replica: id, key, epochs, seed: [index as u8; 32] };
 //!     let recovered = RecoveredState { signing_state: Some(SigningState::default()), ..Default::default() };
 //!     let mut replica = Replica::start(get_time(0), config, recovered, std::iter::empty())?;
 //!     for peer in group.membership.members.without(id).iter() {
@@ -45,24 +45,27 @@
 //! ```
 
 mod cadence;
-mod erasure;
-mod forwarding_budget;
-mod group_clock;
-mod outbox;
-mod peer;
-mod pipeline;
+mod checkpoint;
+mod conduct;
+mod durability;
+mod group;
+mod memory;
+mod overdue;
+mod own_lanes;
 mod protocol;
 mod queue_delay;
-mod recent_batches;
+mod readiness;
 mod replica;
-mod snapshot_state;
-mod spare_votes;
+mod signing_guard;
+mod statements;
 mod status;
-mod timing;
+mod status_sender;
+mod tuning;
 pub mod wire;
 
+pub use checkpoint::{StartError, write_replica_state};
+pub use memory::get_max_data_path_bytes;
 pub use protocol::*;
-pub use replica::{Replica, StartError};
-pub use snapshot_state::write_replica_state;
+pub use replica::Replica;
 pub use status::*;
-pub use stockade_sync::{SyncFrame as ServiceFrame, *};
+pub use stockade_sync::*;

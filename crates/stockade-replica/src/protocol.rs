@@ -22,8 +22,6 @@ pub struct ReplicaConfig {
     pub epochs: EpochChain,
     /// Fresh random bytes for each start: the source of nonces and of the choice among holders.
     pub seed: [u8; 32],
-    /// Bounds the rate of the replica's own lanes to this value divided by the number of peers.
-    pub uplink_bytes_per_s: u64,
 }
 
 #[derive(Clone, Debug)]
@@ -51,7 +49,7 @@ pub enum Input {
     Synced {
         token: u64,
     },
-    /// While `true`, the replica replies busy and grants no lane credit. The driver sets it when disk space is low.
+    /// While `true`, the replica replies busy. The driver sets it when disk space is low.
     SpaceLow(bool),
     /// Replaces the list of stored blocks that cannot be read.
     Damage(Vec<crate::DamagedBlock>),
@@ -92,7 +90,8 @@ pub enum Output {
     SetPeers(Vec<Member>),
     /// Snapshot files and artifacts. A driver that never sends [`Input::Service`] may ignore these.
     Service(ServiceOutput),
-    /// The peer did something that no correct member does, so the transport reads it at the base quota only.
+    /// The peer did something that no correct member does, so the transport reads it at the base quota only. It is
+    /// repeated while the violations continue.
     Throttle {
         peer: ReplicaId,
     },

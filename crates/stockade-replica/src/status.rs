@@ -13,12 +13,27 @@ pub enum Role {
     Voter,
 }
 
+/// Why a replica neither admits messages nor gives negative answers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnreadyCause {
+    NotVoter,
+    Draining,
+    /// Fewer than a quorum of voters have answered a recent status.
+    NoQuorum,
+    /// It is behind, lacks retained history, or has not seen a new block become final since it had no quorum.
+    CatchingUp,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReplicaStatus {
     pub replica: ReplicaId,
     pub role: Role,
     /// Whether the replica is a caught-up voter with links to a quorum, and is not draining.
     pub is_ready: bool,
+    /// `None` if and only if the replica is ready.
+    #[serde(default)]
+    pub unready_cause: Option<UnreadyCause>,
     pub is_draining: bool,
     pub epoch: u64,
     pub view: u64,
@@ -39,6 +54,18 @@ pub struct ReplicaStatus {
     pub unordered_bytes: u64,
     /// Why the replica suspects the leader, if it does.
     pub suspicion: Option<String>,
+    /// What the replica suspected the previous leader of when its view ended, if anything.
+    #[serde(default)]
+    pub view_change_cause: Option<String>,
+    /// Whether this replica's lanes have used their share of the deduplication table.
+    #[serde(default)]
+    pub is_deduplication_full: bool,
+    /// By how much the own clock is ahead of the group's range; negative if it is behind.
+    #[serde(default)]
+    pub clock_offset_ms: i64,
+    /// Charged bytes that the log has ordered from this replica's lanes.
+    #[serde(default)]
+    pub ordered_bytes: u64,
     pub peers: Vec<PeerStatus>,
 }
 
@@ -50,7 +77,13 @@ pub struct PeerStatus {
     /// The peer's own claim, like `is_draining`.
     pub is_voter: bool,
     pub is_draining: bool,
-    /// The peer did something that no correct member does.
+    /// The peer's own claim that it holds all blocks that the group retains.
+    #[serde(default = "get_true")]
+    pub has_retained_history: bool,
+    /// Charged bytes that the log has ordered from the peer's lanes.
+    #[serde(default)]
+    pub ordered_bytes: u64,
+    /// The peer did something that no correct member does, or signed conflicting statements.
     pub has_violated_protocol: bool,
     /// Time since the peer's last status frame; `None` if it has sent none.
     pub silence_ms: Option<u64>,
@@ -67,7 +100,11 @@ pub struct PeerStatus {
     pub hedged_request_count: u64,
 }
 
-/// Ten heartbeats.
+fn get_true() -> bool {
+    true
+}
+
+/// Several heartbeats.
 const MAX_SILENCE_MS: u64 = 1_000;
 /// About two seconds under load.
 const MAX_VOTE_LAG_BLOCKS: u64 = 100;

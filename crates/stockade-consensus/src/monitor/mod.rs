@@ -102,6 +102,7 @@ struct Accuser {
 #[derive(Debug)]
 pub struct LeaderMonitor {
     suspicion: Suspicion,
+    view_change_cause: Option<Cause>,
     delays: LeaderDelays,
     succession: Succession,
     grace_until: Instant,
@@ -129,6 +130,7 @@ impl LeaderMonitor {
     pub fn new(now: Instant) -> Self {
         Self {
             suspicion: Suspicion::default(),
+            view_change_cause: None,
             delays: LeaderDelays::default(),
             succession: Succession::default(),
             grace_until: now,
@@ -149,6 +151,11 @@ impl LeaderMonitor {
 
     pub fn get_suspicion(&self) -> Suspicion {
         self.suspicion
+    }
+
+    /// Returns what the previous leader was suspected of when its view ended.
+    pub fn get_view_change_cause(&self) -> Option<Cause> {
+        self.view_change_cause
     }
 
     /// Call it when the replica becomes a voter.
@@ -173,6 +180,7 @@ impl LeaderMonitor {
             && !self.is_widely_suspected(context, view);
         self.succession.record_replaced_leader(context, leader, is_disputed);
         self.failed_view_count += 1;
+        self.view_change_cause = self.suspicion.cause;
         let is_slow = leader != context.id
             && context.peers[leader].is_responsive(now)
             && matches!(self.suspicion.cause, Some(Cause::SlowTurnaround | Cause::OmittedLane));

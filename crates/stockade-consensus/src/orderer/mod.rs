@@ -273,6 +273,11 @@ impl Orderer {
         self.ledger.get_head().height
     }
 
+    /// Returns the height of the newest block of the best chain.
+    pub fn get_proposed_height(&self) -> u64 {
+        self.pipeline.end.height
+    }
+
     /// Returns the height of the newest verified certificate, or the final height.
     pub fn get_certified_height(&self) -> u64 {
         self.certificates.last_key_value().map_or(self.get_final_height(), |(&height, _)| height)
@@ -289,6 +294,11 @@ impl Orderer {
         } else {
             self.get_final_tip(lane)
         }
+    }
+
+    /// Returns the signature, not verified, that the leader gave for the tip at `index` of the proposal's cut.
+    pub fn get_tip_signature(&self, proposal: &Proposal, index: usize) -> Option<Signature> {
+        self.bodies.get_tip_signature(proposal.to_block_ref().into(), index, proposal.header.cut.get(index)?)
     }
 
     pub fn has_unfinalized_blocks(&self) -> bool {

@@ -1,109 +1,347 @@
-//! Links, and the dispatch of frames from peers.
+//! Routes the frames of peers to the components, and reports what the replica knows about its peers.
 //!
 //! Invariant: a frame is blamed on its sender only if no correct member could have sent it, whatever the delay,
-//! loss, reordering, pause, restart or epoch change. Frames that are merely useless are dropped without blame.
+//! loss, reordering, pause, restart or epoch change. Each site says why. Useless frames are dropped without blame.
 
 use bytes::Bytes;
-use stockade_types::{Reason, ReplicaId};
+use stockade_consensus::Phase;
+use stockade_gossip::{CheckPurpose, Outcome, Received};
+use stockade_sync::SyncResponse;
+use stockade_types::{Channel, LaneId, Now, Reason, ReplicaId};
 
 use super::Replica;
 use crate::{
-    Output,
-    peer::Link,
-    wire::{Control, Frame},
+    Output, PeerStatus, ReplicaStatus,
+    conduct::{compare_votes, verify_batch_conflict},
+    wire::{Artifact, Control, MAX_STATUS_VOTES, Status},
 };
 
-/// A new link counts as lossy until it has carried enough frames to tell.
-const UNMEASURED_LINK_DURATION: std::time::Duration = std::time::Duration::from_secs(3);
-
 /// The outcome of handling a frame: `Err` names what its sender is blamed for.
-pub(super) type Verdict = Result<(), Reason>;
+type Verdict = Result<(), Reason>;
 
 impl Replica {
-    pub(super) fn replace_link(&mut self, peer: ReplicaId, link_key: Option<[u8; 16]>) {
-        // Credit and request ids belong to the old link, so its queued frames would be violations on the new one.
-        self.outputs.retain(|output| {
-            !matches!(output, Output::Send { peer: target, .. } | Output::ServeHistory { peer: target, .. } if *target == peer)
-        });
-        let link = link_key.map(|link_key| Box::new(Link::new(self.now.instant, link_key)));
-        if std::mem::replace(&mut self.peers[peer.to_index()].link, link).is_some() {
-            self.fetcher.handle_disconnected(peer);
-        }
-        self.catch_up.reset_link(self.now.instant, peer, link_key.is_some());
-        if link_key.is_some() {
-            self.fetcher.handle_connected(peer);
-            self.peers[peer.to_index()].lossy_until = self.now.instant + UNMEASURED_LINK_DURATION;
+    pub(super) fn replace_link(&mut self, peer: ReplicaId, is_connected: bool) {
+        // Request ids belong to the old link.
+        self.outputs
+            .retain(|output| !matches!(output, Output::ServeHistory { peer: target, .. } if *target == peer));
+        self.group.peers[peer].is_linked = is_connected;
+        self.group.peers[peer].recent_batches.clear();
+        self.gossip.replace_link(peer, is_connected);
+        self.statuses.reset_link(peer);
+        self.conduct.reset_link(peer);
+        self.catch_up.reset_link(self.group.now.instant, peer, is_connected);
+        if peer == self.get_leader() {
+            self.own_lanes.restart_sending();
+            self.overdue.clear_batches();
         }
     }
 
     pub(super) fn handle_frame(&mut self, peer: ReplicaId, frame: Bytes) {
-        if self.peer_set.contains(peer)
-            && let Err(reason) = self.dispatch_frame(peer, frame)
-        {
-            self.peers[peer.to_index()].rejected_frame_count += 1;
-            self.blame_member(peer, reason);
+        if self.group.linked_members.contains(peer) {
+            self.dispatch_frame(peer, frame).unwrap_or_else(|reason| self.report_member(peer, reason));
+            self.handle_order_events();
         }
     }
 
     fn dispatch_frame(&mut self, peer: ReplicaId, frame: Bytes) -> Verdict {
-        let Some(link) = &mut self.peers[peer.to_index()].link else { return Ok(()) };
-        match Frame::decode(frame).map_err(|_| Reason::MalformedFrame)? {
-            Frame::Control { credit, body } => {
-                link.credit.receive_header(credit, true).map_err(|_| Reason::CreditOverrun)?;
-                self.handle_control(peer, credit.serial, body)
+        match self.gossip.handle_frame(self.group.now.instant, peer, frame)? {
+            None => {}
+            Some(Received::Control { serial, body }) => self.handle_control(peer, serial, body)?,
+            // A violator's batches may have invalid signatures, so only its verified overdue batches are proposed.
+            Some(Received::Batch(_)) if !self.may_lead_soon() || self.group.violators.contains(peer) => {}
+            Some(Received::Batch(encoding)) => {
+                let is_leader = self.get_leader() == self.group.id;
+                let get_base = |lane| {
+                    if is_leader {
+                        self.orderer.get_proposed_tip(lane)
+                    } else {
+                        self.orderer.get_final_tip(lane)
+                    }
+                };
+                self.collector.collect_batch(peer, encoding, &self.group.membership, get_base)?;
             }
-            Frame::Credit(credit) => {
-                link.credit.receive_header(credit, false).map_err(|_| Reason::CreditOverrun)
+            Some(Received::OverdueBatch(encoding)) => self.overdue.handle_batch(
+                &self.group.to_context(),
+                &self.orderer,
+                &mut self.gossip,
+                peer,
+                encoding,
+            ),
+            Some(Received::Request { request_id, artifact }) => {
+                self.serve_request(peer, request_id, artifact)
             }
-            Frame::Batch(encoding) => self.handle_pushed_batch(peer, encoding),
-            Frame::Shard(shard) => self.handle_shard(peer, shard),
-            Frame::Response { request_id, body } => self.handle_response(peer, request_id, body),
-            Frame::Proposal(proposal) => self.handle_proposal(peer, proposal),
-        }
-    }
-
-    fn handle_control(&mut self, peer: ReplicaId, serial: u64, body: Control) -> Verdict {
-        match body {
-            Control::Status(status) => self.handle_status(peer, serial, status),
-            Control::Request { request_id, artifact } => self.serve_request(peer, request_id, artifact),
-            Control::Report(report) => self.handle_report(peer, report),
-            Control::Ancestors(proposals) => self.handle_ancestors(peer, proposals),
-            Control::NewView(new_view) => return self.handle_new_view(peer, &new_view),
-            Control::Closing(certificate) => return self.handle_closing_certificate(peer, certificate),
-            Control::Query { nonce } => self.answer_query(peer, nonce),
-            Control::Service(frame) => self.catch_up.handle_frame(self.now.instant, peer, frame),
-            Control::Answer { nonce, epoch, statements } => {
-                self.handle_answer(peer, nonce, epoch, &statements)
-            }
-            Control::Record(record) => {
-                // A rejected record is no offence: the sender may have judged it against another height.
-                if self.charge_signature_checks(peer, 10) {
-                    self.admit_record(peer, &record).ok();
-                }
-            }
-            Control::Dissent { epoch, view, signer, vote } => {
-                self.handle_dissent(peer, (epoch, view), signer, vote)
+            Some(Received::Response { request_id, artifact, body }) => {
+                let outcome =
+                    body.map_or(Outcome::Missing, |body| self.handle_response(peer, artifact, body));
+                self.gossip.record_outcome(self.group.now.instant, peer, request_id, outcome);
+                // The verifiers return `Invalid` only for a body that contradicts the digests of the request.
+                (outcome != Outcome::Invalid).then_some(()).ok_or(Reason::WrongDigest)?;
             }
         }
         Ok(())
     }
 
     /// Returns whether `peer`'s quota allows `count` more signature checks.
-    pub(super) fn charge_signature_checks(&mut self, peer: ReplicaId, count: usize) -> bool {
-        let peer = &mut self.peers[peer.to_index()];
-        !peer.is_hostile && peer.signature_budget.try_consume(self.now.instant, count as u64)
+    fn charge_checks(&mut self, peer: ReplicaId, purpose: CheckPurpose, count: usize) -> bool {
+        !self.group.violators.contains(peer)
+            && self.gossip.charge_signature_checks(self.group.now.instant, peer, purpose, count)
     }
 
-    /// Likewise for the frames without which a view, an epoch or a restart cannot complete.
-    pub(super) fn charge_consensus_checks(&mut self, peer: ReplicaId, count: usize) -> bool {
-        let peer = &mut self.peers[peer.to_index()];
-        !peer.is_hostile && peer.consensus_budget.try_consume(self.now.instant, count as u64)
+    fn is_current_member(&self, peer: ReplicaId, epoch: u64) -> bool {
+        self.group.is_current_member(&self.orderer, peer, epoch)
     }
 
-    /// Returns whether `peer` takes part in `epoch` as this replica sees it.
-    pub(super) fn is_current_member(&self, peer: ReplicaId, epoch: u64) -> bool {
-        epoch == self.membership.epoch.number
-            && self.is_in_newest_epoch()
-            && self.membership.members.contains(peer)
+    fn handle_control(&mut self, peer: ReplicaId, serial: u64, body: Control) -> Verdict {
+        let member_count = self.group.membership.thresholds.member_count;
+        match body {
+            // A correct member keeps no more votes than this.
+            Control::Status(status) if status.votes.len() > MAX_STATUS_VOTES => {
+                return Err(Reason::MalformedFrame);
+            }
+            Control::Status(status) => self.handle_status(peer, serial, status),
+            Control::Proposal(signed) if self.is_current_member(peer, signed.proposal.header.epoch) => {
+                let (context, proposal) = (self.group.to_context(), &signed.proposal);
+                if (peer, proposal.view) == (self.get_leader(), self.orderer.get_view()) {
+                    self.own_lanes.record_proposal_arrival(&context, proposal);
+                }
+                self.orderer.handle_proposal(&context, peer, signed)?;
+            }
+            Control::Report(report) if self.is_current_member(peer, report.epoch) => {
+                let signature_count =
+                    report.prepared.as_ref().map_or(0, |certificate| certificate.signatures.len());
+                if signature_count <= member_count
+                    && self.charge_checks(peer, CheckPurpose::Consensus, 1 + signature_count / 2)
+                {
+                    self.orderer.handle_report(peer, report);
+                }
+            }
+            Control::NewView(new_view) if self.is_current_member(peer, new_view.epoch) => {
+                if self.orderer.is_new_view_useful(&self.group.to_context(), peer, &new_view)
+                    && self.charge_checks(peer, CheckPurpose::Consensus, member_count)
+                {
+                    self.orderer.handle_new_view(&self.group.to_context(), new_view)?;
+                }
+            }
+            Control::Closing(certificate) if self.is_current_member(peer, certificate.block.epoch) => {
+                if self.orderer.is_certificate_useful(&certificate)
+                    && self.charge_checks(peer, CheckPurpose::Consensus, member_count)
+                {
+                    self.orderer.handle_certificate(&self.group.to_context(), certificate)?;
+                }
+                // The next epoch's first proposal may be the next frame, and is dropped unless the epoch has begun.
+                self.handle_order_events();
+                self.deliver_certified_blocks();
+            }
+            Control::Dissent { epoch, view, signer, vote }
+                if self.is_current_member(peer, epoch) && view == self.orderer.get_view() =>
+            {
+                let stored = self.orderer.get_votes().get_vote(signer, vote.phase, vote.height);
+                let proof = stored.and_then(|stored| {
+                    compare_votes(
+                        &self.group,
+                        &self.orderer,
+                        &mut self.gossip,
+                        (peer, signer),
+                        [stored, vote],
+                    )
+                });
+                self.file_proofs(proof);
+            }
+            Control::Proposal(_)
+            | Control::Report(_)
+            | Control::NewView(_)
+            | Control::Closing(_)
+            | Control::Dissent { .. } => {}
+            Control::Query { nonce } => {
+                let (epoch, statements) = (
+                    self.group.membership.epoch.number,
+                    Box::new(self.statements.get_statements(peer).clone()),
+                );
+                self.send_control(peer, Channel::Control, &Control::Answer { nonce, epoch, statements });
+            }
+            Control::Answer { nonce, epoch, statements } => {
+                if self.guard.is_expected_answer(&self.group, nonce)
+                    && self.charge_checks(peer, CheckPurpose::Consensus, 4)
+                    && !self.guard.check_answer(&self.group, peer, epoch, &statements)
+                {
+                    self.discard_signing_state();
+                }
+            }
+            Control::Record(record) => {
+                // A rejected record is no offence: the sender may have judged it against another height.
+                if self.charge_checks(peer, CheckPurpose::Evidence, 10) {
+                    self.admit_record(peer, &record).ok();
+                }
+            }
+            Control::Sync(frame) => self.catch_up.handle_frame(self.group.now.instant, peer, frame),
+        }
+        Ok(())
+    }
+
+    fn handle_status(&mut self, peer_id: ReplicaId, serial: u64, status: Status) {
+        let Status { mut position, stamp_ms, echo_ms, forwarded_count, acknowledged, votes, batch } = status;
+        let (now, is_current) = (self.group.now.instant, self.is_current_member(peer_id, position.epoch));
+        let is_from_leader =
+            is_current && (peer_id, position.view) == (self.get_leader(), self.orderer.get_view());
+        let peer = &mut self.group.peers[peer_id];
+        peer.heard_at = Some(now);
+        if self.statuses.record_status(peer_id, serial, stamp_ms) {
+            if position.epoch == peer.position.epoch {
+                position.next_view = position.next_view.max(peer.position.next_view);
+            }
+            peer.position = position;
+            self.catch_up.record_claim(peer_id, position.height, position.epoch);
+            self.conduct.record_forwarded_count(peer_id, forwarded_count);
+            echo_ms.into_iter().for_each(|echo_ms| self.readiness.record_echo(now, peer_id, echo_ms));
+            if let Some(sequences) = acknowledged.filter(|_| is_from_leader) {
+                self.own_lanes.record_acknowledgement(now, sequences);
+            }
+        }
+        if let Some((statement, signature)) =
+            batch.filter(|(statement, _)| statement.lane.get_owner() == peer_id)
+        {
+            let is_rival = |stated: &&(stockade_types::BatchStatement, _)| {
+                stated.0 != statement
+                    && stated.0 == stockade_types::BatchStatement { digest: stated.0.digest, ..statement }
+            };
+            let rival = peer.recent_batches.iter().find(is_rival).copied();
+            peer.record_batch(statement, signature);
+            self.statements.record_batch(statement, signature);
+            // One link is one process, and a correct process signs a sequence once.
+            let proof = rival.and_then(|rival| {
+                verify_batch_conflict(&self.group, &mut self.gossip, rival, (statement, signature))
+            });
+            self.file_proofs(proof);
+        }
+        for vote in votes {
+            self.statements.record_vote(peer_id, position.epoch, position.view, vote);
+            if !is_current {
+                continue;
+            }
+            // A height beyond the replica's own is a claim, which must not make the peer seem timely later.
+            let peer = &mut self.group.peers[peer_id];
+            if vote.phase == Phase::Commit && vote.height <= self.orderer.get_proposed_height() {
+                peer.commit_height = peer.commit_height.max(vote.height);
+            }
+            if let Some(stored) = self.orderer.handle_vote(peer_id, position.view, vote) {
+                let proof = compare_votes(
+                    &self.group,
+                    &self.orderer,
+                    &mut self.gossip,
+                    (peer_id, peer_id),
+                    [stored, vote],
+                );
+                self.file_proofs(proof);
+            }
+            if position.view == self.orderer.get_view() {
+                self.conduct.answer_conflicting_prepare(
+                    &self.group,
+                    &self.orderer,
+                    &mut self.gossip,
+                    peer_id,
+                    vote,
+                );
+            }
+        }
+    }
+
+    fn serve_request(&mut self, peer: ReplicaId, request_id: u64, artifact: Artifact) {
+        match artifact {
+            Artifact::Block(artifact) => {
+                self.gossip.serve_request(self.group.now.instant, peer, request_id, || {
+                    let is_synced = !self.durability.is_unsynced_proposal(artifact.get_block_digest());
+                    is_synced.then(|| self.orderer.read_artifact(&self.group.to_context(), &artifact))?
+                })
+            }
+            Artifact::Sync(request) => {
+                match self.catch_up.serve_request(&self.group.to_sync_context(&self.orderer), peer, request) {
+                    SyncResponse::Stored => {
+                        self.outputs.push_back(Output::ServeHistory { peer, request_id, request })
+                    }
+                    SyncResponse::Ready { channel, body } => {
+                        self.gossip.send_response(peer, channel, request_id, body)
+                    }
+                }
+            }
+        }
+    }
+
+    fn handle_response(&mut self, peer: ReplicaId, artifact: Artifact, body: Bytes) -> Outcome {
+        match artifact {
+            Artifact::Block(artifact) => {
+                match self.orderer.handle_response(&self.group.to_context(), artifact, body) {
+                    Some(true) => Outcome::Delivered,
+                    Some(false) => Outcome::Missing,
+                    None => Outcome::Invalid,
+                }
+            }
+            Artifact::Sync(request) => {
+                let outcome = self.catch_up.handle_response(
+                    &self.group.to_sync_context(&self.orderer),
+                    peer,
+                    request,
+                    body,
+                );
+                self.handle_sync_events();
+                outcome
+            }
+        }
+    }
+
+    pub(super) fn build_status(&self, now: Now) -> ReplicaStatus {
+        let (group, ledger) = (&self.group, self.orderer.get_ledger());
+        let (head, unready_cause) = (ledger.get_head(), self.get_unready_cause(now));
+        let get_ordered_bytes = |member| {
+            LaneId::both_of(member).iter().map(|&lane| self.orderer.get_final_tip(lane).offset).sum()
+        };
+        let get_peer_status = |replica| {
+            let (peer, counters) = (&group.peers[replica], self.gossip.get_holder_counters(replica));
+            PeerStatus {
+                replica,
+                is_connected: peer.is_linked,
+                is_voter: peer.position.is_voter,
+                is_draining: peer.position.is_draining,
+                has_retained_history: peer.position.has_retained_history,
+                ordered_bytes: get_ordered_bytes(replica),
+                has_violated_protocol: (group.violators | group.convicted).contains(replica),
+                silence_ms: peer.heard_at.map(|heard_at| (now.instant - heard_at).as_millis() as u64),
+                round_trip_ms: peer.round_trip.as_secs_f64() * 1e3,
+                height: peer.position.height,
+                vote_lag_blocks: head.height.saturating_sub(peer.commit_height),
+                rejected_frame_count: self.conduct.get_rejected_frame_count(replica),
+                request_count: counters.request_count,
+                stalled_request_count: counters.stalled_request_count,
+                hedged_request_count: counters.hedged_request_count,
+            }
+        };
+        let certified_height = self.orderer.get_certified_height().max(self.catch_up.get_certified_height());
+        ReplicaStatus {
+            replica: group.id,
+            role: group.role,
+            is_ready: unready_cause.is_none(),
+            unready_cause,
+            is_draining: group.is_draining,
+            epoch: group.membership.epoch.number,
+            view: self.orderer.get_view(),
+            leader: self.get_leader(),
+            height: head.height,
+            certified_height,
+            group_height: self.catch_up.get_group_height().max(certified_height),
+            block_timestamp_ms: head.timestamp_ms,
+            message_count: head.message_count,
+            live_message_count: ledger.get_live_message_count(),
+            has_restored_messages: ledger.has_restored_entries(),
+            unordered_bytes: self
+                .own_lanes
+                .get_unordered_bytes(&group.to_context(), &self.orderer)
+                .iter()
+                .sum(),
+            suspicion: self.monitor.get_suspicion().cause.map(|cause| cause.to_string()),
+            view_change_cause: self.monitor.get_view_change_cause().map(|cause| cause.to_string()),
+            is_deduplication_full: !ledger.has_room_for(group.id, 1, &group.membership.epoch.parameters),
+            clock_offset_ms: group.clock.get_own_offset_ms(now),
+            ordered_bytes: get_ordered_bytes(group.id),
+            peers: group.membership.members.without(group.id).iter().map(get_peer_status).collect(),
+        }
     }
 }

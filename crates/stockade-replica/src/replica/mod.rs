@@ -1,376 +1,590 @@
-//! The replica's state, and the order in which its rules run. Each submodule implements one group of rules.
+//! The replica: it routes inputs to its components, runs their rules in order, and holds effects until they are synced.
 //!
 //! Inputs only record facts. [`Protocol::make_progress`] then derives every action from the current state, so a
-//! lost, repeated or reordered frame needs no special handling.
+//! lost, repeated or reordered frame needs no special handling. [`ingress`] routes frames, and [`log`] follows the
+//! final blocks, snapshots and epochs.
 
-mod admission;
-mod authenticity;
-mod backup_push;
-mod batch_needs;
-mod catch_up;
-mod complaints;
-mod dispersal;
-mod dissemination;
-mod drain;
-mod durability;
-mod fetching;
-mod finality;
 mod ingress;
-mod lane_watch;
-mod leader_delay;
-mod proposal_relay;
-mod proposing;
-mod reassembly;
-mod rejoin;
-mod serving;
-mod startup;
-mod status_exchange;
-mod succession;
-mod suspicion;
-mod views;
-mod voting;
+mod log;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
-pub use startup::StartError;
 use stockade_accountability::{Governance, Reporter};
-use stockade_consensus::{BlockId, BlockStore, Lane, Ledger, VoteTable, Voter};
-use stockade_gossip::{Fetcher, TokenBucket};
+use stockade_consensus::{
+    BlockBody, Cause, LaneFacts, LeaderMonitor, OrderEvent, Orderer, Position, Signed, Vote,
+};
+use stockade_gossip::{FetchSpec, LaneCollector, Transmit, Urgency};
+use stockade_sync::CatchUp;
 use stockade_types::{
-    Certificate, Channel, EpochChain, Instant, LaneId, MemberSet, Membership, Message, Now, ReplicaId,
+    Channel, Instant, LaneId, LogRecord, Message, Now, Proof, Reason, Record, ReplicaId, encode,
 };
 
 use crate::{
-    Admission, Input, Output, PeerStatus, Protocol, RecordRejection, ReplicaConfig, ReplicaStatus, Role,
-    group_clock::GroupClock,
-    outbox::Outbox,
-    peer::Peer,
-    pipeline::Pipeline,
-    recent_batches::RecentBatches,
-    spare_votes::SpareVotes,
-    timing::Timing,
-    wire::{Artifact, Control, Frame},
+    Admission, Input, Output, Protocol, RecordRejection, ReplicaStatus, Role, UnreadyCause,
+    conduct::Conduct,
+    durability::{Durability, Effect, Synced},
+    group::Group,
+    overdue::OverdueBatches,
+    own_lanes::OwnLanes,
+    readiness::Readiness,
+    signing_guard::{RoleStep, SigningGuard},
+    statements::StatementTable,
+    status_sender::{StatusContent, StatusSender},
+    tuning::*,
+    wire::{Artifact, Control, Gossip},
 };
-
-/// The rules that scan all peers or lanes run at most this often, and half as often while no member lacks data.
-const MIN_TICK_INTERVAL: Duration = Duration::from_millis(8);
-/// They run at least this often, even without input.
-const MAX_TICK_INTERVAL: Duration = Duration::from_millis(33);
-
-/// Time beyond the network delay and two block intervals in which a block normally becomes final.
-const NORMAL_PROCESSING_TIME: Duration = Duration::from_millis(50);
-const MAX_INTERVAL_STRETCH: f64 = 5.0;
 
 /// One member of a group, as a deterministic state machine. See [`Protocol`] for the order of calls.
 pub struct Replica {
-    config: ReplicaConfig,
-    id: ReplicaId,
-    now: Now,
-    deadline: Instant,
+    group: Group,
     ticked_at: Instant,
     /// Drained by the driver after each call of `make_progress`.
     outputs: VecDeque<Output>,
+    durability: Durability,
 
-    /// The epochs of the delivered log. `config.epochs` may be further.
-    epochs: EpochChain,
-    membership: Arc<Membership>,
-    governance: Arc<Governance>,
-    ledger: Ledger,
-    /// Indexed by lane id.
-    lanes: Vec<Lane>,
-    recent_batches: RecentBatches,
+    gossip: Gossip,
+    statuses: StatusSender,
+    own_lanes: OwnLanes,
+    collector: LaneCollector,
+    overdue: OverdueBatches,
 
-    /// Indexed by replica id.
-    peers: Vec<Peer>,
-    /// The members to keep links with.
-    peer_set: MemberSet,
-    timing: Timing,
-    group_clock: GroupClock,
-    outbox: Outbox,
-    fetcher: Fetcher<Artifact>,
+    orderer: Orderer,
+    /// At most [`MAX_EARLY_BODIES`].
+    early_bodies: VecDeque<BlockBody>,
+    monitor: LeaderMonitor,
+    catch_up: CatchUp,
+
+    guard: SigningGuard,
+    readiness: Readiness,
+    statements: StatementTable,
+    conduct: Conduct,
     reporter: Reporter,
-
-    role: Role,
-    is_ready: bool,
-    is_draining: bool,
-    voter: Voter,
-    votes: VoteTable,
-    /// Commit votes that were in flight when their view ended still form certificates.
-    previous_view_votes: VoteTable,
-    blocks: BlockStore,
-    pipeline: Pipeline,
-    /// Verified certificates above the final height, by height; bounded like the vote table's heights.
-    certificates: BTreeMap<u64, Arc<Certificate>>,
-
-    own_lanes: admission::OwnLanes,
-    backup_push: backup_push::BackupPush,
-    complaints: complaints::ComplaintState,
-    dispersal: dispersal::Dispersal,
-    reassembly: reassembly::Reassembly,
-    durability: durability::Durability,
-    fetching: fetching::FetchState,
-    lane_watch: lane_watch::LaneWatch,
-    proposal_relays: proposal_relay::ProposalRelays,
-    proposer: proposing::Proposer,
-    rejoin: rejoin::RejoinState,
-    catch_up: stockade_sync::CatchUp,
-    leader_delay: leader_delay::LeaderDelay,
-    succession: succession::Succession,
-    suspicion: suspicion::SuspicionState,
-    views: views::ViewState,
-    repeated_at: Instant,
-    prompt_adverts_until: Instant,
-    /// Requests for batches up to this rate are ordinary loss, and do not make adverts prompt.
-    occasional_requests: TokenBucket,
-    shared_response_budget: TokenBucket,
-    /// Until when some peer has a standing request for another member's lane.
-    relaying_until: Instant,
-    push_due_at: Instant,
-    spare_votes: SpareVotes,
 }
 
 impl Replica {
-    fn get_final_block(&self) -> BlockId {
-        let head = self.ledger.get_head();
-        BlockId { height: head.height, digest: head.digest }
-    }
-
     fn get_leader(&self) -> ReplicaId {
-        self.membership.get_leader(self.voter.get_view())
+        self.orderer.get_leader(&self.group.membership)
     }
 
-    fn get_leader_round_trip(&self) -> Duration {
-        if self.get_leader() == self.id {
-            Duration::ZERO
-        } else {
-            self.get_peer(self.get_leader()).round_trip
+    fn is_lagging(&self) -> bool {
+        self.catch_up.is_lagging(&self.group.to_sync_context(&self.orderer))
+    }
+
+    fn get_unready_cause(&self, now: Now) -> Option<UnreadyCause> {
+        self.readiness.get_unready_cause(&self.group, now.instant)
+    }
+
+    fn send_control(&mut self, peer: ReplicaId, channel: Channel, body: &Control) {
+        self.gossip.send_control(self.group.now.instant, peer, channel, body);
+    }
+
+    /// An observation alone never disconnects a member. It lowers the member's quota and rank here, and the sanction
+    /// follows from the log.
+    fn report_member(&mut self, member: ReplicaId, reason: Reason) {
+        tracing::debug!(%member, ?reason, "reported a member");
+        if reason.get_class() == stockade_types::Class::Blamable {
+            if self.group.violators.insert(member) {
+                tracing::warn!(%member, ?reason, "a member violated the protocol");
+                self.collector.reset_member(member);
+            }
+            let is_due = self.conduct.record_violation(self.group.now.instant, member);
+            self.outputs.extend(is_due.then_some(Output::Throttle { peer: member }));
+        }
+        self.reporter.report_misbehavior(self.group.now, member, reason);
+    }
+
+    fn file_proofs(&mut self, proofs: impl IntoIterator<Item = Proof>) {
+        for proof in proofs {
+            if self.group.convicted.insert(proof.get_culprit()) {
+                self.reporter.queue_record(self.group.id, Record::Proof(proof));
+                // A convicted leader is suspected at once.
+                self.ticked_at = Instant::default();
+            }
         }
     }
 
-    /// Returns the block interval, stretched while blocks take longer to become final than the network explains.
-    ///
-    /// Most of a replica's work is per block, so a group that is short of CPU recovers by making fewer, larger blocks.
-    fn get_paced_interval(&self) -> Duration {
-        let interval = self.get_block_interval();
-        let normal_age = self.timing.round_trip * 3 / 2 + 2 * interval + NORMAL_PROCESSING_TIME;
-        let age =
-            self.pipeline.blocks.front().map_or(Duration::ZERO, |block| self.now.instant - block.added_at);
-        interval.mul_f64(age.div_duration_f64(normal_age).powi(2).clamp(1.0, MAX_INTERVAL_STRETCH))
-    }
-
-    fn get_block_interval(&self) -> Duration {
-        Duration::from_millis(self.membership.epoch.parameters.block_interval_ms)
-    }
-
-    fn get_lane(&self, lane: LaneId) -> &Lane {
-        &self.lanes[lane.to_index()]
-    }
-
-    fn get_peer(&self, peer: ReplicaId) -> &Peer {
-        &self.peers[peer.to_index()]
-    }
-
-    /// Returns the other members of the current epoch that are not disconnected.
-    fn get_other_members(&self) -> MemberSet {
-        self.peer_set & self.membership.members
-    }
-
-    /// Returns the other members that satisfy `predicate`.
-    fn select_members(&self, predicate: impl Fn(&Peer) -> bool) -> MemberSet {
-        self.get_other_members().iter().filter(|&member| predicate(self.get_peer(member))).collect()
-    }
-
-    /// Returns whether the link of an honest member loses frames.
-    fn are_links_lossy(&self) -> bool {
-        self.select_members(|peer| self.now.instant < peer.measured_loss_until).len()
-            >= self.membership.thresholds.one_honest
-    }
-
-    /// Returns whether the delivered log has reached the newest epoch that the replica knows or has voted in.
-    fn is_in_newest_epoch(&self) -> bool {
-        let epoch = self.membership.epoch.number;
-        epoch == self.voter.get_state().epoch && epoch == self.config.epochs.get_newest().epoch.number
-    }
-
-    fn get_certified_height(&self) -> u64 {
-        let live_height = self.certificates.last_key_value().map_or(0, |(&height, _)| height);
-        live_height.max(self.catch_up.get_certified_height()).max(self.ledger.get_head().height)
-    }
-
-    /// Returns whether `due_at` has come, and otherwise schedules a call of `make_progress` for it.
-    fn is_due(&mut self, due_at: Instant) -> bool {
-        if due_at > self.now.instant {
-            self.deadline = self.deadline.min(due_at);
+    fn admit_record(&mut self, source: ReplicaId, encoding: &[u8]) -> Result<(), RecordRejection> {
+        if self.group.role != Role::Voter {
+            return Err(RecordRejection(format!("replica {} is not a voter", self.group.id)));
         }
-        due_at <= self.now.instant
+        let record = Record::decode(encoding).map_err(|error| RecordRejection(error.to_string()))?;
+        (self.group.governance.check_record(&self.group.delivered_epochs, &record))
+            .map_err(|error| RecordRejection(error.to_string()))?;
+        self.reporter.queue_record(source, record);
+        Ok(())
     }
 
-    fn send_frame(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) {
-        self.outputs.push_back(Output::Send { peer, channel, frame });
-    }
-
-    /// Returns `false`, and sends nothing, if the peer has no link or has granted no credit.
-    fn send_control(&mut self, peer: ReplicaId, body: Control) -> bool {
-        self.send_control_on(peer, Channel::Control, body)
-    }
-
-    fn send_control_on(&mut self, peer: ReplicaId, channel: Channel, body: Control) -> bool {
-        let link = self.peers[peer.to_index()].link.as_mut();
-        let Some(credit) = link.and_then(|link| link.credit.spend_credit(self.now.instant)) else {
-            return false;
-        };
-        self.send_frame(peer, channel, Frame::Control { credit, body }.encode());
-        true
-    }
-
-    /// Returns whether a frame that is repeated until `peer` reacts is due again, and restarts its timer if so.
-    fn take_repeat_turn(&mut self, peer: ReplicaId) -> bool {
-        let (now, peer) = (self.now.instant, &mut self.peers[peer.to_index()]);
-        let interval = 2 * peer.round_trip + Duration::from_millis(200);
-        let link = peer
-            .link
-            .as_mut()
-            .filter(|link| link.repeated_at.is_none_or(|sent_at| now - sent_at >= interval));
-        link.map(|link| link.repeated_at = Some(now)).is_some()
-    }
-
+    /// Runs the rules that scan all peers.
     fn run_tick(&mut self) {
-        self.ticked_at = self.now.instant;
-        self.timing.update_round_trips(
-            self.now.instant,
-            &self.peers,
-            self.get_other_members(),
-            &self.membership,
-        );
-        self.update_group_clock();
-        self.tick_catch_up();
-        self.mark_late_voters();
-        self.update_frame_rates();
+        let (now, group) = (self.group.now, &mut self.group);
+        self.ticked_at = now.instant;
+        group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
+        group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
+        self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
+        self.handle_sync_events();
         self.update_role();
-        self.watch_lanes();
         self.watch_leader();
-        self.watch_pipeline_age();
-        self.watch_members();
-        self.repeat_view_start();
-        self.repeat_stalled_pushes();
-        self.watch_dispersal();
-        self.expire_runs();
+        let is_ready = self.get_unready_cause(now).is_none();
+        let slow_leader =
+            self.monitor.poll_slow_leader(now.instant).map(|leader| (leader, Reason::SlowLeading));
+        for (member, reason) in self
+            .conduct
+            .watch_members(&self.group, &self.orderer, &self.gossip, is_ready)
+            .into_iter()
+            .chain(slow_leader)
+        {
+            self.report_member(member, reason);
+        }
+        if !self.may_lead_soon() {
+            self.collector.clear_lanes();
+        }
+        self.reporter.set_spacing(self.group.timing.round_trip.max(MIN_RECORD_SPACING).as_millis() as u64);
+    }
+
+    /// Owners may reach the next view or epoch, and send their batches, just before its leader does.
+    fn may_lead_soon(&self) -> bool {
+        self.get_leader() == self.group.id
+            || self.orderer.get_next_view() > self.orderer.get_view()
+            || self
+                .group
+                .governance
+                .get_pending_epoch()
+                .is_some_and(|epoch| epoch.leader_order.first() == Some(&self.group.id))
+    }
+
+    fn get_lane_facts(&self) -> LaneFacts {
+        let facts = self.own_lanes.get_facts(&self.group.to_context(), &self.orderer);
+        LaneFacts { is_current: !self.is_lagging(), convicted: self.group.convicted, ..facts }
+    }
+
+    fn watch_leader(&mut self) {
+        if self.group.is_in_newest_epoch(&self.orderer) {
+            let context = self.group.to_context();
+            let omitted_since = self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip);
+            self.monitor.watch_leader(
+                &context,
+                &self.orderer,
+                &LaneFacts { omitted_since, ..self.get_lane_facts() },
+            );
+        }
+    }
+
+    fn update_role(&mut self) {
+        if self.group.is_in_newest_epoch(&self.orderer) {
+            let has_lane_gap = self.readiness.get_barrier_sequence().is_some()
+                && self.own_lanes.has_gap(&self.group.to_context(), &self.orderer);
+            match self.guard.choose_step(&self.group, &self.orderer, self.is_lagging(), has_lane_gap) {
+                RoleStep::Keep => {}
+                RoleStep::Confirm(peers, query) => {
+                    self.group.role = Role::Recovering;
+                    peers.iter().for_each(|peer| self.send_repeated(peer, &query));
+                }
+                RoleStep::Vote { incarnation, tips } => {
+                    tracing::debug!(incarnation, "became a voter");
+                    self.group.role = Role::Voter;
+                    self.own_lanes.start_writing(
+                        &self.group.to_context(),
+                        self.group.key.clone(),
+                        incarnation,
+                        tips,
+                    );
+                    self.orderer.record_lanes(incarnation, tips);
+                    self.orderer.announce_view();
+                    self.monitor.start_grace(self.group.now.instant);
+                    self.collect_own_batches();
+                }
+                RoleStep::Observe(request) => {
+                    self.become_observer();
+                    if let Some((carriers, request)) = request {
+                        carriers
+                            .iter()
+                            .for_each(|carrier| self.send_control(carrier, Channel::Control, &request));
+                    }
+                }
+                RoleStep::DiscardState => self.discard_signing_state(),
+            }
+        }
+        let lag_blocks = self.catch_up.get_group_height().saturating_sub(self.orderer.get_final_height());
+        self.readiness.update_barrier(
+            &self.group,
+            lag_blocks,
+            self.own_lanes.get_signed_tips().map(|tips| tips[0].sequence),
+        );
+    }
+
+    fn discard_signing_state(&mut self) {
+        tracing::warn!("the signing state is lost or stale; the replica stops signing until it has rejoined");
+        self.orderer.record_rejoin(self.guard.discard_state());
+        self.durability.push_effect(Effect::SigningState);
+        self.become_observer();
+    }
+
+    fn become_observer(&mut self) {
+        self.group.role = Role::Observer;
+        self.own_lanes.stop_writing();
+        self.statuses.stop_voting();
+    }
+
+    /// Sends a frame that is repeated until `peer` reacts. With `f` members silent each one is needed, so it has parity.
+    fn send_repeated(&mut self, peer: ReplicaId, body: &Control) {
+        if self.statuses.take_repeat_turn(&self.group.to_context(), peer) {
+            self.send_control(peer, Channel::Protected, body);
+        }
+    }
+
+    fn seal_batches(&mut self) {
+        let (group, barrier_sequence) = (&self.group, self.readiness.get_barrier_sequence());
+        let may_seal_record = self.ticked_at == group.now.instant && barrier_sequence.is_some();
+        let poll_record = || {
+            may_seal_record.then(|| {
+                self.reporter.poll_record(
+                    group.now,
+                    &group.governance,
+                    &group.delivered_epochs,
+                    group.id,
+                    &group.key,
+                )
+            })?
+        };
+        let batches =
+            self.own_lanes.seal_batches(&group.to_context(), &self.orderer, barrier_sequence, poll_record);
+        if let Some((batch, tips)) = batches.first().zip(self.own_lanes.get_signed_tips()) {
+            self.orderer.record_lanes(batch.header.incarnation, tips);
+        }
+        for batch in batches {
+            self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
+            // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.
+            self.collect_own_batch(batch.clone());
+            self.durability.push_effect(Effect::OwnBatch(batch));
+        }
+    }
+
+    fn collect_own_batch(&mut self, batch: Arc<stockade_types::Batch>) {
+        if self.get_leader() == self.group.id {
+            let lane = batch.header.lane;
+            self.collector.insert_batch(
+                batch,
+                self.orderer.get_proposed_tip(lane),
+                self.group.membership.epoch.parameters.get_window_bytes(lane),
+            );
+        }
+    }
+
+    /// Passes every unordered own batch to the collector, if this replica has just become the leader.
+    fn collect_own_batches(&mut self) {
+        let tips = LaneId::both_of(self.group.id).map(|lane| self.orderer.get_final_tip(lane));
+        let batches: Vec<_> =
+            tips.into_iter().flat_map(|tip| self.own_lanes.get_batches_after(tip)).cloned().collect();
+        batches.into_iter().for_each(|batch| self.collect_own_batch(batch));
+    }
+
+    fn order_blocks(&mut self) {
+        while let Some((_, body)) = self.gossip.poll_body(self.group.now.instant) {
+            BlockBody::decode(body).into_iter().for_each(|body| self.handle_body(body));
+        }
+        if !self.group.is_in_newest_epoch(&self.orderer) {
+            return;
+        }
+        self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
+        self.handle_order_events();
+        if self.deliver_certified_blocks() {
+            // A final block can admit a deferred proposal, or start an epoch.
+            self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
+            self.handle_order_events();
+        }
+        self.orderer.propose_block(&self.group.to_context(), |tip| {
+            let overdue = self.overdue.get_batch(tip);
+            overdue.into_iter().chain(self.collector.get_chain(tip).take_while(move |_| overdue.is_none()))
+        });
+        self.handle_order_events();
+    }
+
+    fn handle_body(&mut self, body: BlockBody) {
+        let position = (self.group.membership.epoch.number, self.orderer.get_view());
+        if (body.proposal.header.epoch, body.proposal.view) > position {
+            if self.early_bodies.len() == MAX_EARLY_BODIES {
+                self.early_bodies.pop_front();
+            }
+            self.early_bodies.push_back(body);
+        } else if self.group.is_in_newest_epoch(&self.orderer) {
+            self.orderer.handle_body(&self.group.to_context(), body);
+        }
+    }
+
+    fn handle_order_events(&mut self) {
+        while let Some(event) = self.orderer.poll_event() {
+            let now = self.group.now.instant;
+            match event {
+                OrderEvent::Append(record) => self.outputs.push_back(Output::Append(record)),
+                OrderEvent::Signed { epoch, view, mut statement } => {
+                    let body =
+                        if let Signed::Proposal(_, body) = &mut statement { body.take() } else { None };
+                    let coded_body = body.and_then(|body| self.gossip.encode_body(encode(&body)));
+                    self.durability.push_effect(Effect::Statement { epoch, view, statement, coded_body });
+                }
+                OrderEvent::Blame(member, reason) => self.report_member(member, reason),
+                OrderEvent::Proof(proof) => self.file_proofs([proof]),
+                OrderEvent::Proposed(proposal) => {
+                    self.statements.record_vote(
+                        self.get_leader(),
+                        proposal.header.epoch,
+                        proposal.view,
+                        Vote::from_proposal(&proposal),
+                    );
+                    let (context, facts) = (self.group.to_context(), self.get_lane_facts());
+                    self.own_lanes.record_proposed_block(&context, &self.orderer, &mut self.gossip);
+                    self.monitor.measure_delays(&context, &self.orderer, &facts);
+                    let proofs =
+                        self.conduct.compare_tips(&self.group, &self.orderer, &mut self.gossip, &proposal);
+                    self.file_proofs(proofs);
+                }
+                OrderEvent::Certified { height } => {
+                    self.group.timing.record_certified_block(now, height);
+                    self.monitor.record_progress(now);
+                }
+                OrderEvent::Repaired(duration) => self.monitor.record_repair(duration),
+                OrderEvent::LeftView { view } => {
+                    let cause = self.monitor.get_suspicion().cause;
+                    tracing::debug!(view = self.orderer.get_view(), ?cause, "entered a view");
+                    if matches!(cause, Some(Cause::SlowTurnaround | Cause::OmittedLane)) {
+                        self.own_lanes.reset_cadence();
+                    }
+                    self.monitor.record_view_end(&self.group.to_context(), view);
+                    self.start_view();
+                }
+            }
+        }
+    }
+
+    /// Resets what the components keep per view.
+    fn start_view(&mut self) {
+        self.gossip.set_leader(self.get_leader());
+        self.monitor.start_view(self.group.now.instant);
+        self.statuses.start_view();
+        self.own_lanes.restart_sending();
+        self.overdue.clear_batches();
+        self.collect_own_batches();
+        std::mem::take(&mut self.early_bodies).into_iter().for_each(|body| self.handle_body(body));
+        // The new view's rules have not run yet.
+        self.group.request_wake_up(Some(self.group.now.instant));
+    }
+
+    fn publish_effect(&mut self, effect: Synced<Effect>) {
+        if let Some(batch) =
+            effect.select_part(|effect| if let Effect::OwnBatch(batch) = effect { Some(batch) } else { None })
+            && self.own_lanes.publish_batch(&batch)
+        {
+            self.statuses.push_batch(&batch);
+            self.collect_own_batch(Arc::clone(&batch));
+            if !batch.header.lane.is_bulk() {
+                self.monitor.record_batch(self.group.now.instant, batch.header.sequence);
+            }
+        }
+        let Effect::Statement { epoch, view, statement, coded_body } = &*effect else { return };
+        if self.group.role != Role::Voter
+            || !self.orderer.publish_statement(self.group.id, (*epoch, *view), statement)
+        {
+            return;
+        }
+        if let Some(vote) =
+            effect.select_part(|_| if let Signed::Vote(vote) = statement { Some(*vote) } else { None })
+        {
+            self.statuses.push_vote(vote);
+        }
+        if let Signed::Proposal(proposal, _) = statement {
+            let proposal = Control::Proposal(proposal.clone());
+            self.group
+                .peers
+                .members
+                .iter()
+                .for_each(|peer| self.send_control(peer, Channel::Protected, &proposal));
+            coded_body.iter().for_each(|coded_body| self.gossip.disperse_body(coded_body));
+        }
+    }
+
+    fn request_artifacts(&mut self) {
+        let (now, members) = (self.group.now.instant, self.group.peers.members);
+        let sync_needs = self.catch_up.collect_needs(&self.group.to_sync_context(&self.orderer));
+        self.handle_sync_events();
+        let is_live = !self.catch_up.is_catching_up() && self.group.is_in_newest_epoch(&self.orderer);
+        let block_needs =
+            if is_live { self.orderer.collect_needs(&self.group.to_context()) } else { Vec::new() };
+        let block_needs = block_needs.into_iter().map(|need| {
+            let (holders, fallback) = (need.holders & members, members - need.holders);
+            (
+                Artifact::Block(need.artifact),
+                FetchSpec {
+                    holders,
+                    fallback,
+                    urgency: Urgency::Blocking,
+                    expected_bytes: need.expected_bytes,
+                },
+            )
+        });
+        let needs =
+            block_needs.chain(sync_needs.into_iter().map(|(request, spec)| (Artifact::Sync(request), spec)));
+        self.gossip.request_artifacts(now, needs.collect(), self.group.to_context().unfit_members);
+        self.group.request_wake_up(self.gossip.get_request_deadline());
+        self.catch_up.send_frames(now, |peer, frame| {
+            self.gossip.send_control(now, peer, Channel::Control, &Control::Sync(frame))
+        });
+    }
+
+    /// Sends the report to the leader, or the view's start to the voters, until they show that they have started.
+    fn send_view_frames(&mut self) {
+        let (leader, view) =
+            (self.get_leader(), (self.group.membership.epoch.number, self.orderer.get_view()));
+        if leader != self.group.id {
+            return self
+                .orderer
+                .get_report()
+                .cloned()
+                .into_iter()
+                .for_each(|report| self.send_repeated(leader, &Control::Report(report)));
+        }
+        let Some(new_view) = self.orderer.get_new_view().cloned().map(Control::NewView) else { return };
+        let unstarted = self.group.peers.select_members(|peer| {
+            peer.position.epoch == view.0 && (peer.position.view, peer.position.has_anchor) < (view.1, true)
+        });
+        unstarted.iter().for_each(|peer| self.send_repeated(peer, &new_view));
+    }
+
+    fn send_statuses(&mut self) {
+        let (group, orderer, suspicion) = (&self.group, &self.orderer, self.monitor.get_suspicion());
+        let is_live = group.is_in_newest_epoch(orderer);
+        let position = Position {
+            epoch: group.membership.epoch.number,
+            view: if is_live { orderer.get_view() } else { 0 },
+            height: orderer.get_final_height(),
+            clock_ms: group.now.unix_ms,
+            is_voter: group.role == Role::Voter,
+            is_draining: group.is_draining,
+            has_anchor: orderer.has_anchor(),
+            has_retained_history: self.catch_up.has_retained_history(),
+            next_view: orderer.get_next_view(),
+            suspected_until: suspicion.until_view,
+            suspicion_kind: suspicion.get_kind(),
+            ..group.timing.to_position()
+        };
+        if !is_live {
+            // The receiver verifies votes for the position's view.
+            self.statuses.start_view();
+        }
+        let content = StatusContent {
+            position,
+            forwarded_count: self.gossip.get_symbol_count(group.id) as u16,
+            is_leader: is_live && self.get_leader() == group.id,
+            has_unfinalized_blocks: orderer.has_unfinalized_blocks(),
+            final_sequences: LaneId::both_of(group.id).map(|lane| orderer.get_final_tip(lane).sequence),
+        };
+        let acknowledge_batches = |peer| {
+            LaneId::both_of(peer)
+                .map(|lane| self.collector.acknowledge_batches(orderer.get_proposed_tip(lane)))
+        };
+        let context = group.to_context();
+        let has_news = self.statuses.send_statuses(
+            &context,
+            &mut self.gossip,
+            group.linked_members,
+            content,
+            acknowledge_batches,
+        );
+        if self
+            .gossip
+            .get_forwarding_deadline()
+            .is_some_and(|deadline| has_news || context.poll_deadline(deadline))
+        {
+            self.gossip.forward_slices();
+        }
     }
 }
 
 impl Protocol for Replica {
     fn handle_input(&mut self, now: Now, input: Input) {
-        self.now = now;
+        self.group.now = now;
         match input {
-            Input::Connected { peer, link_key } => self.replace_link(peer, Some(link_key)),
-            Input::Disconnected { peer } => self.replace_link(peer, None),
+            Input::Connected { peer, .. } => self.replace_link(peer, true),
+            Input::Disconnected { peer } => self.replace_link(peer, false),
             Input::RoundTrip { peer, round_trip } => {
-                self.peers[peer.to_index()].set_round_trip(round_trip);
-                self.fetcher.set_round_trip(peer, self.get_peer(peer).round_trip);
+                self.group.peers[peer].set_round_trip(round_trip);
+                self.gossip.set_round_trip(peer, self.group.peers[peer].round_trip);
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
-            Input::Backlog(duration) => self.timing.record_backlog(now.instant, duration),
-            Input::Synced { token } => self.handle_synced(token),
+            Input::Backlog(duration) => self.group.timing.record_delay(now.instant, duration),
+            Input::Synced { token } => {
+                let Some((requested_at, effects)) = self.durability.finish_sync(token) else { return };
+                self.group.timing.record_delay(now.instant, now.instant - requested_at);
+                effects.into_iter().for_each(|effect| self.publish_effect(effect));
+            }
             Input::Damage(blocks) => self.catch_up.set_damaged_blocks(&blocks),
-            Input::Service(input) => self.handle_service_input(input),
-            Input::Drain(is_draining) => self.set_draining(is_draining),
-            Input::SpaceLow(is_low) => self.own_lanes.is_space_low = is_low,
+            Input::Service(input) => {
+                self.catch_up.handle_input(&self.group.to_sync_context(&self.orderer), input);
+                self.handle_sync_events();
+            }
+            Input::Drain(is_draining) => self.group.is_draining = is_draining,
+            Input::SpaceLow(is_space_low) => self.own_lanes.set_space_low(is_space_low),
         }
     }
 
     fn submit_message(&mut self, now: Now, message: Message) -> Admission {
-        self.now = now;
-        self.admit_message(message)
+        self.group.now = now;
+        self.own_lanes.admit_message(
+            &self.group.to_context(),
+            &self.orderer,
+            self.get_unready_cause(now).is_none(),
+            message,
+        )
     }
 
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
-        self.now = now;
-        self.admit_record(self.id, &record)
+        self.group.now = now;
+        self.admit_record(self.group.id, &record)
     }
 
     fn make_progress(&mut self, now: Now) {
-        self.now = now;
-        self.timing.record_delay(now.instant, now.instant - self.deadline);
-        self.deadline = now.instant + MAX_TICK_INTERVAL;
-        if now.instant - self.ticked_at >= MIN_TICK_INTERVAL * if self.are_adverts_prompt() { 1 } else { 2 } {
+        self.group.now = now;
+        let lateness = now.instant - self.group.deadline.replace(now.instant + MAX_TICK_INTERVAL);
+        self.group.timing.record_delay(now.instant, lateness);
+        if now.instant - self.ticked_at >= MIN_TICK_INTERVAL {
             self.run_tick();
+        } else if self.monitor.get_deadline().is_some_and(|deadline| deadline <= now.instant) {
+            self.watch_leader();
         }
-        self.apply_synced_blocks();
+        self.deliver_synced_blocks();
         self.seal_batches();
-        if self.is_in_newest_epoch() {
-            self.advance_view();
-            self.form_certificates();
-            self.update_pipeline();
-            self.finalize_certified_blocks();
-            self.propose_block();
-            self.cast_votes();
-        }
+        self.order_blocks();
+        let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
+        self.readiness.record_progress(final_sequence, self.catch_up.has_retained_history());
         self.request_artifacts();
-        self.request_sync();
+        self.handle_order_events();
+        if let Some(token) = self.durability.start_sync(now.instant) {
+            self.outputs.push_back(Output::Sync { token, signing_state: self.orderer.take_changed_state() });
+        }
+        if self.group.is_in_newest_epoch(&self.orderer) {
+            self.send_view_frames();
+        }
+        let resend_deadline =
+            self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip);
         self.send_statuses();
-        self.disperse_batches();
-        self.push_batches();
-        self.push_unadvertised_batches();
+        self.group.request_wake_up(resend_deadline);
+        self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
     }
 
     fn poll_output(&mut self) -> Option<Output> {
-        self.outputs.pop_front()
+        let to_output = |Transmit { peer, channel, frame }| Output::Send { peer, channel, frame };
+        self.outputs.pop_front().or_else(|| self.gossip.poll_transmit().map(to_output))
     }
 
     fn get_deadline(&self) -> Instant {
-        self.deadline
+        self.group.deadline.get()
     }
 
     fn get_governance(&self) -> &Arc<Governance> {
-        &self.governance
+        &self.group.governance
     }
 
     fn get_status(&self, now: Now) -> ReplicaStatus {
-        let head = self.ledger.get_head();
-        let get_peer_status = |replica| {
-            let (peer, counters) = (self.get_peer(replica), self.fetcher.get_counters(replica));
-            PeerStatus {
-                replica,
-                is_connected: peer.link.is_some(),
-                is_voter: peer.position.is_voter,
-                is_draining: peer.position.is_draining,
-                has_violated_protocol: peer.is_hostile,
-                silence_ms: peer.heard_at.map(|heard_at| (now.instant - heard_at).as_millis() as u64),
-                round_trip_ms: peer.round_trip.as_secs_f64() * 1e3,
-                height: peer.position.height,
-                vote_lag_blocks: self.get_vote_lag(replica),
-                rejected_frame_count: peer.rejected_frame_count,
-                request_count: counters.request_count,
-                stalled_request_count: counters.stalled_request_count,
-                hedged_request_count: counters.hedged_request_count,
-            }
-        };
-        ReplicaStatus {
-            replica: self.id,
-            role: self.role,
-            is_ready: self.is_ready,
-            is_draining: self.is_draining,
-            epoch: self.membership.epoch.number,
-            view: self.voter.get_view(),
-            leader: self.get_leader(),
-            height: head.height,
-            certified_height: self.get_certified_height(),
-            group_height: self.get_group_height().max(self.get_certified_height()),
-            block_timestamp_ms: head.timestamp_ms,
-            message_count: head.message_count,
-            live_message_count: self.ledger.get_live_message_count(),
-            has_restored_messages: self.ledger.has_restored_entries(),
-            unordered_bytes: LaneId::both_of(self.id)
-                .into_iter()
-                .map(|lane| self.get_unordered_bytes(lane))
-                .sum(),
-            suspicion: self.suspicion.cause.map(|cause| cause.to_string()),
-            peers: self.membership.members.without(self.id).iter().map(get_peer_status).collect(),
-        }
+        self.build_status(now)
     }
 }

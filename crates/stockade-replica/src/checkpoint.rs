@@ -1,0 +1,107 @@
+//! The stored form of the replica's derived state, and its replay at a start.
+
+use std::{collections::VecDeque, io, sync::Arc};
+
+use stockade_accountability::Governance;
+use stockade_consensus::{Ledger, LedgerState};
+use stockade_types::{
+    Certificate, Checkpoint, EpochChain, EpochChainError, FinalBlock, HistoryReader, RecoveredState, encode,
+};
+
+/// Version of the encoding of [`Checkpoint::state`].
+const CHECKPOINT_VERSION: u16 = 1;
+/// Each certificate has only a quorum's signatures, so it takes several to expose any member's stale backup.
+const RESTORED_CERTIFICATE_COUNT: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("the stored epochs do not match the group file: {0}")]
+    Epochs(#[from] EpochChainError),
+    #[error("the checkpoint at height {0} is malformed or has an unsupported version")]
+    Checkpoint(u64),
+    #[error("the stored block at height {height} does not follow the block at height {previous_height}")]
+    LogGap { height: u64, previous_height: u64 },
+}
+
+pub(crate) fn create_checkpoint(ledger: &Ledger, governance: &Governance) -> Checkpoint {
+    let state = encode(&(CHECKPOINT_VERSION, ledger.get_state(), governance));
+    Checkpoint {
+        height: ledger.get_head().height,
+        replay_from_height: ledger.get_replay_height(),
+        state: state.into(),
+    }
+}
+
+/// The checkpoint of a snapshot ends with the deduplication table.
+pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Governance), StartError> {
+    let mut unread = &checkpoint.state[..];
+    match borsh::BorshDeserialize::deserialize(&mut unread) {
+        Ok((CHECKPOINT_VERSION, state, governance)) => Ledger::restore(state, unread).zip(Some(governance)),
+        _ => None,
+    }
+    .ok_or(StartError::Checkpoint(checkpoint.height))
+}
+
+/// The state after the last stored final block.
+pub(crate) struct ReplayedLog {
+    pub ledger: Ledger,
+    pub governance: Arc<Governance>,
+    pub epochs: EpochChain,
+    pub newest_certificates: VecDeque<Arc<Certificate>>,
+}
+
+pub(crate) fn replay_log(
+    known_epochs: &EpochChain,
+    recovered: &RecoveredState,
+    blocks: impl Iterator<Item = Arc<FinalBlock>>,
+) -> Result<ReplayedLog, StartError> {
+    let genesis = known_epochs.get_genesis();
+    let (mut ledger, governance) = match &recovered.checkpoint {
+        Some(checkpoint) => decode_checkpoint(checkpoint)?,
+        None => (Ledger::new(LedgerState::from_group_id(genesis.group_id)), Governance::new(genesis)),
+    };
+    let mut epochs = EpochChain::from_genesis(genesis.epoch.clone()).map_err(EpochChainError::from)?;
+    for proof in
+        recovered.epoch_proofs.iter().filter(|proof| proof.closing_header.height <= ledger.get_head().height)
+    {
+        epochs.append_proof(proof.clone())?;
+    }
+    let (mut governance, mut newest_certificates) = (Arc::new(governance), VecDeque::new());
+    for block in blocks {
+        let (height, previous) = (block.header.height, ledger.get_head());
+        if height > previous.height {
+            if (height, block.header.parent) != (previous.height + 1, previous.digest) {
+                return Err(StartError::LogGap { height, previous_height: previous.height });
+            }
+            if let Some(proof) = block.to_epoch_proof() {
+                epochs.append_proof(Arc::new(proof))?;
+            }
+            Governance::apply_block(&mut governance, &epochs, &block.header, &block.records);
+        }
+        ledger.replay_block(&block);
+        newest_certificates.extend(block.certificate.clone());
+        if newest_certificates.len() > RESTORED_CERTIFICATE_COUNT {
+            newest_certificates.pop_front();
+        }
+    }
+    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates })
+}
+
+/// Writes the replica's part of a snapshot: the checkpoint's ledger state and governance, then the deduplication
+/// table, which is rebuilt from stored blocks. Returns the epoch of the next block.
+pub fn write_replica_state(
+    checkpoint: &Checkpoint,
+    reader: &dyn HistoryReader,
+    output: &mut dyn io::Write,
+) -> io::Result<u64> {
+    let read_block = |height| {
+        let block = reader.read_final_block(height);
+        block.ok_or_else(|| io::Error::other(format!("the block at height {height} is not readable")))
+    };
+    let header = read_block(checkpoint.height)?.header.clone();
+    output.write_all(&checkpoint.state)?;
+    for height in checkpoint.replay_from_height..=checkpoint.height {
+        output.write_all(&Ledger::encode_live_entries(&*read_block(height)?, header.timestamp_ms))?;
+    }
+    Ok(header.epoch + u64::from(header.next_epoch.is_some()))
+}

@@ -1,0 +1,258 @@
+//! Finds proofs of equivocation and the members that deserve a statistical complaint.
+//!
+//! Invariants:
+//! - Only two verified signatures that no correct member produces together make a proof.
+//! - Observations of timing or silence yield only statistical complaints, which never expel.
+//!
+//! Memory: a few counters per replica id, and [`DISSENT_DELAY_BLOCKS`] block ids.
+
+use std::collections::VecDeque;
+
+use stockade_consensus::{BlockId, Orderer, Phase, Vote};
+use stockade_gossip::CheckPurpose;
+use stockade_types::{
+    BatchStatement, Channel, FinalBlock, Instant, MAX_MEMBERS, MemberSet, Proof, Proposal, Reason, ReplicaId,
+    Signature,
+};
+
+use crate::{
+    group::Group,
+    tuning::*,
+    wire::{Control, Gossip},
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Observations {
+    /// The final height at which the member was last unable to vote, and its stall excess at the last report.
+    excused_height: u64,
+    stall_baseline: u64,
+    /// The symbols that it claims to have forwarded, and that value and the received ones at the last watch.
+    forwarded_count: u16,
+    watched_counts: (u16, u64),
+    skipped_interval_count: u32,
+    /// Whether a batch that it stated on the current link has been proposed.
+    has_proposed_batch: bool,
+    rejected_frame_count: u64,
+    throttled_at: Option<Instant>,
+}
+
+#[derive(Debug)]
+pub(crate) struct Conduct {
+    /// Indexed by replica id.
+    members: [Observations; MAX_MEMBERS],
+    /// Members whose dissenting vote was published in this watch interval.
+    published_dissenters: MemberSet,
+    /// Members that were sent the leader's prepare vote in this watch interval.
+    answered_dissenters: MemberSet,
+    recent_blocks: VecDeque<BlockId>,
+    watched_at: Instant,
+}
+
+/// Returns whether `source`'s quota allows the two checks of a proof against `signer`, and one is still needed.
+fn charge_proof(group: &Group, gossip: &mut Gossip, source: ReplicaId, signer: ReplicaId) -> bool {
+    !group.convicted.contains(signer)
+        && gossip.charge_signature_checks(group.now.instant, source, CheckPurpose::Evidence, 2)
+}
+
+/// Returns a proof if `signer` signed both votes of the current view. `source` pays for the signature checks.
+pub(crate) fn compare_votes(
+    group: &Group,
+    orderer: &Orderer,
+    gossip: &mut Gossip,
+    (source, signer): (ReplicaId, ReplicaId),
+    votes: [Vote; 2],
+) -> Option<Proof> {
+    (votes[0].digest != votes[1].digest && charge_proof(group, gossip, source, signer))
+        .then(|| orderer.get_votes().create_proof(signer, votes, &group.membership))?
+}
+
+impl Conduct {
+    pub fn new() -> Self {
+        Self {
+            members: [Observations::default(); MAX_MEMBERS],
+            published_dissenters: MemberSet::EMPTY,
+            answered_dissenters: MemberSet::EMPTY,
+            recent_blocks: VecDeque::new(),
+            watched_at: Instant::default(),
+        }
+    }
+
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.members[member.to_index()] = Observations::default();
+    }
+
+    pub fn reset_link(&mut self, member: ReplicaId) {
+        self.members[member.to_index()].has_proposed_batch = false;
+    }
+
+    /// Counts a violation, and returns whether the transport is due to be told again.
+    pub fn record_violation(&mut self, now: Instant, member: ReplicaId) -> bool {
+        let observations = &mut self.members[member.to_index()];
+        observations.rejected_frame_count += 1;
+        let is_due =
+            observations.throttled_at.is_none_or(|throttled_at| now - throttled_at >= WATCH_INTERVAL);
+        observations.throttled_at = is_due.then_some(now).or(observations.throttled_at);
+        is_due
+    }
+
+    pub fn get_rejected_frame_count(&self, member: ReplicaId) -> u64 {
+        self.members[member.to_index()].rejected_frame_count
+    }
+
+    pub fn record_forwarded_count(&mut self, member: ReplicaId, forwarded_count: u16) {
+        self.members[member.to_index()].forwarded_count = forwarded_count;
+    }
+
+    /// Compares the tips of a new block with what their owners have stated to this replica.
+    ///
+    /// An honest member that restarts from a backup may sign a sequence again while the only holder of the first batch
+    /// is cut off. A fork is harmless, because a header selects one chain, so a conflict counts only once the lane has
+    /// advanced with the statements of the owner's current link.
+    pub fn compare_tips(
+        &mut self,
+        group: &Group,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        proposal: &Proposal,
+    ) -> Vec<Proof> {
+        let mut proofs = Vec::new();
+        for (index, tip) in proposal.header.cut.iter().enumerate() {
+            let owner = tip.lane.get_owner();
+            let mut stated = group.peers[owner].recent_batches.iter().rev();
+            let Some(&first) =
+                stated.find(|(batch, _)| (batch.lane, batch.sequence) == (tip.lane, tip.sequence))
+            else {
+                continue;
+            };
+            let has_proposed_batch = &mut self.members[owner.to_index()].has_proposed_batch;
+            if first.0.digest == tip.digest {
+                *has_proposed_batch = true;
+            } else if *has_proposed_batch && let Some(signature) = orderer.get_tip_signature(proposal, index)
+            {
+                proofs.extend(verify_batch_conflict(
+                    group,
+                    gossip,
+                    first,
+                    (BatchStatement { digest: tip.digest, ..first.0 }, signature),
+                ));
+            }
+        }
+        proofs
+    }
+
+    /// An equivocator shows each member only one of its votes, so votes for a losing block are passed on.
+    pub fn publish_dissenting_votes(
+        &mut self,
+        group: &Group,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        block: &FinalBlock,
+    ) {
+        self.recent_blocks.push_back(BlockId { height: block.header.height, digest: block.summary.block });
+        let is_settled = self.recent_blocks.len() > DISSENT_DELAY_BLOCKS;
+        let Some(block) = self.recent_blocks.pop_front_if(|_| is_settled) else { return };
+        let (epoch, view) = (group.membership.epoch.number, orderer.get_view());
+        for (signer, vote) in orderer.get_votes().get_dissenting_votes(block.height, block.digest) {
+            if self.published_dissenters.insert(signer) {
+                let dissent = Control::Dissent { epoch, view, signer, vote };
+                group.peers.members.iter().for_each(|peer| {
+                    _ = gossip.send_control(group.now.instant, peer, Channel::Control, &dissent)
+                });
+            }
+        }
+    }
+
+    /// An honest member prepares another block than the leader did only if the leader signed both. It gets the
+    /// missing half of the proof at once, because a split group finalizes nothing.
+    pub fn answer_conflicting_prepare(
+        &mut self,
+        group: &Group,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        peer: ReplicaId,
+        vote: Vote,
+    ) {
+        let (epoch, view, signer) =
+            (group.membership.epoch.number, orderer.get_view(), orderer.get_leader(&group.membership));
+        if vote.phase == Phase::Prepare
+            && let Some(proposed) = orderer.get_votes().get_vote(signer, Phase::Prepare, vote.height)
+            && proposed.digest != vote.digest
+            && self.answered_dissenters.insert(peer)
+        {
+            gossip.send_control(
+                group.now.instant,
+                peer,
+                Channel::Control,
+                &Control::Dissent { epoch, view, signer, vote: proposed },
+            );
+        }
+    }
+
+    /// Once per watch interval, returns the members to report. A replica that is not ready excuses all of them.
+    pub fn watch_members(
+        &mut self,
+        group: &Group,
+        orderer: &Orderer,
+        gossip: &Gossip,
+        is_ready: bool,
+    ) -> Vec<(ReplicaId, Reason)> {
+        let (now, height) = (group.now.instant, orderer.get_final_height());
+        if now - self.watched_at < WATCH_INTERVAL {
+            return Vec::new();
+        }
+        (self.watched_at, self.published_dissenters, self.answered_dissenters) =
+            (now, MemberSet::EMPTY, MemberSet::EMPTY);
+        // A correct member signs its votes for the epoch and view that its status names.
+        let mut reports: Vec<_> = (orderer.get_votes().get_distrusted().iter())
+            .map(|forger| (forger, Reason::InvalidSignature))
+            .collect();
+        for member in group.peers.members.iter() {
+            let (peer, counters, observations) = (
+                &group.peers[member],
+                gossip.get_holder_counters(member),
+                &mut self.members[member.to_index()],
+            );
+            let is_excused = !is_ready || !peer.is_responsive(now) || !peer.position.is_voter;
+            let counts = (observations.forwarded_count, gossip.get_symbol_count(member));
+            let previous = std::mem::replace(&mut observations.watched_counts, counts);
+            // The leader gets no slices, and a member that got none from the leader claims none.
+            let is_skipped = !is_excused
+                && orderer.get_leader(&group.membership) != group.id
+                && 4 * counts.1.saturating_sub(previous.1) < counts.0.wrapping_sub(previous.0).into();
+            observations.skipped_interval_count =
+                if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
+            let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
+            if is_excused {
+                (observations.excused_height, observations.stall_baseline) = (height, stall_excess);
+            } else if stall_excess > observations.stall_baseline + MAX_STALL_EXCESS {
+                observations.stall_baseline = stall_excess;
+                reports.push((member, Reason::Withholding));
+            } else if height.saturating_sub(peer.commit_height.max(observations.excused_height))
+                > MAX_VOTE_LAG_BLOCKS
+            {
+                reports.push((member, Reason::MissingVotes));
+            } else if observations.skipped_interval_count >= MAX_SKIPPED_INTERVALS {
+                reports.push((member, Reason::PartialAdverts));
+            }
+        }
+        reports
+    }
+}
+
+/// Returns a proof if the lane's owner signed both statements in its current incarnation. It pays for the checks.
+pub(crate) fn verify_batch_conflict(
+    group: &Group,
+    gossip: &mut Gossip,
+    first: (BatchStatement, Signature),
+    second: (BatchStatement, Signature),
+) -> Option<Proof> {
+    let owner = first.0.lane.get_owner();
+    let is_current = group
+        .membership
+        .epoch
+        .get_member(owner)
+        .is_some_and(|member| member.incarnation == first.0.incarnation);
+    let proof = Proof::Batch { first, second };
+    (is_current && charge_proof(group, gossip, owner, owner) && proof.verify(&group.delivered_epochs).is_ok())
+        .then_some(proof)
+}

@@ -1,0 +1,113 @@
+//! What the replica knows about its group and itself. Components read it; only the replica writes it.
+
+use std::{cell::Cell, sync::Arc};
+
+use stockade_accountability::Governance;
+use stockade_consensus::{Context, GroupClock, Orderer, Peers, Timing};
+use stockade_sync::{HistoryPosition, SyncContext};
+use stockade_types::{EpochChain, Instant, Member, MemberSet, Membership, Now, ReplicaId, SecretKey};
+
+use crate::Role;
+
+pub(crate) struct Group {
+    pub id: ReplicaId,
+    pub key: SecretKey,
+    pub role: Role,
+    pub is_draining: bool,
+    pub now: Now,
+    /// When the rules next run if no input arrives.
+    pub deadline: Cell<Instant>,
+
+    /// Epochs beyond the delivered log only supply peers and reject forged branches.
+    pub known_epochs: EpochChain,
+    pub delivered_epochs: EpochChain,
+    /// The newest delivered epoch.
+    pub membership: Arc<Membership>,
+    pub governance: Arc<Governance>,
+
+    /// The members to keep links with: those of the newest known epoch.
+    pub linked_members: MemberSet,
+    /// The members that did something that no correct member does, and those against which a proof is held.
+    pub violators: MemberSet,
+    pub convicted: MemberSet,
+    pub peers: Peers,
+    pub timing: Timing,
+    pub clock: GroupClock,
+}
+
+impl Group {
+    pub fn to_context(&self) -> Context<'_> {
+        Context {
+            now: self.now,
+            id: self.id,
+            is_voter: self.role == Role::Voter,
+            is_draining: self.is_draining,
+            membership: &self.membership,
+            pending_epoch: self.governance.get_pending_epoch(),
+            unfit_members: self.governance.get_demoted()
+                | self.governance.get_disconnected()
+                | self.violators
+                | self.convicted,
+            peers: &self.peers,
+            timing: &self.timing,
+            clock: &self.clock,
+            deadline: &self.deadline,
+        }
+    }
+
+    pub fn to_sync_context<'a>(&'a self, orderer: &'a Orderer) -> SyncContext<'a> {
+        let state = orderer.get_ledger().get_state();
+        SyncContext {
+            now: self.now.instant,
+            key: &self.key,
+            position: HistoryPosition {
+                height: state.head.height,
+                digest: state.head.digest,
+                lane_tips: &state.lane_tips,
+                epochs: &self.known_epochs,
+            },
+            delivered_epochs: &self.delivered_epochs,
+            signing_epoch: orderer.get_signing_state().epoch,
+            peers: self.linked_members,
+            round_trip: self.timing.round_trip + self.timing.processing_delay / 2,
+        }
+    }
+
+    /// Schedules a wake-up.
+    pub fn request_wake_up(&self, due_at: Option<Instant>) {
+        self.deadline.set(due_at.map_or(self.deadline.get(), |due_at| due_at.min(self.deadline.get())));
+    }
+
+    /// Returns whether the delivered log has reached the newest epoch that the replica knows or has voted in.
+    pub fn is_in_newest_epoch(&self, orderer: &Orderer) -> bool {
+        let epoch = self.membership.epoch.number;
+        epoch == orderer.get_signing_state().epoch && epoch == self.known_epochs.get_newest().epoch.number
+    }
+
+    /// Returns whether `peer` takes part in `epoch` as this replica sees it.
+    pub fn is_current_member(&self, orderer: &Orderer, peer: ReplicaId, epoch: u64) -> bool {
+        epoch == self.membership.epoch.number
+            && self.is_in_newest_epoch(orderer)
+            && self.membership.members.contains(peer)
+    }
+
+    /// Returns the entry of this replica's id if that has its key.
+    pub fn get_own_member(&self) -> Option<&Member> {
+        self.membership
+            .epoch
+            .get_member(self.id)
+            .filter(|member| member.public_key == self.key.get_public_key())
+    }
+
+    /// Derives the members to keep links with from the epochs and the sanctions, and returns them.
+    pub fn update_linked_members(&mut self) -> Vec<Member> {
+        let newest = &self.known_epochs.get_newest().epoch;
+        // A sanction in an old epoch says nothing about the members of a newer one.
+        let is_current = newest.number == self.membership.epoch.number;
+        let excluded =
+            if is_current { self.governance.get_disconnected() } else { MemberSet::EMPTY }.with(self.id);
+        self.linked_members = newest.get_member_set() - excluded;
+        self.peers.members = self.linked_members & self.membership.members;
+        newest.members.iter().filter(|member| !excluded.contains(member.replica)).cloned().collect()
+    }
+}

@@ -1,0 +1,330 @@
+//! Admits client messages, seals them into the replica's own lanes, and sends the batches to the leader.
+//!
+//! Invariant: a message beyond the lane's window, its queueing delay or its share of the deduplication table is
+//! refused at once, so nothing queues without bound.
+//! Memory: the bounds of the lane writer and the lane senders.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, is_large_message};
+use stockade_gossip::LaneSender;
+use stockade_types::{
+    Batch, Channel, Digest, Instant, LaneId, LaneTip, MIN_MESSAGE_CHARGE_BYTES, Message, Proposal, SecretKey,
+};
+
+use crate::{
+    Admission, cadence::Cadence, durability::Synced, queue_delay::QueueDelay, tuning::*, wire::Gossip,
+};
+
+/// A batch is normally final within about this many block intervals.
+const COMMIT_INTERVALS: u64 = 8;
+
+#[derive(Debug, Default)]
+pub(crate) struct OwnLanes {
+    /// `None` unless the replica is a voter.
+    writer: Option<LaneWriter>,
+    /// Of the main lane and of the bulk lane.
+    senders: [LaneSender; 2],
+    /// The highest synced sequence of each lane.
+    synced_sequences: [u64; 2],
+    /// The own batches of the log, by digest, until the replica becomes a voter.
+    recovered: BTreeMap<Digest, Arc<Batch>>,
+    is_space_low: bool,
+    queue_delay: QueueDelay,
+    cadence: Cadence,
+    /// When pending messages were last sealed for a block, and when they are next unless they fill a batch earlier.
+    sealed_at: Instant,
+    seal_due_at: Instant,
+    /// When the main lane last sealed any batch.
+    probed_at: Instant,
+    /// When a final block last delivered a message.
+    delivered_at: Option<Instant>,
+    /// The bytes sealed in the main lane since `sealed_at`, and their recent peak with the sequence that ends it.
+    interval_bytes: u64,
+    peak_demand: (u64, u64),
+    /// The main lane's proposed sequence, and since when its next batch has been waiting for the leader.
+    waiting: Option<(u64, Instant)>,
+}
+
+fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
+    LaneId::both_of(context.id).map(|lane| orderer.get_final_tip(lane))
+}
+
+impl OwnLanes {
+    pub fn restore_batch(&mut self, batch: Arc<Batch>) {
+        self.recovered.insert(batch.digest, batch);
+    }
+
+    /// Continues the lanes from their signed `tips`.
+    ///
+    /// A crash can leave a batch in the log that the signing state does not cover. It was never sent, and its sequence
+    /// is signed again, so only the ancestors of `tips` are sent.
+    pub fn start_writing(&mut self, context: &Context, key: SecretKey, incarnation: u64, tips: [LaneTip; 2]) {
+        self.writer = Some(LaneWriter::new(context.membership.group_id, key, incarnation, tips));
+        self.synced_sequences = tips.map(|tip| tip.sequence);
+        let recovered = std::mem::take(&mut self.recovered);
+        for (sender, tip) in self.senders.iter_mut().zip(tips) {
+            let chain = std::iter::successors(recovered.get(&tip.digest), |child| {
+                recovered.get(&child.header.parent)
+            });
+            // The log may hold a leader's copy with an altered signature, for which the next leader would blame this replica.
+            chain
+                .filter(|batch| batch.verify_signature(context.membership))
+                .for_each(|batch| sender.push_batch(batch.clone()));
+        }
+    }
+
+    pub fn stop_writing(&mut self) {
+        (self.writer, self.senders, self.waiting) = Default::default();
+    }
+
+    pub fn get_signed_tips(&self) -> Option<[LaneTip; 2]> {
+        self.writer.as_ref().map(LaneWriter::get_tips)
+    }
+
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        self.is_space_low = is_space_low;
+    }
+
+    /// Returns the charged bytes of the main and the bulk lane that are admitted but not final.
+    pub fn get_unordered_bytes(&self, context: &Context, orderer: &Orderer) -> [u64; 2] {
+        get_final_tips(context, orderer)
+            .map(|tip| self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip)))
+    }
+
+    /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
+    pub fn has_gap(&self, context: &Context, orderer: &Orderer) -> bool {
+        get_final_tips(context, orderer).into_iter().enumerate().any(|(index, tip)| {
+            tip.sequence < self.synced_sequences[index]
+                && self.senders[index]
+                    .get_batch(tip.sequence + 1)
+                    .is_none_or(|batch| batch.to_parent_tip() != tip)
+        })
+    }
+
+    pub fn get_facts(&self, context: &Context, orderer: &Orderer) -> LaneFacts {
+        let [unordered_bytes, _] = self.get_unordered_bytes(context, orderer);
+        LaneFacts {
+            has_unordered_batches: unordered_bytes > 0,
+            largest_block_demand: self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS),
+            ..LaneFacts::default()
+        }
+    }
+
+    pub fn admit_message(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        is_ready: bool,
+        message: Message,
+    ) -> Admission {
+        let (ledger, parameters) = (orderer.get_ledger(), context.get_parameters());
+        if let Some(index) = ledger.find_final_index(&message) {
+            return Admission::Duplicate { index };
+        }
+        let block_time_ms = ledger.get_head().timestamp_ms;
+        if message.get_expiry_ms() < block_time_ms {
+            return Admission::PastExpiry;
+        }
+        // A replica that is behind may have outdated parameters, so it rejects nothing for good.
+        let Some(writer) = self.writer.as_mut().filter(|_| is_ready) else { return Admission::Unavailable };
+        // The margin covers the difference between this replica's clock and the leader's.
+        let max_ahead_ms = parameters.max_lifetime_ms - parameters.max_lifetime_ms / 6;
+        if message.get_expiry_ms() > context.now.unix_ms.max(block_time_ms).saturating_add(max_ahead_ms) {
+            return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
+        }
+        let is_large = is_large_message(&message);
+        let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
+        let unordered_bytes = writer.get_unordered_bytes(final_tip);
+        let unordered_count = if is_large { 0 } else { unordered_bytes / MIN_MESSAGE_CHARGE_BYTES };
+        if self.is_space_low
+            || !writer.has_room_for_message(&message, final_tip, parameters)
+            || !(is_large
+                || self.queue_delay.try_admit(
+                    context.now.instant,
+                    unordered_bytes,
+                    context.membership.thresholds.member_count,
+                ))
+            || !ledger.has_room_for(context.id, unordered_count + 1, parameters)
+        {
+            return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
+        }
+        let is_first = !is_large && !writer.has_pending_messages();
+        writer.queue_message(message);
+        if is_first {
+            self.seal_due_at = self.choose_seal_time(context, orderer);
+        }
+        Admission::Admitted
+    }
+
+    /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
+    fn choose_seal_time(&self, context: &Context, orderer: &Orderer) -> Instant {
+        let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        if leader == context.id {
+            return orderer.get_next_proposal_time(context);
+        }
+        let interval = orderer.get_paced_interval(context);
+        let slot = self.cadence.find_slot(
+            now,
+            now.max(self.sealed_at + interval / 2),
+            context.get_round_trip(leader),
+            interval,
+        );
+        slot.unwrap_or(self.sealed_at + interval)
+    }
+
+    /// Seals what is due: large messages, a record, full batches, the pending messages once per block interval, and an
+    /// empty batch if the lane is idle or has not reached `barrier_sequence`.
+    pub fn seal_batches(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        barrier_sequence: Option<u64>,
+        mut poll_record: impl FnMut() -> Option<Bytes>,
+    ) -> Vec<Arc<Batch>> {
+        let Some(writer) = &mut self.writer else { return Vec::new() };
+        let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
+        let mut batches: Vec<_> = std::iter::from_fn(|| writer.seal_fragments(bulk_tip)).flatten().collect();
+        let is_group_active =
+            self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
+        while writer.has_room_for_batch(main_tip, context.get_parameters()) {
+            let sequence = writer.get_tips()[0].sequence + 1;
+            let is_message_due = writer.has_pending_messages() && context.poll_deadline(self.seal_due_at);
+            let is_probe_due = barrier_sequence.is_some_and(|barrier| {
+                sequence <= barrier
+                    || (is_group_active
+                        && !writer.has_pending_messages()
+                        && now >= self.probed_at + PROBE_INTERVAL)
+            });
+            let batch = if let Some(record) = poll_record() {
+                writer.seal_record(record)
+            } else if writer.has_full_batch() || is_message_due || is_probe_due {
+                writer.seal_messages()
+            } else {
+                break;
+            };
+            self.interval_bytes += batch.charge_bytes;
+            if self.interval_bytes >= self.peak_demand.0 || self.peak_demand.1 <= main_tip.sequence {
+                self.peak_demand = (self.interval_bytes, sequence);
+            }
+            if !writer.has_pending_messages() {
+                self.interval_bytes = 0;
+                // Neither a probe nor a full batch delays the messages that follow it.
+                if is_message_due {
+                    self.sealed_at = now;
+                    self.cadence.expect_proposal(
+                        now,
+                        sequence,
+                        context.get_round_trip(orderer.get_leader(context.membership)),
+                    );
+                }
+            }
+            self.probed_at = now;
+            batches.push(batch);
+        }
+        batches
+    }
+
+    /// Returns `false` if the batch belongs to an incarnation that has ended.
+    pub fn publish_batch(&mut self, batch: &Synced<&Arc<Batch>>) -> bool {
+        let index = usize::from(batch.header.lane.is_bulk());
+        let is_current =
+            self.writer.as_ref().is_some_and(|writer| writer.get_incarnation() == batch.header.incarnation);
+        if is_current {
+            self.synced_sequences[index] = batch.header.sequence;
+            self.senders[index].push_batch(Arc::clone(batch));
+        }
+        is_current
+    }
+
+    /// Returns the synced batches of `lane` above `tip`.
+    pub fn get_batches_after(&self, tip: LaneTip) -> impl Iterator<Item = &Arc<Batch>> {
+        self.senders[usize::from(tip.lane.is_bulk())].get_batches_after(tip.sequence)
+    }
+
+    /// Sends the due batches to the leader, and returns when more are due.
+    pub fn send_batches(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+    ) -> Option<Instant> {
+        let leader = Some(orderer.get_leader(context.membership)).filter(|&leader| leader != context.id)?;
+        // The acknowledgement leaves with the leader's next status.
+        let timeout = context.get_round_trip(leader)
+            + 3 * orderer.get_paced_interval(context) / 2
+            + 2 * context.timing.processing_delay;
+        let send_batches = |sender: &mut LaneSender| {
+            sender.send_batches(context.now.instant, timeout, |channel, batch| {
+                gossip.send_batch(leader, channel, &batch.encoding, false)
+            })
+        };
+        self.senders.iter_mut().filter_map(send_batches).min()
+    }
+
+    pub fn record_acknowledgement(&mut self, now: Instant, sequences: [u64; 2]) {
+        self.senders
+            .iter_mut()
+            .zip(sequences)
+            .for_each(|(sender, sequence)| sender.record_acknowledgement(now, sequence));
+    }
+
+    /// Call it when the leader, or the link to it, changes.
+    pub fn restart_sending(&mut self) {
+        self.senders.iter_mut().for_each(LaneSender::restart_sending);
+        self.waiting = None;
+    }
+
+    /// A slow leader's margin would delay the batches for a minute.
+    pub fn reset_cadence(&mut self) {
+        self.cadence = Cadence::default();
+    }
+
+    /// Learns the leader's cadence from a proposal that it sent directly.
+    pub fn record_proposal_arrival(&mut self, context: &Context, proposal: &Proposal) {
+        let round_trip = context.peers[context.membership.get_leader(proposal.view)].base_round_trip;
+        self.cadence.observe_proposal(
+            context.now.instant,
+            proposal.header.timestamp_ms,
+            round_trip,
+            context.get_block_interval(),
+        );
+    }
+
+    /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batch to all members.
+    pub fn record_proposed_block(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
+        let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
+        self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
+        let next_batch = self.senders[0].get_batch(sequence + 1).filter(|_| leader != context.id);
+        self.waiting = next_batch
+            .map(|_| self.waiting.filter(|waiting| waiting.0 == sequence).unwrap_or((sequence, now)));
+        let timeout = context.get_round_trip(leader)
+            + 2 * orderer.get_paced_interval(context)
+            + 2 * context.timing.processing_delay
+            + OVERDUE_MARGIN;
+        if let Some((batch, (_, since))) = next_batch.zip(self.waiting.as_mut())
+            && now >= *since + timeout
+        {
+            *since = now + OVERDUE_INTERVAL.saturating_sub(timeout);
+            context
+                .peers
+                .members
+                .iter()
+                .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &batch.encoding, true));
+        }
+    }
+
+    /// Call it after each final block, and after a snapshot.
+    pub fn record_final_block(&mut self, context: &Context, orderer: &Orderer, has_messages: bool) {
+        let (now, final_tips) = (context.now.instant, get_final_tips(context, orderer));
+        self.senders
+            .iter_mut()
+            .zip(final_tips)
+            .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
+        let state = (final_tips[0].offset, self.get_unordered_bytes(context, orderer)[0]);
+        self.queue_delay.record_block(now, state, context.timing.round_trip, context.get_block_interval());
+        self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
+    }
+}

@@ -1,0 +1,76 @@
+//! Decides whether the replica may admit messages and give negative answers.
+//!
+//! Invariant: a ready replica has delivered every block that was final anywhere when it last started, resumed or
+//! regained its quorum. The evidence is an own batch that was sealed after that moment and is final: its block extends
+//! all of those. Claims of peers would not do, since they may be as stale as the replica.
+//! Rationale: a peer counts only by echoing a recent stamp of this replica, so frames that were queued during a pause
+//! prove nothing.
+
+use std::time::Duration;
+
+use stockade_consensus::select_largest;
+use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
+
+use crate::{Role, UnreadyCause, group::Group, status_sender::to_stamp, tuning::*};
+
+#[derive(Debug)]
+pub(crate) struct Readiness {
+    /// Until when each peer's newest echo counts; indexed by replica id.
+    echo_expiries: [Instant; MAX_MEMBERS],
+    quorum_until: Instant,
+    /// The sequence of the own main lane that must be final. `None` while the replica lags or has no quorum.
+    barrier_sequence: Option<u64>,
+    has_caught_up: bool,
+}
+
+impl Readiness {
+    pub fn new() -> Self {
+        let never = Instant::default();
+        Self {
+            echo_expiries: [never; MAX_MEMBERS],
+            quorum_until: never,
+            barrier_sequence: None,
+            has_caught_up: false,
+        }
+    }
+
+    pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, echo_ms: u32) {
+        let age = Duration::from_millis(to_stamp(now).wrapping_sub(echo_ms).into());
+        let expiry = &mut self.echo_expiries[peer.to_index()];
+        *expiry = QUORUM_TIMEOUT.checked_sub(age).map_or(*expiry, |remainder| (now + remainder).max(*expiry));
+    }
+
+    /// `signed_sequence` is that of the own main lane, or `None` unless the replica is a voter.
+    pub fn update_barrier(&mut self, group: &Group, lag_blocks: u64, signed_sequence: Option<u64>) {
+        let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
+        let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
+        let has_lapsed = group.now.instant >= self.quorum_until;
+        self.quorum_until =
+            select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
+        let is_eligible = group.now.instant < self.quorum_until && lag_blocks <= MAX_READY_LAG_BLOCKS;
+        self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
+            self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
+        });
+    }
+
+    /// Returns the sequence of the own main lane that must be sealed, if the replica is a voter with a quorum.
+    pub fn get_barrier_sequence(&self) -> Option<u64> {
+        self.barrier_sequence
+    }
+
+    pub fn record_progress(&mut self, final_sequence: u64, has_retained_history: bool) {
+        self.has_caught_up =
+            has_retained_history && self.barrier_sequence.is_some_and(|barrier| final_sequence >= barrier);
+    }
+
+    /// Returns `None` if the replica is ready at `now`, which may be long after its rules last ran.
+    pub fn get_unready_cause(&self, group: &Group, now: Instant) -> Option<UnreadyCause> {
+        let causes = [
+            (UnreadyCause::NotVoter, group.role != Role::Voter),
+            (UnreadyCause::Draining, group.is_draining),
+            (UnreadyCause::NoQuorum, now >= self.quorum_until),
+            (UnreadyCause::CatchingUp, !self.has_caught_up),
+        ];
+        causes.into_iter().find_map(|(cause, applies)| applies.then_some(cause))
+    }
+}

@@ -1,0 +1,275 @@
+//! Follows the log: starts from its stored state, delivers final blocks, restores snapshots and changes epochs.
+
+use std::{cell::Cell, sync::Arc};
+
+use stockade_accountability::Governance;
+use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
+use stockade_sync::{CatchUp, ServiceOutput, SyncEvent, SyncedBlock};
+use stockade_types::{
+    Channel, Checkpoint, DeliveredBlock, FinalBlock, LogRecord, MAX_MEMBERS, Member, MemberSet, Now,
+    RecoveredState, ReplicaId,
+};
+
+use super::Replica;
+use crate::{
+    Output, ReplicaConfig, Role, StartError,
+    checkpoint::{ReplayedLog, create_checkpoint, decode_checkpoint, replay_log},
+    conduct::Conduct,
+    group::Group,
+    memory::get_gossip_limits,
+    overdue::OverdueBatches,
+    readiness::Readiness,
+    signing_guard::SigningGuard,
+    statements::StatementTable,
+    status_sender::StatusSender,
+    tuning::*,
+    wire::{Control, Gossip},
+};
+
+impl Replica {
+    /// Starts from stored state. `replay` yields the final blocks from the checkpoint's `replay_from_height`, or
+    /// from height 1 if there is no checkpoint.
+    pub fn start(
+        now: Now,
+        config: ReplicaConfig,
+        recovered: RecoveredState,
+        replay: impl Iterator<Item = Arc<FinalBlock>>,
+    ) -> Result<Self, StartError> {
+        let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed } = config;
+        let ReplayedLog { ledger, governance, epochs, newest_certificates } =
+            replay_log(&known_epochs, &recovered, replay)?;
+        epochs
+            .get_proofs()
+            .iter()
+            .try_for_each(|proof| known_epochs.append_proof(proof.clone()).map(drop))?;
+        let (membership, signing_state) = (epochs.get_newest().clone(), recovered.signing_state);
+        let clock = GroupClock::new(now, ledger.get_head().timestamp_ms);
+        let fetcher_seed = u64::from_le_bytes(std::array::from_fn(|index| seed[index]));
+        let mut replica = Self {
+            ticked_at: now.instant,
+            outputs: [Output::SetEpochs(epochs.clone())].into(),
+            durability: Default::default(),
+            gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed),
+            statuses: StatusSender::new(),
+            own_lanes: Default::default(),
+            collector: Default::default(),
+            overdue: OverdueBatches::new(),
+            orderer: Orderer::new(
+                &membership,
+                key.clone(),
+                signing_state.clone().unwrap_or_default(),
+                ledger,
+            ),
+            early_bodies: Default::default(),
+            monitor: LeaderMonitor::new(now.instant),
+            catch_up: CatchUp::new(id),
+            guard: SigningGuard::new(&seed, signing_state.clone()),
+            readiness: Readiness::new(),
+            statements: StatementTable::new(),
+            conduct: Conduct::new(),
+            reporter: Default::default(),
+            group: Group {
+                id,
+                key,
+                role: Role::Recovering,
+                is_draining: false,
+                now,
+                deadline: Cell::new(now.instant),
+                known_epochs,
+                delivered_epochs: epochs,
+                membership,
+                governance,
+                linked_members: MemberSet::EMPTY,
+                violators: MemberSet::EMPTY,
+                convicted: MemberSet::EMPTY,
+                peers: Default::default(),
+                timing: Default::default(),
+                clock,
+            },
+        };
+        if signing_state.is_none() {
+            replica.discard_signing_state();
+        }
+        replica.start_view();
+        replica.update_linked_members();
+        newest_certificates.iter().for_each(|certificate| replica.statements.record_certificate(certificate));
+        // The stored prepare certificate has the only votes above the final height that survive a restart.
+        replica
+            .orderer
+            .get_signing_state()
+            .prepared
+            .iter()
+            .for_each(|prepared| replica.statements.record_prepare_certificate(prepared));
+        for batch in &recovered.batches {
+            replica.statements.record_batch(batch.to_statement(), batch.signature);
+            if batch.header.lane.get_owner() == id {
+                replica.own_lanes.restore_batch(batch.clone());
+            }
+        }
+        replica.orderer.restore_unfinalized(
+            &replica.group.to_context(),
+            recovered.proposals,
+            recovered.batches,
+        );
+        Ok(replica)
+    }
+
+    /// Returns whether there was such a block.
+    pub(super) fn deliver_certified_blocks(&mut self) -> bool {
+        let height = self.orderer.get_final_height();
+        loop {
+            let parent_timestamp_ms = self.orderer.get_ledger().get_head().timestamp_ms;
+            let Some(delivered) = self.orderer.poll_final_block(&self.group.to_context()) else { break };
+            self.deliver_block(delivered, parent_timestamp_ms);
+        }
+        self.orderer.get_final_height() > height
+    }
+
+    pub(super) fn deliver_synced_blocks(&mut self) {
+        for _ in 0..MAX_SYNCED_BLOCKS_PER_STEP {
+            let Some(block) = self.catch_up.poll_block(&self.group.to_sync_context(&self.orderer)) else {
+                return;
+            };
+            let (SyncedBlock { header, certificate, batches }, parent) =
+                (block, self.orderer.get_ledger().get_head());
+            let delivered =
+                self.orderer.finalize_synced_block(&self.group.to_context(), &header, certificate, &batches);
+            delivered.into_iter().for_each(|delivered| self.deliver_block(delivered, parent.timestamp_ms));
+            self.monitor.record_progress(self.group.now.instant);
+        }
+        self.group.request_wake_up(Some(self.group.now.instant));
+    }
+
+    fn deliver_block(&mut self, delivered: DeliveredBlock, parent_timestamp_ms: u64) {
+        // The block's batches are appended first.
+        self.handle_order_events();
+        let (block, context, facts) =
+            (delivered.block.clone(), self.group.to_context(), self.get_lane_facts());
+        block.certificate.iter().for_each(|certificate| self.statements.record_certificate(certificate));
+        self.conduct.publish_dissenting_votes(&self.group, &self.orderer, &mut self.gossip, &block);
+        self.monitor.measure_delays(&context, &self.orderer, &facts);
+        self.own_lanes.record_final_block(&context, &self.orderer, !block.messages.is_empty());
+
+        self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
+        let group = &mut self.group;
+        if let Some(proof) = block.to_epoch_proof().map(Arc::new) {
+            for epochs in [&mut group.delivered_epochs, &mut group.known_epochs] {
+                epochs.append_proof(proof.clone()).expect("a final closing block proves the next epoch");
+            }
+            self.outputs.push_back(Output::SetEpochs(group.delivered_epochs.clone()));
+        }
+        let disconnected = group.governance.get_disconnected();
+        Governance::apply_block(
+            &mut group.governance,
+            &group.delivered_epochs,
+            &block.header,
+            &block.records,
+        );
+        if let Some(certificate) = block.certificate.as_ref().filter(|_| block.next_epoch.is_some()) {
+            self.enter_epoch();
+            // Entering an epoch drops the old epoch's votes, even one that is unsent or was lost. A member that needed it
+            // would stay behind until its next history request, and with `f` members silent the group would wait for it.
+            let behind =
+                self.group.peers.select_members(|peer| peer.position.epoch == certificate.block.epoch);
+            behind.iter().for_each(|peer| {
+                self.send_control(peer, Channel::Protected, &Control::Closing(certificate.clone()))
+            });
+        } else if disconnected != group.governance.get_disconnected() {
+            self.update_linked_members();
+        }
+        self.append_due_checkpoint(&block, parent_timestamp_ms);
+        self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
+    }
+
+    fn append_due_checkpoint(&mut self, block: &FinalBlock, parent_timestamp_ms: u64) {
+        let (ledger, is_snapshot_due) =
+            (self.orderer.get_ledger(), self.catch_up.is_snapshot_due(block, parent_timestamp_ms));
+        // Entries that came from a snapshot cannot be rebuilt from stored blocks, so its checkpoint stays the newest.
+        if (is_snapshot_due || block.header.height.is_multiple_of(CHECKPOINT_INTERVAL_BLOCKS))
+            && !ledger.has_restored_entries()
+        {
+            let checkpoint = Arc::new(create_checkpoint(ledger, &self.group.governance));
+            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint.clone())));
+            self.outputs.extend(
+                is_snapshot_due.then_some(Output::Service(ServiceOutput::CreateSnapshot(checkpoint))),
+            );
+        }
+    }
+
+    pub(super) fn handle_sync_events(&mut self) {
+        while let Some(event) = self.catch_up.poll_event() {
+            match event {
+                SyncEvent::Service(output) => self.outputs.push_back(Output::Service(output)),
+                SyncEvent::Repaired(block) => self.outputs.push_back(Output::Repair(block)),
+                SyncEvent::EpochProof(proof) => {
+                    self.group.known_epochs.append_proof(proof).expect("the proof extends the known chain");
+                    self.update_linked_members();
+                }
+                SyncEvent::Restored { checkpoint, epoch } => self.restore_snapshot(checkpoint, epoch),
+            }
+        }
+    }
+
+    fn restore_snapshot(&mut self, checkpoint: Checkpoint, epoch: u64) {
+        let (ledger, governance) = match decode_checkpoint(&checkpoint) {
+            Ok(state) => state,
+            Err(error) => return tracing::error!(%error, "cannot restore the snapshot"),
+        };
+        let (group, first_index) = (&mut self.group, ledger.get_head().message_count);
+        self.orderer.restore_ledger(ledger);
+        group.governance = Arc::new(governance);
+        for proof in group.known_epochs.get_proofs().iter().filter(|proof| proof.epoch.number <= epoch) {
+            group
+                .delivered_epochs
+                .append_proof(proof.clone())
+                .expect("the known chain extends the delivered one");
+        }
+        let (checkpoint, epoch_proofs) = (Arc::new(checkpoint), group.delivered_epochs.get_proofs().to_vec());
+        let output = ServiceOutput::InstallCheckpoint { checkpoint, epoch_proofs, first_index };
+        self.outputs.extend([Output::Service(output), Output::SetEpochs(group.delivered_epochs.clone())]);
+        self.own_lanes.record_final_block(&group.to_context(), &self.orderer, false);
+        self.monitor.record_progress(group.now.instant);
+        if epoch > group.membership.epoch.number { self.enter_epoch() } else { self.update_linked_members() }
+    }
+
+    fn enter_epoch(&mut self) {
+        let membership = self.group.delivered_epochs.get_newest().clone();
+        let previous = std::mem::replace(&mut self.group.membership, membership.clone());
+        for replica in (0..MAX_MEMBERS).map(ReplicaId::from_index) {
+            let get_identity = |member: &Member| (member.public_key, member.incarnation);
+            if previous.epoch.get_member(replica).map(get_identity)
+                != membership.epoch.get_member(replica).map(get_identity)
+            {
+                self.reset_member(replica);
+            }
+        }
+        self.orderer.enter_epoch(membership.epoch.number);
+        self.gossip.set_members(membership.members, get_gossip_limits(&membership));
+        self.update_linked_members();
+        self.guard.enter_epoch();
+        self.start_view();
+        self.update_role();
+    }
+
+    /// Drops, in every component, what belongs to a member's previous key or incarnation.
+    fn reset_member(&mut self, member: ReplicaId) {
+        self.group.violators.remove(member);
+        self.group.convicted.remove(member);
+        // The link, and so what it has measured and heard, may already be the new incarnation's.
+        let peer = &mut self.group.peers[member];
+        *peer = Peer { recent_batches: Default::default(), commit_height: 0, ..*peer };
+        self.gossip.reset_member(member);
+        self.collector.reset_member(member);
+        self.monitor.reset_member(member);
+        self.catch_up.reset_member(member);
+        self.statements.reset_member(member);
+        self.conduct.reset_member(member);
+    }
+
+    fn update_linked_members(&mut self) {
+        let previous = self.group.linked_members;
+        let members = self.group.update_linked_members();
+        (previous - self.group.linked_members).iter().for_each(|peer| self.replace_link(peer, false));
+        self.outputs.push_back(Output::SetPeers(members));
+    }
+}

@@ -1,0 +1,194 @@
+//! Decides when each peer gets a status, and which votes it carries.
+//!
+//! Invariant: under load a block costs two statuses per peer, one for each vote. Each vote is also in the next status,
+//! and in every heartbeat until the peer has passed its height, so a lost send costs at most an interval.
+//! Memory: [`VOTES_PER_PHASE`] votes per phase, and a few counters per link.
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_consensus::{Context, Phase, Position, VOTES_PER_PHASE, Vote};
+use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
+
+use crate::{
+    durability::Synced,
+    tuning::*,
+    wire::{Control, Gossip, Status},
+};
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Link {
+    /// The version at the last status and at the one before.
+    sent_versions: [u64; 2],
+    sent_at: Option<Instant>,
+    /// The newest sequence of the main and the bulk lane that was stated.
+    stated_sequences: [u64; 2],
+    /// When the last report, view start or query was sent.
+    repeated_at: Option<Instant>,
+    /// The serial number and the stamp of the peer's newest status.
+    received: Option<(u64, u32)>,
+}
+
+/// What a status says besides the votes and batch statements.
+pub(crate) struct StatusContent {
+    pub position: Position,
+    pub forwarded_count: u16,
+    pub is_leader: bool,
+    pub has_unfinalized_blocks: bool,
+    /// The final sequences of the own lanes.
+    pub final_sequences: [u64; 2],
+}
+
+#[derive(Debug)]
+pub(crate) struct StatusSender {
+    /// Rises with each vote and each change of opinion.
+    version: u64,
+    /// By phase, oldest first, each with its version.
+    votes: [VecDeque<(u64, Vote)>; 2],
+    batches: [Option<(BatchStatement, Signature)>; 2],
+    /// Indexed by replica id.
+    links: Vec<Link>,
+    /// The part of the position whose change is sent at once.
+    opinion: Option<Position>,
+}
+
+pub(crate) fn to_stamp(instant: Instant) -> u32 {
+    (instant.0 / 1_000) as u32
+}
+
+impl StatusSender {
+    pub fn new() -> Self {
+        Self {
+            version: 0,
+            votes: Default::default(),
+            batches: [None; 2],
+            links: vec![Link::default(); MAX_MEMBERS],
+            opinion: None,
+        }
+    }
+
+    pub fn push_vote(&mut self, vote: Synced<Vote>) {
+        self.version += 1;
+        let votes = &mut self.votes[vote.phase as usize];
+        if votes.len() == VOTES_PER_PHASE {
+            votes.pop_front();
+        }
+        votes.push_back((self.version, *vote));
+    }
+
+    pub fn push_batch(&mut self, batch: &Synced<&std::sync::Arc<Batch>>) {
+        self.batches[usize::from(batch.header.lane.is_bulk())] =
+            Some((batch.to_statement(), batch.signature));
+    }
+
+    /// Drops the votes of the previous view, and makes every repeated frame due.
+    pub fn start_view(&mut self) {
+        self.votes = Default::default();
+        self.links.iter_mut().for_each(|link| link.repeated_at = None);
+    }
+
+    /// Drops everything that was signed in an incarnation that has ended.
+    pub fn stop_voting(&mut self) {
+        (self.votes, self.batches) = Default::default();
+    }
+
+    pub fn reset_link(&mut self, peer: ReplicaId) {
+        self.links[peer.to_index()] = Link::default();
+    }
+
+    /// Records a status from `peer`, and returns whether it is the newest of the link.
+    pub fn record_status(&mut self, peer: ReplicaId, serial: u64, stamp_ms: u32) -> bool {
+        let received = &mut self.links[peer.to_index()].received;
+        let is_newest = received.is_none_or(|(newest_serial, _)| serial > newest_serial);
+        if is_newest {
+            *received = Some((serial, stamp_ms));
+        }
+        is_newest
+    }
+
+    /// Returns whether a frame that is repeated until `peer` reacts is due again, and restarts its timer if so.
+    pub fn take_repeat_turn(&mut self, context: &Context, peer: ReplicaId) -> bool {
+        let (now, repeated_at) = (context.now.instant, &mut self.links[peer.to_index()].repeated_at);
+        let interval = 2 * context.peers[peer].round_trip + REPEAT_MARGIN;
+        let is_due =
+            context.peers[peer].is_linked && repeated_at.is_none_or(|sent_at| now - sent_at >= interval);
+        if is_due {
+            *repeated_at = Some(now);
+        }
+        is_due
+    }
+
+    /// Sends the statuses that are due, and returns whether one had news. `acknowledge_batches` gives the leader's
+    /// acknowledgement for a peer.
+    pub fn send_statuses(
+        &mut self,
+        context: &Context,
+        gossip: &mut Gossip,
+        peers: MemberSet,
+        content: StatusContent,
+        mut acknowledge_batches: impl FnMut(ReplicaId) -> [u64; 2],
+    ) -> bool {
+        let (now, position) = (context.now.instant, content.position);
+        let Position {
+            epoch, view, is_voter, is_draining, next_view, suspected_until, suspicion_kind, ..
+        } = position;
+        let opinion = Position {
+            epoch,
+            view,
+            is_voter,
+            is_draining,
+            next_view,
+            suspected_until,
+            suspicion_kind,
+            ..Position::default()
+        };
+        self.version += u64::from(self.opinion.replace(opinion) != Some(opinion));
+        let mut heartbeat = if content.is_leader { LEADER_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+        if content.has_unfinalized_blocks {
+            heartbeat = heartbeat.min(context.get_block_interval() * 3 / 2).max(Duration::from_millis(20));
+        }
+        let mut has_news = false;
+        for peer in peers.iter().filter(|&peer| context.peers[peer].is_linked) {
+            let link = &mut self.links[peer.to_index()];
+            let [last_version, earlier_version] = link.sent_versions;
+            let is_new = last_version < self.version;
+            if !is_new && link.sent_at.is_some_and(|sent_at| !context.poll_deadline(sent_at + heartbeat)) {
+                continue;
+            }
+            let peer_height = context.peers[peer].position.height;
+            let is_due = |&&(version, vote): &&(u64, Vote)| {
+                version > last_version
+                    || (vote.height > peer_height && (version > earlier_version || !is_new))
+            };
+            let votes = || self.votes.iter().flatten().filter(is_due);
+            // A prepare vote shares its packets with a slice, which leaves no room for a statement.
+            let has_slice =
+                votes().any(|(version, vote)| vote.phase == Phase::Prepare && *version > last_version);
+            let unfinalized = |index: usize| {
+                self.batches[index].filter(|batch| batch.0.sequence > content.final_sequences[index])
+            };
+            let unstated_index = (0..2).rev().find(|&index| {
+                unfinalized(index).is_some_and(|batch| batch.0.sequence != link.stated_sequences[index])
+            });
+            let batch =
+                unstated_index.or((!is_new).then_some(0)).filter(|_| !has_slice).and_then(unfinalized);
+            if let Some((statement, _)) = batch {
+                link.stated_sequences[usize::from(statement.lane.is_bulk())] = statement.sequence;
+            }
+            let status = Status {
+                position,
+                stamp_ms: to_stamp(now),
+                echo_ms: link.received.map(|(_, stamp_ms)| stamp_ms),
+                forwarded_count: content.forwarded_count,
+                acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
+                votes: votes().map(|(_, vote)| *vote).collect(),
+                batch,
+            };
+            (link.sent_versions, link.sent_at) = ([self.version, last_version], Some(now));
+            let channel = if is_new { Channel::Duplicated } else { Channel::Datagram };
+            gossip.send_control(now, peer, channel, &Control::Status(status));
+            context.poll_deadline(now + heartbeat);
+            has_news |= is_new;
+        }
+        has_news
+    }
+}

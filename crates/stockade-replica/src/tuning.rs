@@ -1,0 +1,53 @@
+//! The tuning constants of the replica's own components, with their rationale.
+
+use std::time::Duration;
+
+const fn from_ms(duration_ms: u64) -> Duration {
+    Duration::from_millis(duration_ms)
+}
+
+/// The rules that scan all peers run at most this often, and at least this often even without input.
+pub(crate) const MIN_TICK_INTERVAL: Duration = from_ms(16);
+pub(crate) const MAX_TICK_INTERVAL: Duration = from_ms(45);
+/// A link without a status for this long gets one. The leader's silence ends its view, so it is heard more often.
+pub(crate) const HEARTBEAT_INTERVAL: Duration = from_ms(130);
+pub(crate) const LEADER_HEARTBEAT_INTERVAL: Duration = from_ms(50);
+/// Added to two round trips, the interval at which a report, a view start or a query is repeated.
+pub(crate) const REPEAT_MARGIN: Duration = from_ms(200);
+
+/// While the group carries messages, an idle lane seals an empty batch this often, to measure the leader.
+pub(crate) const PROBE_INTERVAL: Duration = from_ms(250);
+/// A record is charged 16 KiB, and all members complain at the same time, so each seals at most one in this time.
+pub(crate) const MIN_RECORD_SPACING: Duration = from_ms(100);
+pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
+/// Added to the round trip and two block intervals, the wait after which an owner shows its batch to all members.
+pub(crate) const OVERDUE_MARGIN: Duration = from_ms(250);
+/// An owner does that at most once in this time. The members spread their relays to the leader over the same time,
+/// so that an honest leader gets only the first few.
+pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);
+
+/// The replica is ready while a quorum has echoed a status that it sent within this time.
+pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);
+/// The replica is ready while it is at most this far behind.
+pub(crate) const MAX_READY_LAG_BLOCKS: u64 = 64;
+pub(crate) const REJOIN_REQUEST_INTERVAL: Duration = from_ms(500);
+/// A replica that has lost one of its own unordered batches for this long starts a new incarnation.
+pub(crate) const OWN_LANE_GAP_TIMEOUT: Duration = from_ms(10_000);
+
+/// The interval of the statistical observations.
+pub(crate) const WATCH_INTERVAL: Duration = from_ms(1_000);
+/// A responsive voter whose commit votes are absent for this many blocks is reported.
+pub(crate) const MAX_VOTE_LAG_BLOCKS: u64 = 400;
+/// A responsive member is reported once its stalled requests exceed a quarter of its delivered ones by this number.
+pub(crate) const MAX_STALL_EXCESS: u64 = 8;
+/// A member is reported after this many intervals in a row in which most symbols that it claims did not arrive.
+pub(crate) const MAX_SKIPPED_INTERVALS: u32 = 3;
+/// Votes are compared with a final block this many blocks later, when late votes have arrived too.
+pub(crate) const DISSENT_DELAY_BLOCKS: usize = 8;
+
+/// A restart replays at most this many blocks beyond those that the deduplication table needs.
+pub(crate) const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
+/// A bounded step keeps the event loop responsive during a long catch-up.
+pub(crate) const MAX_SYNCED_BLOCKS_PER_STEP: usize = 64;
+/// Decoded bodies that are kept for a view or epoch that the replica is about to enter.
+pub(crate) const MAX_EARLY_BODIES: usize = 4;
