@@ -59,6 +59,11 @@ struct MockReplica {
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     let status = ReplicaStatus {
+        unready_cause: None,
+        view_change_cause: None,
+        is_deduplication_full: false,
+        clock_offset_ms: 0,
+        ordered_bytes: 0,
         replica: REPLICA,
         role: Role::Voter,
         is_ready,
