@@ -11,7 +11,10 @@ use stockade_simulator::{
     Config, Scenario, Violation,
     adversaries::{STRATEGIES, find_strategy},
     measure_latency,
-    model::{Bounds, MAX_HEIGHT, MAX_VIEW_COUNT, Weakening, check_model},
+    model::{
+        AvailabilityBounds, AvailabilityWeakening, Bounds, MAX_AVAILABILITY_VIEW_COUNT, MAX_HEIGHT,
+        MAX_VIEW_COUNT, ModelReport, Weakening, check_availability_model, check_model,
+    },
     sweep_seeds,
 };
 use stockade_types::{MAX_MEMBERS, MAX_PAYLOAD_BYTES, Thresholds};
@@ -50,7 +53,27 @@ enum Command {
         #[arg(long)]
         weaken: Option<Weakening>,
     },
+    /// Searches every execution of the production voter with bodies and restarts, and checks liveness too.
+    AvailabilityCheck {
+        /// One digit per block: the index of its parent. The first block has index 1, and 0 is the epoch's base.
+        #[arg(long, default_value = "0012", value_parser = parse_tree)]
+        tree: Tree,
+        #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=MAX_AVAILABILITY_VIEW_COUNT.into()))]
+        views: u8,
+        /// The number of first views in which members commit without bodies, as release 0.1 did.
+        #[arg(long, default_value_t = 0)]
+        legacy_views: u8,
+        #[arg(long, default_value_t = 2, value_parser = value_parser!(u8).range(1..=9))]
+        pipeline_bound: u8,
+        /// Removes one rule, to show the counterexample that it prevents.
+        #[arg(long)]
+        weaken: Option<AvailabilityWeakening>,
+    },
 }
+
+/// The parent of each block.
+#[derive(Clone)]
+struct Tree(Vec<u8>);
 
 #[derive(Args)]
 struct TraceArguments {
@@ -119,6 +142,12 @@ fn parse_seed_range(text: &str) -> Result<Range<u64>, String> {
     range.filter(|range| !range.is_empty()).ok_or("expected START..END with START below END".into())
 }
 
+fn parse_tree(text: &str) -> Result<Tree, String> {
+    let parents: Vec<_> = text.bytes().map(|digit| digit.wrapping_sub(b'0')).collect();
+    let is_tree = parents.len() <= 9 && (0..).zip(&parents).all(|(index, &parent)| parent <= index);
+    is_tree.then_some(Tree(parents)).ok_or("expected at most 9 digits, each below its position from 1".into())
+}
+
 fn parse_percent(text: &str) -> Result<f64, String> {
     text.parse().ok().filter(|percent| (0.0..100.0).contains(percent)).ok_or("expected 0 to below 100".into())
 }
@@ -173,6 +202,14 @@ fn print_latency(arguments: &LatencyArguments) -> Result<(), Violation> {
     Ok(())
 }
 
+fn print_model_report(run_search: impl FnOnce() -> ModelReport) -> ExitCode {
+    let started_at = Instant::now();
+    let report = run_search();
+    println!("{} states in {:.1?}", report.state_count, started_at.elapsed());
+    println!("{}", report.counterexample.as_ref().map_or("no violation".into(), |steps| steps.join("\n")));
+    ExitCode::from(u8::from(report.counterexample.is_some()))
+}
+
 fn main() -> ExitCode {
     let result = match Command::parse() {
         Command::Run { seed, trace } => {
@@ -190,14 +227,18 @@ fn main() -> ExitCode {
             return ExitCode::from(u8::from(!report.failed_seeds.is_empty()));
         }
         Command::ModelCheck { views, height, weaken } => {
-            let started_at = Instant::now();
-            let report = check_model(Bounds { view_count: views, max_height: height }, weaken);
-            println!("{} states in {:.1?}", report.state_count, started_at.elapsed());
-            println!(
-                "{}",
-                report.counterexample.as_ref().map_or("no violation".into(), |steps| steps.join("\n"))
-            );
-            return ExitCode::from(u8::from(report.counterexample.is_some()));
+            return print_model_report(|| {
+                check_model(Bounds { view_count: views, max_height: height }, weaken)
+            });
+        }
+        Command::AvailabilityCheck { tree, views, legacy_views, pipeline_bound, weaken } => {
+            let bounds = AvailabilityBounds {
+                parents: tree.0,
+                view_count: views,
+                legacy_view_count: legacy_views,
+                pipeline_bound,
+            };
+            return print_model_report(|| check_availability_model(bounds, weaken));
         }
         Command::Latency(arguments) => print_latency(&arguments),
     };

@@ -8,14 +8,20 @@
 //!   possible base of the next extends every final block, which gives agreement over any number of epochs.
 //!
 //! A member that lost its disk takes no further step in the epoch, like a slow member.
-//! Memory: one 64-bit fingerprint per state, up to permutation of the honest members.
+//! Bodies, restarts and liveness are the subject of the second model, [`check_availability_model`].
 
+mod availability;
 mod block;
-mod state;
+mod search;
+mod voter_table;
+mod voting;
 
-use std::collections::HashSet;
-
-use state::{Action, State};
+pub use availability::{
+    AvailabilityBounds, AvailabilityWeakening, MAX_AVAILABILITY_VIEW_COUNT, check_availability_model,
+};
+pub use search::ModelReport;
+use search::{Model, search_states};
+use voting::{Action, State};
 
 /// Upper bound on [`Bounds::view_count`].
 pub const MAX_VIEW_COUNT: u8 = 5;
@@ -55,38 +61,25 @@ pub enum Weakening {
     VoteAfterDiskLoss,
 }
 
-#[derive(Debug)]
-pub struct ModelReport {
-    pub state_count: usize,
-    /// The steps to a violation of agreement, if there is one.
-    pub counterexample: Option<Vec<String>>,
-}
-
-struct Search {
+struct VotingModel {
     bounds: Bounds,
     weakening: Option<Weakening>,
-    fingerprints: HashSet<u64>,
-    path: Vec<Action>,
 }
 
-impl Search {
-    /// Returns the violation that `self.path` leads to, if one is reachable from `state`.
-    fn find_violation(&mut self, state: &State) -> Option<String> {
-        if !self.fingerprints.insert(state.compute_fingerprint()) {
-            return None;
-        }
-        for action in state.list_actions(self.bounds, self.weakening) {
-            self.path.push(action);
-            let violation = match state.apply_action(action, self.weakening) {
-                Ok(successor) => self.find_violation(&successor),
-                Err(violation) => Some(violation),
-            };
-            if violation.is_some() {
-                return violation;
-            }
-            self.path.pop();
-        }
-        None
+impl Model for VotingModel {
+    type State = State;
+    type Action = Action;
+
+    fn to_canonical(state: &State) -> State {
+        state.to_canonical()
+    }
+
+    fn list_actions(&self, state: &State) -> Vec<Action> {
+        state.list_actions(self.bounds, self.weakening)
+    }
+
+    fn apply_action(&mut self, state: &State, action: Action) -> Result<State, String> {
+        state.apply_action(action, self.weakening)
     }
 }
 
@@ -99,9 +92,5 @@ pub fn check_model(bounds: Bounds, weakening: Option<Weakening>) -> ModelReport 
         bounds.view_count <= MAX_VIEW_COUNT && bounds.max_height <= MAX_HEIGHT,
         "{bounds:?} is too large"
     );
-    let mut search = Search { bounds, weakening, fingerprints: HashSet::new(), path: Vec::new() };
-    let violation = search.find_violation(&State::new());
-    let counterexample = violation
-        .map(|violation| search.path.iter().map(|action| format!("{action:?}")).chain([violation]).collect());
-    ModelReport { state_count: search.fingerprints.len(), counterexample }
+    search_states(VotingModel { bounds, weakening }, State::new())
 }

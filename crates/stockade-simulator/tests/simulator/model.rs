@@ -1,6 +1,7 @@
-//! The model check at bounds that take about a second. Larger bounds run from the command line.
+//! The model checks at bounds that take about a second. Larger bounds run from the command line.
 
-use stockade_simulator::model::{Bounds, Weakening, check_model};
+use clap::ValueEnum;
+use stockade_simulator::model::*;
 
 const TWO_VIEWS: Bounds = Bounds { view_count: 2, max_height: 2 };
 const THREE_BLOCKS: Bounds = Bounds { view_count: 1, max_height: 3 };
@@ -27,5 +28,23 @@ fn weakened_rules_have_counterexamples() {
     ];
     for (bounds, weakening) in cases {
         assert!(check_model(bounds, Some(weakening)).counterexample.is_some(), "{weakening:?}");
+    }
+}
+
+/// Two forks, and an upgrade after the first view.
+fn create_upgrade_bounds() -> AvailabilityBounds {
+    AvailabilityBounds { parents: vec![0, 0, 1], view_count: 2, legacy_view_count: 1, pipeline_bound: 1 }
+}
+
+#[test]
+fn voter_keeps_agreement_durability_and_liveness() {
+    assert_eq!(check_availability_model(create_upgrade_bounds(), None).counterexample, None);
+}
+
+#[test]
+fn weakened_availability_rules_have_counterexamples() {
+    for &weakening in AvailabilityWeakening::value_variants() {
+        let report = check_availability_model(create_upgrade_bounds(), Some(weakening));
+        assert!(report.counterexample.is_some(), "{weakening:?}");
     }
 }

@@ -1,7 +1,5 @@
 //! The state of the three honest members, and the rules as transitions.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
-
 use super::{
     Bounds, MAX_HEIGHT, Weakening,
     block::{Block, CLOSING_VARIANT},
@@ -89,12 +87,10 @@ impl State {
         }
     }
 
-    pub fn compute_fingerprint(&self) -> u64 {
+    pub fn to_canonical(&self) -> Self {
         let mut canonical = self.clone();
         canonical.voters.sort_unstable();
-        let mut hasher = DefaultHasher::new();
-        canonical.hash(&mut hasher);
-        hasher.finish()
+        canonical
     }
 
     pub fn list_actions(&self, bounds: Bounds, weakening: Option<Weakening>) -> Vec<Action> {
@@ -122,8 +118,7 @@ impl State {
             if let Some(anchor) = state.anchor {
                 let descendants =
                     proposals.iter().copied().filter(|block| block.extends_block(anchor) && *block != anchor);
-                let is_reproposable =
-                    anchor.is_closing() && anchor.get_origin().is_some_and(|(view, _)| view < self.view);
+                let is_reproposable = anchor.get_origin().is_some_and(|(view, _)| view < self.view);
                 let blocks = descendants.chain(is_reproposable.then_some(anchor));
                 let blocks = blocks.filter(|block| block.get_height() > state.last_prepare_height);
                 actions.extend(blocks.map(|block| Action::Prepare { voter, block }));
