@@ -51,6 +51,8 @@ pub(crate) struct Clients {
     pub pending: BTreeMap<usize, Request>,
     pub completions: BTreeMap<usize, Completion>,
     pub refusal_count: u64,
+    /// The highest block for which an honest host has been able to issue receipts.
+    pub receipt_height: u64,
     /// The requests that wait at a host for a message id. Never iterated in order.
     waiting: HashMap<(HostId, Digest), BTreeSet<usize>>,
     /// The blocks that each host has delivered since its last certified block.
@@ -65,6 +67,7 @@ impl Clients {
             pending: BTreeMap::new(),
             completions: BTreeMap::new(),
             refusal_count: 0,
+            receipt_height: 0,
             waiting: HashMap::new(),
             uncertified_blocks: BTreeMap::new(),
         }
@@ -254,6 +257,9 @@ impl Simulation {
                     self.clients.complete_request(self.events.now, request_index, index);
                     leaf_indexes.push(leaf_index);
                 }
+            }
+            if !delivered.block.messages.is_empty() {
+                self.clients.receipt_height = self.clients.receipt_height.max(delivered.block.header.height);
             }
             check_receipts(host, &blocks[block_index..], &leaf_indexes)?;
         }

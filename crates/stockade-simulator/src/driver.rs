@@ -17,7 +17,7 @@ use stockade_types::{
 use crate::{
     Disk, Envelope, HostId, Invariant, Simulation, Violation,
     adversaries::{Adversary, Identity},
-    checkers::require,
+    checkers::{check_readiness, require},
     draw_duration,
     event::Event,
     network::{CHANNELS, get_frame_limit},
@@ -25,7 +25,6 @@ use crate::{
 
 /// Wall-clock time at the start of every simulation.
 pub const START_UNIX_MS: u64 = 1_800_000_000_000;
-const DEFAULT_UPLINK_BYTES_PER_S: u64 = 125_000_000;
 
 pub(crate) enum Work {
     Input(Input),
@@ -38,6 +37,8 @@ pub(crate) struct Process {
     pub is_paused: bool,
     pub inbox: Vec<Work>,
     pub peers: Vec<Member>,
+    /// The height up to which receipts had been issued at the start.
+    pub receipt_height_at_start: u64,
     /// The replica allows pruning below this height.
     pub prunable_height: u64,
     last_wake: Instant,
@@ -106,7 +107,6 @@ impl Simulation {
             key: host.key.clone(),
             epochs: host.epochs.clone(),
             seed: std::array::from_fn(|_| self.rng.u8(..)),
-            uplink_bytes_per_s: self.config.network.uplink_bytes_per_s.unwrap_or(DEFAULT_UPLINK_BYTES_PER_S),
         };
         let (recovered, replay) = host.disk.recover_state();
         let replica = Replica::start(host.read_clocks(time), config.clone(), recovered, replay.into_iter())
@@ -126,9 +126,10 @@ impl Simulation {
                     key: host.key.clone(),
                     epochs: host.epochs.clone(),
                     colluders,
+                    coalition_seed: self.config.seed,
                     rng: self.rng.fork(),
                 };
-                Box::new(Adversary::new(replica, identity, create_strategy()))
+                Box::new(Adversary::new(host.read_clocks(time), replica, identity, create_strategy()))
             }
         };
         host.start_count += 1;
@@ -138,6 +139,7 @@ impl Simulation {
             is_paused: false,
             inbox: Vec::new(),
             peers: Vec::new(),
+            receipt_height_at_start: self.clients.receipt_height,
             prunable_height: 0,
             last_wake: time,
             next_wake: None,
@@ -193,6 +195,9 @@ impl Simulation {
                 self.checkers.check_output(&self.hosts, host, time, &output)?;
             }
             self.execute_output(host, output)?;
+        }
+        if self.hosts[host].is_honest {
+            check_readiness(host, &self.hosts[host], time)?;
         }
         let deadline = self.get_protocol_mut(host).get_deadline();
         self.schedule_wake(host, Instant(started_at.0.saturating_add(deadline.0)));

@@ -95,6 +95,7 @@ pub enum FrameKind {
     /// A status with a commit vote, or a response that could replace one.
     Commit,
     Proposal,
+    Symbol,
     Batch,
     Response,
     /// A report or the start of a view.
@@ -102,16 +103,24 @@ pub enum FrameKind {
 }
 
 impl FrameKind {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Prepare, Self::Commit, Self::Proposal, Self::Batch, Self::Response, Self::ViewChange];
+    pub(crate) const ALL: [Self; 7] = [
+        Self::Prepare,
+        Self::Commit,
+        Self::Proposal,
+        Self::Symbol,
+        Self::Batch,
+        Self::Response,
+        Self::ViewChange,
+    ];
 
     pub(crate) fn matches_frame(self, frame: &Bytes) -> bool {
         match (self, Frame::decode(frame.clone())) {
             (Self::Prepare | Self::Commit, Ok(Frame::Control { body: Control::Status(status), .. })) => {
                 status.votes.iter().any(|vote| (vote.phase == Phase::Commit) == (self == Self::Commit))
             }
-            (Self::Proposal, Ok(Frame::Proposal(_)))
-            | (Self::Batch, Ok(Frame::Batch(_)))
+            (Self::Proposal, Ok(Frame::Control { body: Control::Proposal(_), .. }))
+            | (Self::Symbol, Ok(Frame::Symbol(_)))
+            | (Self::Batch, Ok(Frame::Batch(_) | Frame::OverdueBatch(_)))
             | (Self::Response | Self::Commit, Ok(Frame::Response { .. }))
             | (Self::ViewChange, Ok(Frame::Control { body: Control::Report(_) | Control::NewView(_), .. })) => {
                 true

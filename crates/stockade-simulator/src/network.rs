@@ -149,7 +149,11 @@ impl Network {
             self.reserve_uplink(events.now, sender, channel, frame.len()) + round_trip / 2 + jitter;
         let mut packet_count = frame.len().div_ceil(PACKET_PAYLOAD_BYTES).max(1);
         if matches!(channel, Channel::Datagram | Channel::Duplicated | Channel::Protected) {
-            let parity_count = if channel == Channel::Datagram { 0 } else { 1 + packet_count / 8 };
+            let parity_count = match channel {
+                Channel::Datagram => 0,
+                Channel::Duplicated => 2,
+                _ => 1 + packet_count / 8,
+            };
             if !is_blocked && self.draw_loss_count(packet_count + parity_count) <= parity_count {
                 events.schedule_event(arrival, Event::Datagram { sender, receiver, link, frame });
             }

@@ -62,7 +62,7 @@ fn generate_parameters(rng: &mut Rng) -> Parameters {
 }
 
 fn generate_config(seed: u64, rng: &mut Rng) -> Config {
-    let member_count = choose_value(rng, &[4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 5, 6, 7, 7, 8]);
+    let member_count = choose_value(rng, &[4, 4, 4, 4, 4, 4, 4, 4, 4, 5, 5, 6, 7, 7, 7, 8]);
     let mut config = Config::new(if rng.u8(..100) == 0 { rng.usize(9..=15) } else { member_count }, seed);
     config.parameters = generate_parameters(rng);
     let max_round_trip = choose_millis(rng, &[1, 20, 100, 100, 300]);
@@ -151,9 +151,10 @@ impl Scenario {
         if rng.bool() {
             rng.shuffle(&mut hosts);
         }
+        let coalition_strategy = (rng.u8(..4) == 0).then(|| choose_value(rng, STRATEGIES));
         for &host in &hosts[..if rng.u8(..4) == 0 { rng.usize(..max_faulty) } else { max_faulty }] {
             let (time, downtime) = (self.draw_time(rng), draw_fault_duration(rng));
-            let behavior = match rng.u8(..10) {
+            let behavior = match if coalition_strategy.is_some() { u8::MAX } else { rng.u8(..10) } {
                 0 => {
                     self.faults.push((time, Fault::Destroy(host)));
                     "destroyed"
@@ -191,7 +192,8 @@ impl Scenario {
                     "twins"
                 }
                 _ => {
-                    let (name, create_strategy) = choose_value(rng, STRATEGIES);
+                    let (name, create_strategy) =
+                        coalition_strategy.unwrap_or_else(|| choose_value(rng, STRATEGIES));
                     self.config.adversaries.insert(host, std::rc::Rc::new(create_strategy));
                     name
                 }

@@ -1,10 +1,10 @@
-//! Ignores the batches and adverts of `f` honest members, so that it omits their lanes while it leads.
+//! Ignores the batches of `f` honest members, so that it omits their lanes while it leads.
 
 use bytes::Bytes;
-use stockade_replica::wire::{Control, Frame};
-use stockade_types::{Batch, LaneId, MemberSet, ReplicaId};
+use stockade_replica::wire::Frame;
+use stockade_types::{Batch, MemberSet, ReplicaId};
 
-use super::{Context, Strategy, edit_frame};
+use super::{Context, Strategy};
 
 #[derive(Default)]
 pub(super) struct CensorLanes;
@@ -15,16 +15,8 @@ impl Strategy for CensorLanes {
         let max_faulty = context.identity.epochs.get_newest().thresholds.max_faulty;
         let victims: MemberSet =
             honest_members.iter().skip(honest_members.len().saturating_sub(max_faulty)).collect();
-        let is_censored = |lane: LaneId| victims.contains(lane.get_owner());
-        if let Ok(Frame::Batch(encoding)) = Frame::decode(frame.clone())
-            && Batch::decode_header(&encoding).is_ok_and(|header| is_censored(header.lane))
-        {
-            return None;
-        }
-        Some(edit_frame(frame, |frame| {
-            if let Frame::Control { body: Control::Status(status), .. } = frame {
-                status.adverts.retain(|advert| !is_censored(LaneId(advert.slot)));
-            }
-        }))
+        let is_censored = matches!(Frame::decode(frame.clone()), Ok(Frame::Batch(encoding) | Frame::OverdueBatch(encoding))
+            if Batch::decode_header(&encoding).is_ok_and(|header| victims.contains(header.lane.get_owner())));
+        (!is_censored).then_some(frame)
     }
 }

@@ -7,7 +7,7 @@ use stockade_consensus::Vote;
 use stockade_replica::wire::{Control, Frame, MAX_STATUS_VOTES, Position};
 use stockade_types::{Digest, MemberSet, ReplicaId};
 
-use super::{Context, Outgoing, Strategy, edit_frame, sign_proposal, sign_vote};
+use super::{Context, LeaderBlock, Outgoing, Strategy, edit_frame, sign_vote};
 
 #[derive(Default)]
 pub(super) struct Equivocate {
@@ -33,21 +33,24 @@ impl Strategy for Equivocate {
         Some(frame)
     }
 
+    fn rewrite_block(&mut self, context: &mut Context, block: &LeaderBlock) -> bool {
+        let (proposal, leader, members) =
+            (&block.signed.proposal, context.identity.replica, context.get_members());
+        self.victims.take_if(|(view, _)| *view != proposal.view);
+        let (_, victims) = *self.victims.get_or_insert_with(|| (proposal.view, context.draw_victims()));
+        let mut header = proposal.header.clone();
+        header.parent = self.counterparts.get(&header.parent).copied().unwrap_or(header.parent);
+        header.timestamp_ms += 1;
+        self.counterparts.insert(proposal.digest, header.compute_digest());
+        let counterpart = block.with_header(&context.identity.key, header);
+        context.send_frames(counterpart.create_frames(leader, members, victims));
+        context.send_frames(block.create_frames(leader, members, members - victims));
+        true
+    }
+
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
-        let frame = edit_frame(outgoing.frame, |frame| match frame {
-            Frame::Proposal(proposal) => {
-                self.victims.take_if(|(view, _)| *view != proposal.view);
-                let (_, victims) =
-                    *self.victims.get_or_insert_with(|| (proposal.view, context.draw_victims()));
-                if victims.contains(outgoing.peer) {
-                    let mut header = proposal.header.clone();
-                    header.parent = self.counterparts.get(&header.parent).copied().unwrap_or(header.parent);
-                    header.timestamp_ms += 1;
-                    self.counterparts.insert(proposal.digest, header.compute_digest());
-                    *proposal = sign_proposal(&context.identity.key, proposal.view, header);
-                }
-            }
-            Frame::Control { body: Control::Status(status), .. } => {
+        let frame = edit_frame(outgoing.frame, |frame| {
+            if let Frame::Control { body: Control::Status(status), .. } = frame {
                 let (position, votes) = self.unconfirmed_votes.entry(outgoing.peer).or_default();
                 let (identity, epoch, view) = (&context.identity, position.epoch, position.view);
                 (status.position.epoch, status.position.view) = (epoch, view);
@@ -61,9 +64,7 @@ impl Strategy for Equivocate {
                     )
                 };
                 status.votes = votes.drain(..).map(confirm_vote).collect();
-                status.adverts.truncate(12);
             }
-            _ => {}
         });
         context.send_frame(Outgoing { frame, ..outgoing });
     }

@@ -1,9 +1,9 @@
-//! Sends some members a fork of its main lane, or its batches with an invalid signature.
+//! Sends some leaders a fork of its lanes, or its batches with an invalid signature.
 
 use std::collections::BTreeMap;
 
 use stockade_replica::wire::Frame;
-use stockade_types::{Batch, BatchContent, Digest, LaneId, LaneTip, MemberSet};
+use stockade_types::{Batch, BatchContent, Digest, LaneTip, MemberSet};
 
 use super::{Context, Outgoing, Strategy, edit_frame};
 
@@ -21,9 +21,9 @@ impl Strategy for ForkLane {
             *self.plan.get_or_insert_with(|| (context.draw_victims(), context.identity.rng.bool()));
         let (identity, group_id) = (&context.identity, context.identity.epochs.get_group_id());
         let frame = edit_frame(outgoing.frame, |frame| {
-            let Frame::Batch(encoding) = frame else { return };
+            let (Frame::Batch(encoding) | Frame::OverdueBatch(encoding)) = frame else { return };
             let Ok(batch) = Batch::decode(group_id, encoding.clone()) else { return };
-            if !victims.contains(outgoing.peer) || batch.header.lane != LaneId::main_of(identity.replica) {
+            if !victims.contains(outgoing.peer) || batch.header.lane.get_owner() != identity.replica {
                 return;
             }
             if is_forging {
@@ -33,7 +33,14 @@ impl Strategy for ForkLane {
             } else {
                 let parent =
                     self.counterparts.get(&batch.header.parent).copied().unwrap_or(batch.to_parent_tip());
-                let content = BatchContent::Messages(batch.messages.iter().skip(1).cloned().collect());
+                let content = if batch.header.lane.is_bulk() {
+                    BatchContent::Fragment {
+                        bytes: batch.get_body().slice(1..),
+                        is_last: batch.is_message_boundary(),
+                    }
+                } else {
+                    BatchContent::Messages(batch.messages.iter().skip(1).cloned().collect())
+                };
                 let fork = Batch::seal(group_id, &identity.key, batch.header.incarnation, parent, content);
                 self.counterparts.insert(batch.digest, fork.to_tip());
                 *encoding = fork.encoding;

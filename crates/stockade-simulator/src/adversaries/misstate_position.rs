@@ -1,4 +1,4 @@
-//! Tells a changing subset of the members false heights, views, suspicions, round trips and late lanes.
+//! Tells a changing subset of the members false heights, views, suspicions, round trips, delays and acknowledgements.
 
 use std::time::Duration;
 
@@ -32,14 +32,12 @@ impl Strategy for MisstatePosition {
                         (position.suspected_until, position.suspicion_kind) =
                             (view.saturating_add(excess), SuspicionKind::Accusation)
                     }
-                    3 => position.quorum_round_trip_ms = u16::MAX,
-                    4 => position.late_lanes = context.get_honest_members(),
+                    3 => (position.quorum_round_trip_ms, position.voter_round_trip_ms) = (u16::MAX, u16::MAX),
+                    4 => (position.processing_delay_ms, position.has_anchor) = (u8::MAX, false),
                     5 => status.votes.clear(),
-                    6 => status.lane_credits.clear(),
-                    _ => status
-                        .adverts
-                        .iter_mut()
-                        .for_each(|advert| advert.sequence = advert.sequence.wrapping_add(excess as u32)),
+                    6 => status.forwarded_count = status.forwarded_count.wrapping_add(excess as u16),
+                    _ => (status.acknowledged.iter_mut().flatten())
+                        .for_each(|sequence| *sequence = sequence.saturating_add(excess)),
                 }
             }
         });

@@ -3,27 +3,39 @@
 mod censor_lanes;
 mod complain_falsely;
 mod corrupt_frames;
+mod corrupt_slices;
 mod delay_frames;
 mod equivocate;
+mod forge_lanes;
 mod fork_lane;
+mod invalid_bodies;
 mod invalid_proposals;
+mod leader_block;
 mod misstate_position;
 mod replay_frames;
 mod select_peers;
+mod starve_members;
 mod withhold_data;
 
-use std::{collections::VecDeque, rc::Rc, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    rc::Rc,
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_consensus::{Phase, Vote};
 use stockade_replica::{
-    Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus, wire::Frame,
+    Admission, Input, Output, Protocol, RecordRejection, Replica, ReplicaStatus,
+    wire::{Control, Frame},
 };
 use stockade_types::{
-    BlockHeader, BlockRef, Channel, CommitStatement, Digest, EpochChain, Instant, MemberSet, Message, Now,
-    PrepareStatement, Proposal, ReplicaId, SecretKey,
+    BlockHeader, BlockRef, Channel, CommitStatement, Digest, EpochChain, Instant, LaneId, LaneTip, MemberSet,
+    Message, Now, PrepareStatement, Proposal, ReplicaId, SecretKey,
 };
+
+pub use self::leader_block::{LeaderBlock, create_slice_frames};
 
 /// Creates the strategy anew for each start of its host.
 pub type StrategyFactory = Rc<dyn Fn() -> Box<dyn Strategy>>;
@@ -34,13 +46,17 @@ pub const STRATEGIES: &[NamedStrategy] = &[
     ("censor-lanes", create_strategy::<censor_lanes::CensorLanes>),
     ("complain-falsely", create_strategy::<complain_falsely::ComplainFalsely>),
     ("corrupt-frames", create_strategy::<corrupt_frames::CorruptFrames>),
+    ("corrupt-slices", create_strategy::<corrupt_slices::CorruptSlices>),
     ("delay-frames", create_strategy::<delay_frames::DelayFrames>),
     ("equivocate", create_strategy::<equivocate::Equivocate>),
+    ("forge-lanes", create_strategy::<forge_lanes::ForgeLanes>),
     ("fork-lane", create_strategy::<fork_lane::ForkLane>),
+    ("invalid-bodies", create_strategy::<invalid_bodies::InvalidBodies>),
     ("invalid-proposals", create_strategy::<invalid_proposals::InvalidProposals>),
     ("misstate-position", create_strategy::<misstate_position::MisstatePosition>),
     ("replay-frames", create_strategy::<replay_frames::ReplayFrames>),
     ("select-peers", create_strategy::<select_peers::SelectPeers>),
+    ("starve-members", create_strategy::<starve_members::StarveMembers>),
     ("withhold-data", create_strategy::<withhold_data::WithholdData>),
 ];
 
@@ -61,6 +77,11 @@ pub fn edit_frame(frame: Bytes, edit: impl FnOnce(&mut Frame)) -> Bytes {
     let Ok(mut decoded) = Frame::decode(frame.clone()) else { return frame };
     edit(&mut decoded);
     decoded.encode()
+}
+
+/// Wraps `body` with a credit header that is valid on any link. Its serial number is below that of every status.
+pub fn create_control_frame(body: Control) -> Frame {
+    Frame::Control { credit: Default::default(), body }
 }
 
 pub fn sign_proposal(key: &SecretKey, view: u64, header: BlockHeader) -> Arc<Proposal> {
@@ -98,6 +119,8 @@ pub struct Identity {
     pub epochs: EpochChain,
     /// All hostile members, this one included.
     pub colluders: MemberSet,
+    /// The same for all colluders.
+    pub coalition_seed: u64,
     pub rng: fastrand::Rng,
 }
 
@@ -106,6 +129,10 @@ pub struct Context {
     pub now: Now,
     pub identity: Identity,
     pub replica: Replica,
+    /// As of the start of the current wake-up.
+    pub status: ReplicaStatus,
+    /// The tips of the blocks that were delivered since the start.
+    final_tips: BTreeMap<LaneId, LaneTip>,
     outputs: VecDeque<Output>,
 }
 
@@ -114,8 +141,27 @@ impl Context {
         self.outputs.push_back(Output::Send { peer, channel, frame });
     }
 
+    pub fn send_frames(&mut self, frames: impl IntoIterator<Item = Outgoing>) {
+        frames.into_iter().for_each(|outgoing| self.send_frame(outgoing));
+    }
+
+    pub fn get_members(&self) -> MemberSet {
+        self.identity.epochs.get_newest().members
+    }
+
+    pub fn get_final_tip(&self, lane: LaneId) -> LaneTip {
+        self.final_tips.get(&lane).copied().unwrap_or(LaneTip::empty(lane))
+    }
+
+    /// Returns a generator that gives every colluder in the same epoch and view the same values.
+    pub fn create_coalition_rng(&self) -> fastrand::Rng {
+        fastrand::Rng::with_seed(
+            self.identity.coalition_seed ^ self.status.epoch << 48 ^ self.status.view << 24,
+        )
+    }
+
     pub fn get_honest_members(&self) -> MemberSet {
-        self.identity.epochs.get_newest().members - self.identity.colluders
+        self.get_members() - self.identity.colluders
     }
 
     /// Returns each honest member with probability one half.
@@ -141,6 +187,11 @@ pub trait Strategy {
         context.send_frame(outgoing);
     }
 
+    /// Returns whether it has sent other frames in place of the proposal and the slices of the replica's own block.
+    fn rewrite_block(&mut self, _context: &mut Context, _block: &LeaderBlock) -> bool {
+        false
+    }
+
     /// Runs at each wake-up, before the replica does.
     fn make_progress(&mut self, _context: &mut Context) {}
 }
@@ -151,12 +202,29 @@ pub(crate) struct Adversary {
 }
 
 impl Adversary {
-    pub fn new(replica: Replica, identity: Identity, strategy: Box<dyn Strategy>) -> Self {
-        Self {
-            context: Context { now: Now::default(), identity, replica, outputs: VecDeque::new() },
-            strategy,
+    pub fn new(now: Now, replica: Replica, identity: Identity, strategy: Box<dyn Strategy>) -> Self {
+        let (status, final_tips, outputs) = (replica.get_status(now), BTreeMap::new(), VecDeque::new());
+        Self { context: Context { now, identity, replica, status, final_tips, outputs }, strategy }
+    }
+
+    /// Offers `frames`, which hold at most one own block, to the strategy.
+    fn rewrite_frames(&mut self, frames: Vec<Outgoing>) {
+        let (leader, context) = (self.context.identity.replica, &mut self.context);
+        let decoded: Vec<_> = frames.iter().map(decode_own_frame).collect();
+        let block = LeaderBlock::from_frames(leader, &decoded);
+        let is_replaced = block.is_some_and(|block| self.strategy.rewrite_block(context, &block));
+        for (outgoing, frame) in frames.into_iter().zip(decoded) {
+            if !(is_replaced
+                && matches!(frame, Frame::Control { body: Control::Proposal(_), .. } | Frame::Symbol(_)))
+            {
+                self.strategy.rewrite_frame(context, outgoing);
+            }
         }
     }
+}
+
+fn decode_own_frame(outgoing: &Outgoing) -> Frame {
+    Frame::decode(outgoing.frame.clone()).expect("a correct replica's frame decodes")
 }
 
 impl Protocol for Adversary {
@@ -181,21 +249,35 @@ impl Protocol for Adversary {
 
     fn make_progress(&mut self, now: Now) {
         let context = &mut self.context;
-        context.now = now;
+        (context.now, context.status) = (now, context.replica.get_status(now));
         self.strategy.make_progress(context);
         context.replica.make_progress(now);
-        while let Some(output) = context.replica.poll_output() {
-            if let Output::SetEpochs(epochs) = &output {
-                context.identity.epochs = epochs.clone();
+        let (mut frames, mut proposed_digest) = (Vec::new(), None);
+        while let Some(output) = self.context.replica.poll_output() {
+            match &output {
+                Output::SetEpochs(epochs) => self.context.identity.epochs = epochs.clone(),
+                Output::Deliver(delivered) => self
+                    .context
+                    .final_tips
+                    .extend(delivered.block.header.cut.iter().map(|tip| (tip.lane, *tip))),
+                _ => {}
             }
             match output {
                 Output::Send { peer, channel, frame } => {
-                    self.strategy.rewrite_frame(context, Outgoing { peer, channel, frame });
+                    let outgoing = Outgoing { peer, channel, frame };
+                    if let Frame::Control { body: Control::Proposal(signed), .. } =
+                        decode_own_frame(&outgoing)
+                        && proposed_digest.replace(signed.proposal.digest) != Some(signed.proposal.digest)
+                    {
+                        self.rewrite_frames(std::mem::take(&mut frames));
+                    }
+                    frames.push(outgoing);
                 }
                 Output::ServeHistory { .. } if !self.strategy.serves_history() => {}
-                other => context.outputs.push_back(other),
+                other => self.context.outputs.push_back(other),
             }
         }
+        self.rewrite_frames(frames);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

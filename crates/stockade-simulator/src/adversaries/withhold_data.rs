@@ -1,6 +1,6 @@
-//! Advertises everything, but answers no request, sends no shard, and sends its own batches only to the leader.
+//! Votes, and so advertises every block, but answers no request and forwards no slice.
 
-use stockade_replica::{Protocol, wire::Frame};
+use stockade_replica::wire::Frame;
 
 use super::{Context, Outgoing, Strategy};
 
@@ -9,13 +9,10 @@ pub(super) struct WithholdData;
 
 impl Strategy for WithholdData {
     fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
-        let is_withheld = match Frame::decode(outgoing.frame.clone()) {
-            Ok(Frame::Response { .. } | Frame::Shard(_)) => true,
-            Ok(Frame::Batch(_)) => outgoing.peer != context.replica.get_status(context.now).leader,
-            _ => false,
-        };
-        if !is_withheld {
-            context.send_frame(outgoing);
+        match Frame::decode(outgoing.frame.clone()) {
+            Ok(Frame::Response { .. }) => {}
+            Ok(Frame::Symbol(symbol)) if symbol.body.source != context.identity.replica => {}
+            _ => context.send_frame(outgoing),
         }
     }
 

@@ -1,11 +1,12 @@
-//! Durability: receipts verify, and what they acknowledge is synced on at least two honest disks.
+//! Durability: receipts verify, and what they acknowledge is synced by every honest member that
+//! voted to commit it, and by at least two.
 //!
 //! Together with agreement and the liveness check, this shows that an acknowledged message keeps its index and
 //! reaches every honest member.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockProof, DeliveredBlock, FinalBlock, Inclusion};
+use stockade_types::{BlockProof, DeliveredBlock, FinalBlock, Inclusion, Instant, LaneTip, Membership};
 
 use super::require;
 use crate::{Disk, HostId, Violation, driver::Host};
@@ -29,26 +30,55 @@ pub(crate) fn check_final_append(host: HostId, disk: &Disk, block: &FinalBlock) 
     Ok(())
 }
 
-/// Checks a block at the moment when the first honest host appends it.
+/// Checks the last of `blocks` at the moment when the first honest host appends it.
 pub(crate) fn check_replication(
     hosts: &[Host],
     lost_disks: &BTreeMap<HostId, Vec<Disk>>,
-    block: &FinalBlock,
+    membership: &Membership,
+    blocks: &[Arc<FinalBlock>],
 ) -> Result<(), Violation> {
+    let Some((block, ancestors)) = blocks.split_last() else { return Ok(()) };
+    let height = block.header.height;
+    // A host that lost its disk is within the fault budget, and counts if that disk held the batch.
+    let is_holder = |host: HostId, tip: &LaneTip| {
+        let mut disks = lost_disks.get(&host).into_iter().flatten().chain([&hosts[host].disk]);
+        disks.any(|disk| disk.is_batch_synced(tip.digest))
+    };
+    let list_honest_hosts = || (0..hosts.len()).filter(|&host| hosts[host].is_honest);
     for tip in &block.batches {
-        // A host that lost its disk is within the fault budget, and counts if that disk held the batch.
-        let holders = hosts.iter().enumerate().filter(|(index, host)| {
-            let mut disks = lost_disks.get(index).into_iter().flatten().chain([&host.disk]);
-            host.is_honest && disks.any(|disk| disk.is_batch_synced(tip.digest))
-        });
-        let copy_count = holders.count();
+        let copy_count = list_honest_hosts().filter(|&host| is_holder(host, tip)).count();
         require!(
             copy_count >= MIN_HONEST_COPIES,
             Durability,
-            "height {} is final, but {tip:?} is synced on {copy_count} honest disks",
-            block.header.height
+            "height {height} is final, but {tip:?} is synced on {copy_count} honest disks"
         );
     }
+    let signatures = block.certificate.iter().flat_map(|certificate| &certificate.signatures);
+    for member in signatures.filter_map(|vote| membership.epoch.get_member(vote.signer)) {
+        let Some(host) = list_honest_hosts().find(|&host| hosts[host].public_key == member.public_key) else {
+            continue;
+        };
+        let covered_blocks =
+            ancestors.iter().rev().take_while(|ancestor| ancestor.certificate.is_none()).chain([block]);
+        let missing_tip = covered_blocks.flat_map(|block| &block.batches).find(|tip| !is_holder(host, tip));
+        require!(
+            missing_tip.is_none(),
+            Durability,
+            "host {host} committed height {height} without syncing {missing_tip:?}"
+        );
+    }
+    Ok(())
+}
+
+/// Checks that a host is not ready before it has every block whose receipts were issued before its start.
+pub(crate) fn check_readiness(host_id: HostId, host: &Host, time: Instant) -> Result<(), Violation> {
+    let Some(process) = &host.process else { return Ok(()) };
+    let (height, receipt_height) = (host.disk.get_height(), process.receipt_height_at_start);
+    require!(
+        height >= receipt_height || !process.protocol.get_status(host.read_clocks(time)).is_ready,
+        Durability,
+        "host {host_id} is ready at height {height}, but height {receipt_height} had receipts before its start"
+    );
     Ok(())
 }
 

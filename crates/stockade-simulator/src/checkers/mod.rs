@@ -9,7 +9,7 @@ mod signing;
 use std::{collections::BTreeMap, fmt};
 
 pub(crate) use accountability::check_convictions;
-pub(crate) use durability::check_receipts;
+pub(crate) use durability::{check_readiness, check_receipts};
 use stockade_replica::Output;
 use stockade_types::{Digest, EpochChain, Instant, LogRecord};
 
@@ -103,7 +103,7 @@ impl Checkers {
                 if self.history.record_block(host, time, block)? {
                     let membership = self.history.get_membership(block)?;
                     self.delivery.record_block(membership, disk, block)?;
-                    durability::check_replication(hosts, &self.lost_disks, block)?;
+                    durability::check_replication(hosts, &self.lost_disks, membership, &self.history.blocks)?;
                 }
             }
             Output::Deliver(delivered) => delivery::check_delivered_block(host, disk, delivered)?,

@@ -8,7 +8,9 @@ use std::collections::HashMap;
 use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
 use stockade_replica::wire::{Control, Frame, Status};
-use stockade_types::{Batch, BlockRef, Digest, EpochChain, LaneId, Proposal, PublicKey, SigningState};
+use stockade_types::{
+    Batch, BatchStatement, BlockRef, Digest, EpochChain, LaneId, Proposal, PublicKey, SigningState,
+};
 
 use super::require;
 use crate::{HostId, Invariant, Violation, driver::Host};
@@ -73,17 +75,25 @@ impl FrameCheck<'_> {
         match frame {
             Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
             Frame::Control { body: Control::Report(report), .. } => self.check_report(&report),
-            Frame::Proposal(proposal) => self.check_proposal(&proposal),
-            Frame::Batch(encoding) => self.check_batch(encoding),
+            Frame::Control { body: Control::Proposal(signed), .. } => self.check_proposal(&signed.proposal),
+            Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => self.check_batch(encoding),
             // A response does not name its kind, and history holds only statements that were sent before.
             Frame::Response { body: Some(body), .. } => match borsh::from_slice::<Vec<Proposal>>(&body) {
                 Ok(proposals) => proposals.iter().try_for_each(|proposal| self.check_proposal(proposal)),
                 Err(_) => {
-                    let encodings = borsh::from_slice::<Vec<Bytes>>(&body).unwrap_or_default();
-                    encodings.into_iter().try_for_each(|encoding| self.check_batch(encoding))
+                    let mut unread = &body[..];
+                    let ranges = std::iter::from_fn(|| {
+                        <Vec<Bytes> as borsh::BorshDeserialize>::deserialize(&mut unread).ok()
+                    });
+                    ranges.flatten().try_for_each(|encoding| self.check_batch(encoding))
                 }
             },
-            Frame::Control { .. } | Frame::Response { .. } | Frame::Credit(_) | Frame::Shard(_) => Ok(()),
+            // A body leaves together with its proposal.
+            Frame::Control { .. }
+            | Frame::Request { .. }
+            | Frame::Response { .. }
+            | Frame::Credit(_)
+            | Frame::Symbol(_) => Ok(()),
         }
     }
 
@@ -98,13 +108,14 @@ impl FrameCheck<'_> {
         Ok(previous.is_none())
     }
 
-    fn check_status(&mut self, Status { position, votes, .. }: &Status) -> Result<(), Violation> {
+    fn check_status(&mut self, Status { position, votes, batch, .. }: &Status) -> Result<(), Violation> {
         let next_view = self.synced.leave_view.map_or(0, |view| view + 1).max(self.synced.view);
         require!(
             position.next_view == 0 || (position.epoch, position.next_view) <= (self.synced.epoch, next_view),
             Signing,
             "sent an unsynced leave vote in {position:?}"
         );
+        batch.iter().try_for_each(|(statement, _)| self.check_batch_statement(statement))?;
         votes.iter().try_for_each(|vote| {
             self.check_vote(vote.phase, vote.to_block_ref(position.epoch, position.view))
         })
@@ -174,16 +185,34 @@ impl FrameCheck<'_> {
         else {
             return Ok(());
         };
-        let (lane, incarnation, sequence) =
-            (batch.header.lane, batch.header.incarnation, batch.header.sequence);
-        if self.record_statement(Slot::Batch { lane, incarnation, sequence }, batch.digest)? {
+        // A hostile leader's body may hold a batch in this host's lane that the host never signed.
+        let statement = batch.to_statement();
+        let slot = Slot::Batch {
+            lane: statement.lane,
+            incarnation: statement.incarnation,
+            sequence: statement.sequence,
+        };
+        if self.signer.digests.get(&slot) == Some(&batch.digest)
+            || !self.host.public_key.verify_statement(
+                self.epochs.get_group_id(),
+                &statement,
+                &batch.signature,
+            )
+        {
+            return Ok(());
+        }
+        self.check_batch_statement(&statement)
+    }
+
+    fn check_batch_statement(&mut self, statement: &BatchStatement) -> Result<(), Violation> {
+        let BatchStatement { lane, incarnation, sequence, digest } = *statement;
+        if self.record_statement(Slot::Batch { lane, incarnation, sequence }, digest)? {
             let is_covered = self.synced.incarnation == Some(incarnation)
                 && self.synced.lane_tips.iter().any(|tip| tip.lane == lane && tip.sequence >= sequence);
             require!(
-                is_covered && self.host.disk.is_batch_synced(batch.digest),
+                is_covered && self.host.disk.is_batch_synced(digest),
                 Signing,
-                "sent the unsynced {:?}",
-                batch.header
+                "sent the unsynced {statement:?}"
             );
         }
         Ok(())

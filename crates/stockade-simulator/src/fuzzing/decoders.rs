@@ -1,7 +1,10 @@
 //! The decoders that see a peer's bytes before any signature is checked.
 
 use bytes::Bytes;
-use stockade_replica::{SnapshotManifest, wire::Frame};
+use stockade_replica::{
+    SnapshotManifest,
+    wire::{BlockBody, Frame},
+};
 use stockade_types::{Batch, Digest, FinalBlock, Record, encode};
 
 /// Checks that every decoder returns, and that an accepted value has exactly one encoding.
@@ -9,6 +12,9 @@ pub fn fuzz_decoders(data: &[u8]) {
     let bytes = Bytes::copy_from_slice(data);
     if let Ok(frame) = Frame::decode(bytes.clone()) {
         assert_eq!(frame.encode(), data);
+    }
+    if let Some(body) = BlockBody::decode(bytes.clone()) {
+        assert!(data.starts_with(&encode(&body)));
     }
     if let Ok(batch) = Batch::decode(Digest::ZERO, bytes) {
         assert!(batch.charge_bytes >= data.len() as u64);

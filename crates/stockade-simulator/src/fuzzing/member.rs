@@ -4,17 +4,15 @@
 //! reach the voting rules. The simulator's checkers and the recovery at the end are the oracle.
 //! Memory: [`POOL_SIZE`] of each kind of value.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
 use stockade_consensus::{NewView, Phase, Report, ReportStatement};
-use stockade_gossip::{Advert, CreditHeader};
+use stockade_gossip::CodedBody;
 use stockade_replica::{
-    build_history_response,
-    wire::{
-        Artifact, Control, Frame, Manifest, Position, Shard, Status, compute_shard_digest, encode_shards,
-    },
+    SyncRequest, build_history_response,
+    wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, Position, Status},
 };
 use stockade_types::{
     Batch, BatchContent, BlockHeader, BlockRef, Digest, HistoryRequest, LaneId, LaneTip, MemberSet, Message,
@@ -24,7 +22,7 @@ use stockade_types::{
 use super::{draw_near, governance::draw_record, mutate_bytes};
 use crate::{
     Config, Fault, HostId, Simulation, Violation,
-    adversaries::{sign_proposal, sign_vote},
+    adversaries::{LeaderBlock, create_control_frame, create_slice_frames, sign_proposal, sign_vote},
 };
 
 const MEMBER_COUNT: usize = 4;
@@ -67,8 +65,8 @@ pub fn fuzz_replica(data: &[u8]) -> std::result::Result<(), Violation> {
         let Ok(&[operation, argument]) = input.bytes(2) else { break };
         let honest_host = (member.host + 1 + usize::from(argument) % 3) % MEMBER_COUNT;
         match operation {
-            ..=183 => member.send_drawn_frame(&mut input),
-            184..=191 => _ = member.disperse_drawn_run(&mut input),
+            ..=159 => member.send_drawn_frame(&mut input),
+            160..=191 => _ = member.disperse_drawn_block(&mut input),
             192..=247 => member.simulation.run_for(Duration::from_millis(u64::from(argument) / 4))?,
             248..=249 => member.simulation.run_for(Duration::from_millis(u64::from(argument) * 4))?,
             250..=251 => {
@@ -129,55 +127,66 @@ impl HostileMember {
         }
     }
 
-    /// Disperses a new batch. Only the three honest relays forward their shards, which is just enough to restore it.
-    fn disperse_drawn_run(&mut self, input: &mut Unstructured) -> Result<()> {
-        let batch = self.draw_batch(input)?;
-        let run = mutate_bytes(input, &encode(&vec![&batch.encoding]))?;
-        let run_bytes = draw_near(input, run.len() as u64)? as u32;
-        // With the owner as a relay, the honest members get a parity shard.
-        let excluded_index = if input.arbitrary()? { self.host } else { MEMBER_COUNT + 2 };
-        let relays: MemberSet = (0..MEMBER_COUNT + 3)
-            .filter(|&index| index != excluded_index)
-            .map(ReplicaId::from_index)
-            .collect();
-        let shards = encode_shards(if run.is_empty() { vec![0] } else { run }, relays.len());
-        let manifest = Arc::new(Manifest {
-            incarnation: batch.header.incarnation,
-            start_offset: draw_near(input, batch.to_parent_tip().offset)?,
-            run_bytes,
-            relays,
-            shard_digests: shards.iter().map(|shard| compute_shard_digest(shard)).collect(),
-        });
-        let (lane, end_offset) = (batch.header.lane, draw_near(input, batch.header.offset)?);
-        push_bounded(&mut self.batches, batch);
-        for (receiver, bytes) in relays.iter().map(ReplicaId::to_index).zip(shards) {
-            if receiver < MEMBER_COUNT && receiver != self.host {
-                let shard = Shard { lane, end_offset, manifest: Some(manifest.clone()), bytes };
-                self.simulation.inject_frame(self.host, receiver, Frame::Shard(shard).encode());
+    /// Sends the slices of a new block, which the honest members forward if this member leads.
+    pub fn disperse_drawn_block(&mut self, input: &mut Unstructured) -> Result<()> {
+        let (block, id) = (self.draw_block(input)?, ReplicaId::from_index(self.host));
+        let members: MemberSet = (0..MEMBER_COUNT).map(ReplicaId::from_index).collect();
+        let body = match input.arbitrary::<u8>()? {
+            ..=199 => block.encode_body(id, members),
+            200..=215 => block.encode_non_codeword(id, members),
+            _ => {
+                let body = encode(&BlockBody { proposal: block.signed.proposal, batches: block.batches });
+                let relay_count = draw_near(input, MEMBER_COUNT as u64 - 1)? as usize;
+                CodedBody::encode(id, relay_count, mutate_bytes(input, &body)?)
+                    .ok_or(arbitrary::Error::IncorrectFormat)?
             }
+        };
+        let skipped_mask = input.arbitrary::<u8>()?.saturating_sub(240);
+        let receivers = members.iter().filter(|member| skipped_mask >> member.to_index() & 1 == 0).collect();
+        for outgoing in create_slice_frames(&body, members, receivers) {
+            self.simulation.inject_frame(self.host, outgoing.peer.to_index(), outgoing.frame);
         }
         Ok(())
+    }
+
+    /// Returns a block whose body has the known batches of its lanes.
+    fn draw_block(&mut self, input: &mut Unstructured) -> Result<LeaderBlock> {
+        let header = self.draw_header(input)?;
+        push_bounded(&mut self.observed.borrow_mut().headers, header.clone());
+        let tips = header.cut.iter().filter_map(|tip| self.find_batch(tip.digest));
+        let batches: Vec<_> = tips.flat_map(|tip| self.list_ancestors(tip).take(3)).collect();
+        Ok(LeaderBlock::new(&self.key, draw_near(input, header.view)?, header, &batches))
+    }
+
+    fn find_batch(&self, digest: Digest) -> Option<&Batch> {
+        self.batches.iter().find(|batch| batch.digest == digest)
+    }
+
+    /// Returns `tip` and its known ancestors, in descending order.
+    fn list_ancestors<'a>(&'a self, tip: &'a Batch) -> impl Iterator<Item = &'a Batch> {
+        std::iter::successors(Some(tip), |child| self.find_batch(child.header.parent))
     }
 
     /// Returns a frame and a bit mask of the hosts that do not get it.
     fn draw_frame(&mut self, input: &mut Unstructured) -> Result<(Bytes, u8)> {
         let mut skipped_mask = input.arbitrary::<u8>()?.saturating_sub(240);
-        let frame = match input.int_in_range(0..=15)? {
+        let frame = match input.int_in_range(0..=16)? {
             0..=3 => {
                 let batch = self.draw_batch(input)?;
-                // A push of another member's lane would be blamed at once, but a response may contain it.
-                if batch.header.lane.get_owner().to_index() != self.host || input.arbitrary::<u8>()? > 220 {
+                let is_overdue = input.arbitrary::<u8>()? > 200;
+                // A push of another member's lane would be blamed at once, but a body may contain it.
+                if !is_overdue
+                    && (batch.header.lane.get_owner().to_index() != self.host
+                        || input.arbitrary::<u8>()? > 220)
+                {
                     skipped_mask = u8::MAX;
                 }
-                let frame = Frame::Batch(batch.encoding.clone());
+                let frame =
+                    if is_overdue { Frame::OverdueBatch } else { Frame::Batch }(batch.encoding.clone());
                 push_bounded(&mut self.batches, batch);
                 frame
             }
-            4..=6 => {
-                let header = self.draw_header(input)?;
-                push_bounded(&mut self.observed.borrow_mut().headers, header.clone());
-                Frame::Proposal(sign_proposal(&self.key, draw_near(input, header.view)?, header))
-            }
+            4..=6 => create_control_frame(Control::Proposal(self.draw_block(input)?.signed)),
             7..=10 => {
                 let request = self.observed.borrow_mut().requests.pop_front();
                 let (requester, request_id, artifact) = request.ok_or(arbitrary::Error::EmptyChoose)?;
@@ -186,10 +195,12 @@ impl HostileMember {
             }
             11 => Frame::decode(choose_recent(input, &self.observed.borrow().frames)?.clone())
                 .map_err(|_| arbitrary::Error::IncorrectFormat)?,
-            _ => Frame::Control {
-                credit: CreditHeader { serial: 0, granted: 0 },
-                body: self.draw_control(input)?,
+            12 => Frame::Request {
+                credit: Default::default(),
+                request_id: input.arbitrary()?,
+                artifact: self.draw_artifact(input)?,
             },
+            _ => create_control_frame(self.draw_control(input)?),
         };
         let encoding = frame.encode();
         let is_mutated = input.arbitrary::<u8>()? > 248;
@@ -286,27 +297,48 @@ impl HostileMember {
 
     fn create_response(&self, request_id: u64, artifact: Artifact) -> Frame {
         let body = match artifact {
-            Artifact::Batches { lane, last, digest, .. } => {
-                let mut held = self
-                    .batches
-                    .iter()
-                    .filter(|batch| (batch.header.lane, batch.header.sequence) == (lane, last));
-                let batch = held.find(|batch| digest.is_none_or(|digest| digest == batch.digest));
-                batch.map(|batch| encode(&vec![&batch.encoding]))
+            Artifact::Block(BlockArtifact::Batches { ranges, .. }) => {
+                let encode_range = |range: &BatchRange| {
+                    let chain = self
+                        .find_batch(range.tip.digest)
+                        .into_iter()
+                        .flat_map(|tip| self.list_ancestors(tip));
+                    let batches = chain.take_while(|batch| batch.header.sequence > range.previous_sequence);
+                    encode(&batches.map(|batch| &batch.encoding).collect::<Vec<_>>())
+                };
+                Some(ranges.iter().flat_map(encode_range).collect())
             }
-            Artifact::Proposals { digest, .. } => {
+            Artifact::Block(BlockArtifact::Proposals { digest, .. }) => {
                 let observed = self.observed.borrow();
                 let header = observed.headers.iter().find(|header| header.compute_digest() == digest);
                 header.map(|header| encode(&vec![sign_proposal(&self.key, header.view, header.clone())]))
             }
-            Artifact::History(request) => {
+            Artifact::Sync(request) => {
                 let disk = self.simulation.get_disk(self.host);
                 let frame = Frame::decode(build_history_response(disk, request_id, request, 1 << 20));
                 return frame.expect("a history response is a frame");
             }
-            Artifact::Service(_) => None,
         };
         Frame::Response { request_id, body: body.map(Bytes::from) }
+    }
+
+    fn draw_artifact(&self, input: &mut Unstructured) -> Result<Artifact> {
+        let header = choose_recent(input, &self.observed.borrow().headers)?.clone();
+        let (height, digest) = (draw_near(input, header.height)?, header.compute_digest());
+        let (previous_sequence, (first_entry, entry_count)) = (draw_near(input, 0)?, input.arbitrary()?);
+        let ranges =
+            header.cut.iter().map(|&tip| BatchRange { tip, previous_sequence, stated_bytes: 0 }).collect();
+        let artifacts = [
+            Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
+            Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
+            Artifact::Sync(HistoryRequest::Headers { first_height: height }.into()),
+            Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
+            Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),
+            Artifact::Sync(SyncRequest::EpochProof { epoch: draw_near(input, 1)? }),
+            Artifact::Sync(SyncRequest::RecordDigests { last_height: height, holder: self.get_identity().0 }),
+            Artifact::Sync(SyncRequest::RetainedBlocks { height, first_item: draw_near(input, 0)? as u32 }),
+        ];
+        input.choose(&artifacts).cloned()
     }
 
     fn draw_control(&self, input: &mut Unstructured) -> Result<Control> {
@@ -323,9 +355,8 @@ impl HostileMember {
             BlockRef { epoch, view, height, digest },
             summary,
         );
-        let lane = self.draw_lane(input)?;
         Ok(match input.int_in_range(0..=11)? {
-            0..=4 => Control::Status(Status {
+            0..=5 => Control::Status(Status {
                 position: Position {
                     epoch,
                     view,
@@ -336,23 +367,13 @@ impl HostileMember {
                     suspicion_kind: borsh::from_slice(&[input.int_in_range(0..=3)?]).unwrap_or_default(),
                     ..Position::default()
                 },
-                lane_credits: vec![(lane, draw_near(input, 1 << 20)?)],
+                acknowledged: Some([draw_near(input, 0)?, draw_near(input, 0)?]),
                 votes: vec![vote],
-                adverts: vec![Advert { slot: lane.0, sequence: draw_near(input, 2)? as u32, tag: 0 }],
+                batch: choose_recent(input, &self.batches)
+                    .ok()
+                    .map(|batch| (batch.to_statement(), batch.signature)),
                 ..Status::default()
             }),
-            5 => {
-                let (first, last) = (draw_near(input, 1)?, draw_near(input, 2)?);
-                let (first_entry, entry_count) = input.arbitrary()?;
-                let artifacts = [
-                    Artifact::Proposals { height, digest, count: first as u8 },
-                    Artifact::Batches { lane, first, last, digest: None },
-                    Artifact::History(HistoryRequest::Headers { first_height: height }),
-                    Artifact::History(HistoryRequest::Batches { height, first_entry, entry_count }),
-                    Artifact::History(HistoryRequest::FinalBlock { height }),
-                ];
-                Control::Request { request_id: input.arbitrary()?, artifact: *input.choose(&artifacts)? }
-            }
             6 => {
                 let statement = ReportStatement { epoch, view, prepared: None };
                 let signature = self.key.sign_statement(membership.group_id, &statement);
@@ -392,13 +413,16 @@ impl HostileMember {
 impl Observed {
     fn record_frame(&mut self, sender: HostId, mut frame: Frame) {
         match &mut frame {
-            Frame::Proposal(proposal) => push_bounded(&mut self.headers, proposal.header.clone()),
+            // The default credit header is valid on any link, so that the frame can be replayed.
+            Frame::Request { credit, request_id, artifact } => {
+                *credit = Default::default();
+                push_bounded(&mut self.requests, (sender, *request_id, artifact.clone()));
+            }
             Frame::Control { credit, body } => {
-                // Valid on any link, so that the frame can be replayed.
-                *credit = CreditHeader { serial: 0, granted: 0 };
+                *credit = Default::default();
                 match body {
-                    Control::Request { request_id, artifact } => {
-                        push_bounded(&mut self.requests, (sender, *request_id, *artifact));
+                    Control::Proposal(signed) => {
+                        push_bounded(&mut self.headers, signed.proposal.header.clone())
                     }
                     Control::Report(report) => {
                         push_bounded(&mut self.reports, (ReplicaId::from_index(sender), report.clone()));
