@@ -280,7 +280,7 @@ impl Simulation {
             }
             Output::Throttle { peer } => {
                 tracing::debug!(%peer, "throttled");
-                self.throttled.insert(peer);
+                *self.throttle_counts.entry(peer).or_default() += 1;
             }
         }
         Ok(())

@@ -3,6 +3,7 @@
 //! Invariant: the same [`Config`] and the same calls give the same execution and the same trace digest.
 
 use std::{
+    collections::BTreeMap,
     fmt::Write,
     hash::{DefaultHasher, Hasher},
     sync::Arc,
@@ -11,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{Input, Protocol, ReplicaStatus};
-use stockade_types::{EpochChain, FinalBlock, Instant, MemberSet, ReplicaId, SecretKey, testing::TestGroup};
+use stockade_types::{EpochChain, FinalBlock, Instant, LogRecord, MemberSet, ReplicaId, SecretKey, SigningState, testing::TestGroup};
 
 use crate::{
     Config, Disk, Envelope, Fault, HostId, Invariant, Violation,
@@ -39,7 +40,8 @@ pub struct Simulation {
     pub(crate) checkers: Checkers,
     pub(crate) frame_filter: Option<FrameFilter>,
     pub(crate) operators: Operators,
-    pub(crate) throttled: MemberSet,
+    /// How often any host has throttled each member.
+    pub(crate) throttle_counts: BTreeMap<ReplicaId, u64>,
     pub(crate) trace_hasher: DefaultHasher,
 }
 
@@ -56,7 +58,7 @@ impl Simulation {
             checkers: Checkers::new(group.epochs),
             frame_filter: None,
             operators: Operators::default(),
-            throttled: MemberSet::EMPTY,
+            throttle_counts: BTreeMap::new(),
             trace_hasher: DefaultHasher::new(),
             rng,
             config: config.clone(),
@@ -229,9 +231,21 @@ impl Simulation {
         &self.hosts[host].disk
     }
 
+    /// Appends `records` to the disk of a host that is down, and syncs them with `signing_state`.
+    pub fn write_disk(&mut self, host: HostId, records: Vec<LogRecord>, signing_state: SigningState) {
+        let disk = &mut self.hosts[host].disk;
+        records.into_iter().for_each(|record| disk.append_record(record));
+        disk.start_sync(0, Some(signing_state));
+        disk.complete_sync();
+    }
+
     /// Returns the members that some host has throttled.
     pub fn get_throttled(&self) -> MemberSet {
-        self.throttled
+        self.throttle_counts.keys().copied().collect()
+    }
+
+    pub fn get_throttle_count(&self, member: ReplicaId) -> u64 {
+        self.throttle_counts.get(&member).copied().unwrap_or(0)
     }
 
     /// Returns `None` while `host` is down.

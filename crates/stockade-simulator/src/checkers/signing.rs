@@ -55,7 +55,7 @@ impl SigningChecker {
         let frame = Frame::decode(frame.clone()).map_err(|_| {
             Violation::new(Invariant::Contract, format!("host {host_id} sent a malformed frame"))
         })?;
-        let mut check = FrameCheck { host, epochs, signer, synced };
+        let mut check = FrameCheck { host, epochs, signer, synced, is_response: matches!(frame, Frame::Response { .. }) };
         check.check_frame(frame).map_err(|violation| Violation {
             message: format!("host {host_id} {}; its synced state is {synced:?}", violation.message),
             ..violation
@@ -68,6 +68,7 @@ struct FrameCheck<'a> {
     epochs: &'a EpochChain,
     signer: &'a mut Signer,
     synced: &'a SigningState,
+    is_response: bool,
 }
 
 impl FrameCheck<'_> {
@@ -185,7 +186,8 @@ impl FrameCheck<'_> {
         else {
             return Ok(());
         };
-        // A hostile leader's body may hold a batch in this host's lane that the host never signed.
+        // A hostile leader's body may hold a batch in this host's lane that the host never signed. A batch of an
+        // incarnation that has ended was first sent inside a body.
         let statement = batch.to_statement();
         let slot = Slot::Batch {
             lane: statement.lane,
@@ -193,6 +195,7 @@ impl FrameCheck<'_> {
             sequence: statement.sequence,
         };
         if self.signer.digests.get(&slot) == Some(&batch.digest)
+            || (self.is_response && self.synced.incarnation != Some(statement.incarnation))
             || !self.host.public_key.verify_statement(
                 self.epochs.get_group_id(),
                 &statement,

@@ -1,10 +1,10 @@
-//! False complaints by all faulty members.
+//! False complaints, and executions in which an honest member could be mistaken for a hostile one.
 
 use std::time::Duration;
 
-use stockade_replica::wire::Frame;
-use stockade_simulator::{Config, Fault, Simulation, Violation, adversaries::find_strategy};
-use stockade_types::{Batch, BatchStatement, Class, Digest, LaneId, MemberSet, Proof, Record};
+use stockade_replica::{Role, wire::Frame};
+use stockade_simulator::{Config, Fault, MembershipChange, Simulation, Violation, adversaries::{LeaderBlock, create_slice_frames, find_strategy}};
+use stockade_types::{Batch, BatchKind, BatchStatement, Class, Digest, LaneId, LaneTip, MemberSet, Proof, Record};
 
 use crate::script::*;
 
@@ -69,12 +69,14 @@ fn spaces_records_by_the_round_trip_and_at_least_100_ms() -> TestResult {
         let (mut config, round_trip) = (create_idle_config(7), Duration::from_millis(round_trip_ms));
         config.network.round_trip = round_trip..=round_trip;
         let mut simulation = start_steady_group(config)?;
+        let first_sequence = get_main_tip(&simulation, 1).sequence;
         let frames = FrameLog::install(&mut simulation, |_, _, _| true);
         (5..7).for_each(|sender| simulation.inject_frame(sender, 1, vec![0xff].into()));
         let mut wait_for_batch = |sequence| {
             let is_match = |sender, frame: &Frame| match frame {
                 Frame::Batch(encoding) => {
-                    sender == 1 && Batch::decode_header(encoding).unwrap().sequence == sequence
+                    let header = Batch::decode_header(encoding).unwrap();
+                    (sender, header.kind, header.sequence) == (1, BatchKind::Record, first_sequence + sequence)
                 }
                 _ => false,
             };
@@ -86,6 +88,99 @@ fn spaces_records_by_the_round_trip_and_at_least_100_ms() -> TestResult {
             spacing_ms.abs_diff(expected_ms) < 60,
             "round_trip_ms={round_trip_ms}, spacing_ms={spacing_ms}"
         );
+    }
+    Ok(())
+}
+
+/// Operators replace hostile host 6, which keeps leaving incomplete bodies behind. Host 5 completes them afterwards.
+#[test]
+fn keeps_the_successor_of_a_member_that_left_incomplete_bodies() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(7))?;
+    let members = to_member_set(0..7);
+    let batches = seal_chain(&mut simulation, 6, LaneTip::empty(LaneId::bulk_of(to_replica(6))), [8_000]);
+    let block = LeaderBlock::new(simulation.get_key(6), 6, create_child(&get_final_header(&simulation), 6, &[]), &[&batches[0]]);
+    let body = block.encode_non_codeword(to_replica(6), members);
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Replace(to_replica(6))))?;
+    while get_epoch_number(&simulation) == 0 {
+        inject_frames(&mut simulation, 6, create_slice_frames(&body, members, to_member_set(0..5)));
+        inject_batches(&mut simulation, 6, 0, &batches);
+        simulation.inject_frame(6, 1, vec![0xff].into());
+        simulation.run_for(Duration::from_millis(200))?;
+    }
+    for symbol in body.symbols {
+        broadcast_frame(&mut simulation, 5, &Frame::Symbol(symbol));
+    }
+    simulation.verify_recovery()?;
+    assert!(simulation.get_honest_members().contains(&7) && !is_disconnected(&simulation, 1, 6));
+    Ok(())
+}
+
+/// Host 1 loses its disk after only hostile host 0 has received its last batch. Host 0 proposes that batch beside the
+/// one that the next incarnation signs for the same sequence.
+#[test]
+fn convicts_nobody_for_batches_of_different_incarnations() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    simulation.mark_hostile(0);
+    let (group_id, is_batch) = (simulation.get_epochs().get_group_id(), |frame: &Frame| matches!(frame, Frame::Batch(_)));
+    let frames = FrameLog::install(&mut simulation, move |_, _, frame| !is_batch(frame));
+    submit_payload(&mut simulation, 1, 16);
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| is_batch(frame)))?;
+    let Some(Frame::Batch(encoding)) = frames.list_frames().into_iter().find(is_batch) else { unreachable!() };
+    let old_batch = Batch::decode(group_id, encoding).unwrap();
+    simulation.apply_fault(Fault::EraseDisk(1))?;
+    simulation.apply_fault(Fault::Restart(1))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role == Role::Observer)?;
+    FrameLog::install(&mut simulation, move |sender, _, frame| sender != 1 || !is_batch(frame));
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role == Role::Voter)?;
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
+    simulation.run_for(Duration::from_millis(200))?;
+    assert!(frames.has_status(|sender, status| {
+        sender == 1 && status.batch.is_some_and(|(batch, _)| (batch.incarnation, batch.sequence) == (1, old_batch.header.sequence))
+    }));
+    let header = create_child(&get_final_header(&simulation), 0, &[(old_batch.to_tip(), old_batch.charge_bytes)]);
+    broadcast_block(&mut simulation, 0, &header, &[&old_batch]);
+    simulation.verify_recovery()?;
+    assert!(!frames.is_committed(0, &header));
+    Ok(())
+}
+
+/// The leader alone gets the newest batch of host 1, and is cut off. Host 1 restarts from a backup that lacks it.
+#[test]
+fn keeps_a_member_that_signs_a_sequence_again_while_its_only_holder_is_cut_off() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(7))?;
+    let height = simulation.get_blocks().len();
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > height)?;
+    simulation.run_for(Duration::from_millis(100))?;
+    simulation.apply_fault(Fault::BackUpDisk(1))?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![0, 1], receivers: (1..7).collect() })?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    submit_payload(&mut simulation, 1, 16);
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| get_proposal(frame).is_some()))?;
+    simulation.apply_fault(Fault::RestoreDisk { host: 1, is_exposed: false })?;
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.apply_fault(Fault::Partition(vec![0]))?;
+    simulation.apply_fault(Fault::Restart(1))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().is_ready)?;
+    let first_tip = frames.find_frame(|_, frame| get_proposal(frame)?.header.cut.first().copied()).unwrap();
+    let mut tips = simulation.get_blocks().iter().flat_map(|block| &block.batches);
+    assert!(tips.any(|tip| (tip.lane, tip.sequence) == (first_tip.lane, first_tip.sequence) && *tip != first_tip));
+    simulation.verify_recovery()?;
+    simulation.run_for(Duration::from_secs(3))?;
+    for host in simulation.get_honest_members() {
+        assert!(simulation.get_status(host).unwrap().peers.iter().all(|peer| !peer.has_violated_protocol), "host {host}");
+    }
+    assert!(!is_disconnected(&simulation, 2, 1));
+    Ok(())
+}
+
+/// The transport lifts a throttle when it expires, so each later violation must renew it.
+#[test]
+fn throttles_a_member_again_after_each_later_violation() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    for expected_count in 1..=3 {
+        simulation.inject_frame(3, 1, vec![0xff].into());
+        simulation.run_for(Duration::from_secs(2))?;
+        assert_eq!(simulation.get_throttle_count(to_replica(3)), expected_count);
     }
     Ok(())
 }

@@ -1,10 +1,11 @@
-//! Colluders that show different adverts, suspicions and leave votes to different members.
+//! Colluders that show different suspicions and leave votes to different members, or censor a lane.
 
 use std::{cell::Cell, rc::Rc, time::Duration};
 
+use bytes::Bytes;
 use stockade_replica::wire::{Control, Frame, SuspicionKind};
-use stockade_simulator::{Simulation, Violation};
-use stockade_types::{Batch, BatchContent, LaneId, LaneTip};
+use stockade_simulator::{Simulation, Violation, adversaries::{Context, Outgoing, Strategy}};
+use stockade_types::{Batch, ReplicaId};
 
 use crate::script::*;
 
@@ -31,7 +32,7 @@ fn reaches_an_honest_leader_while_colluders_pass_leadership_among_themselves() -
             status.votes.clear();
         }
         let is_leading =
-            matches!(frame, Frame::Proposal(_) | Frame::Control { body: Control::NewView(_), .. });
+            is_block_frame(&frame) || matches!(frame, Frame::Control { body: Control::NewView(_), .. });
         if is_leading { Vec::new() } else { vec![frame] }
     });
     let mut config = create_idle_config(7);
@@ -54,72 +55,61 @@ fn reaches_an_honest_leader_while_colluders_pass_leadership_among_themselves() -
     save_message(&mut simulation, 1).map(drop)
 }
 
-/// Starts four members with a round trip of 100 ms. Host 3 sends the leader no adverts, and suspects nobody.
-fn start_with_hidden_adverts(skips_leader: bool) -> Result<Simulation, Violation> {
-    let mut config = create_wide_area_config(4);
-    let hide_from_leader = create_editor(move |_, peer, mut frame| {
-        let is_leader = peer == to_replica(0);
-        if let Some(status) = get_status_mut(&mut frame) {
-            status.adverts.retain(|_| !is_leader);
-            (status.position.suspected_until, status.position.next_view) = (0, 0);
-        }
-        let is_dropped =
-            skips_leader && is_leader && matches!(frame, Frame::Batch(_) | Frame::Response { .. });
-        if is_dropped { Vec::new() } else { vec![frame] }
-    });
-    config.adversaries.insert(3, hide_from_leader);
-    start_steady_group(config)
+const VICTIM: usize = 6;
+
+/// Accuses the first leader. As a leader, it ignores the victim's batches, except overdue ones if so configured.
+struct SpendDisputeAndCensor {
+    orders_overdue_batches: bool,
 }
 
-/// Returns whether an honest member accuses the leader before a block orders the lane of host 3 up to `offset`.
-fn is_leader_accused(mut simulation: Simulation, offset: u64) -> Result<bool, Violation> {
-    let is_accused = Rc::new(Cell::new(false));
-    let filter_result = is_accused.clone();
-    simulation.set_frame_filter(move |envelope| {
-        if let Ok(Frame::Control { body: Control::Status(status), .. }) =
-            Frame::decode(envelope.frame.clone())
-        {
-            let is_accusing =
-                envelope.sender != 3 && status.position.suspicion_kind == SuspicionKind::Accusation;
-            filter_result.set(filter_result.get() || is_accusing);
-        }
-        true
-    });
-    simulation.run_until(TIMEOUT, |simulation| {
-        let mut tips = simulation.get_blocks().iter().flat_map(|block| &block.header.cut);
-        tips.any(|tip| tip.lane == LaneId::main_of(to_replica(3)) && tip.offset >= offset)
-    })?;
-    Ok(is_accused.get())
-}
-
-/// The followers see every member advertise the burst, while the leader waits for host 3 to fetch it.
-#[test]
-fn keeps_a_leader_that_delays_a_burst_by_the_rules() -> TestResult {
-    for (message_count, skips_leader) in [(10, true), (55, false), (55, true)] {
-        let mut simulation = start_with_hidden_adverts(skips_leader)?;
-        for _ in 0..message_count {
-            let message = simulation.create_message(30_000, LIFETIME);
-            simulation.submit_message(3, message);
-        }
-        let is_accused = is_leader_accused(simulation, message_count * 30_000)?;
-        assert!(!is_accused, "message_count={message_count}, skips_leader={skips_leader}");
+impl Strategy for SpendDisputeAndCensor {
+    fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
+        let encoding = match Frame::decode(frame.clone()).unwrap() {
+            Frame::Batch(encoding) => encoding,
+            Frame::OverdueBatch(encoding) if !self.orders_overdue_batches => encoding,
+            _ => return Some(frame),
+        };
+        (Batch::decode_header(&encoding).unwrap().lane.get_owner() != to_replica(VICTIM)).then_some(frame)
     }
+
+    fn rewrite_frame(&mut self, context: &mut Context, mut outgoing: Outgoing) {
+        let mut frame = Frame::decode(outgoing.frame).unwrap();
+        if let Some(status) = get_status_mut(&mut frame) {
+            let position = &mut status.position;
+            (position.suspected_until, position.suspicion_kind) = (u64::from(position.view == 0), SuspicionKind::Accusation);
+        }
+        outgoing.frame = frame.encode();
+        context.send_frame(outgoing);
+    }
+}
+
+/// Returns a group that hostile host 1 leads, because its false accusation has used the group's one dispute.
+fn start_with_spent_dispute_budget(orders_overdue_batches: bool) -> Result<Simulation, Violation> {
+    let mut config = create_wide_area_config(7);
+    config.adversaries.insert(1, Rc::new(move || Box::new(SpendDisputeAndCensor { orders_overdue_batches })));
+    let mut simulation = start_group(config)?;
+    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 1)?;
+    Ok(simulation)
+}
+
+#[test]
+fn replaces_a_censoring_leader_after_colluders_spent_the_dispute_budget() -> TestResult {
+    let mut simulation = start_with_spent_dispute_budget(false)?;
+    simulation.set_message_rate(20.0);
+    let latency = measure_save_latency(&mut simulation, VICTIM)?;
+    assert!(latency < Duration::from_secs(5) && get_view(&simulation) > 1, "latency={latency:?}");
     Ok(())
 }
 
-/// The adverts name only the last batch, so the leader can propose none before it has fetched them all.
+/// The leader orders only what the other members would otherwise suspect it for.
 #[test]
-fn keeps_a_leader_that_must_fetch_a_long_chain_of_empty_batches() -> TestResult {
-    let mut simulation = start_with_hidden_adverts(true)?;
-    let group_id = simulation.get_epochs().get_group_id();
-    let mut tip = LaneTip::empty(LaneId::main_of(to_replica(3)));
-    for _ in 0..1_000 {
-        let batch = Batch::seal(group_id, simulation.get_key(3), 0, tip, BatchContent::Messages(Vec::new()));
-        for receiver in [1, 2] {
-            simulation.inject_frame(3, receiver, Frame::Batch(batch.encoding.clone()).encode());
-        }
-        tip = batch.to_tip();
+fn censored_lane_keeps_its_rate_after_colluders_spent_the_dispute_budget() -> TestResult {
+    let mut simulation = start_with_spent_dispute_budget(true)?;
+    for _ in 0..200 {
+        submit_payload(&mut simulation, VICTIM, 512);
+        simulation.run_for(Duration::from_millis(40))?;
     }
-    assert!(!is_leader_accused(simulation, tip.offset)?);
+    let latency = measure_save_latency(&mut simulation, VICTIM)?;
+    assert!(latency < Duration::from_secs(3), "latency={latency:?}");
     Ok(())
 }

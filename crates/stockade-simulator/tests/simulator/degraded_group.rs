@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, Fault, FrameKind, adversaries::find_strategy, measure_latency};
-use stockade_types::{Batch, BatchContent, LaneId, LaneTip, MemberSet};
+use stockade_types::{Batch, BatchContent, MemberSet};
 
 use crate::script::*;
 
@@ -68,8 +68,7 @@ fn delivers_no_message_twice_when_a_lane_repeats_more_ids_than_the_table_holds()
     config.parameters.max_live_messages = 1_000;
     let mut simulation = start_group(config)?;
     let messages: Vec<_> = (0..1_200).map(|_| simulation.create_message(0, LIFETIME)).collect();
-    let (group_id, mut tip) =
-        (simulation.get_epochs().get_group_id(), LaneTip::empty(LaneId::main_of(to_replica(3))));
+    let (group_id, mut tip) = (simulation.get_epochs().get_group_id(), get_main_tip(&simulation, 3));
     for _ in 0..3 {
         let batch =
             Batch::seal(group_id, simulation.get_key(3), 0, tip, BatchContent::Messages(messages.clone()));
@@ -90,5 +89,39 @@ fn keeps_the_leader_when_disks_stall_and_f_members_are_silent() -> TestResult {
     config.load.messages_per_s = 50.0;
     let report = measure_latency(config, &[5, 6], Duration::from_secs(3), Duration::from_secs(10))?;
     assert_eq!((report.view, report.incomplete_count), (0, 0));
+    Ok(())
+}
+
+/// All members crash just after host 1 has issued a receipt, and the others restart without it.
+#[test]
+fn restarted_members_are_ready_only_with_a_message_that_one_member_acknowledged() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    simulation.apply_fault(Fault::DropFrames { kind: FrameKind::Commit, receivers: vec![0, 2, 3] })?;
+    save_message(&mut simulation, 1)?;
+    assert_eq!(simulation.get_status(0).unwrap().message_count, 0);
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    for host in [0, 2, 3] {
+        simulation.apply_fault(Fault::Restart(host))?;
+    }
+    // The durability checker compares each host's height with the receipt's when the host becomes ready.
+    simulation.run_until(TIMEOUT, |simulation| [0, 2, 3].iter().all(|&host| simulation.get_status(host).unwrap().is_ready))?;
+    assert_eq!(simulation.get_status(0).unwrap().message_count, 1);
+    Ok(())
+}
+
+/// A voter that starts within a burst does not know the recent load, and with `f` silent every block needs its vote.
+#[test]
+fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
+    let mut config = create_idle_config(4);
+    (config.parameters.capacity_bytes_per_s, config.load.payload_bytes) = (2_000_000, 20_000);
+    let mut simulation = start_group(config)?;
+    simulation.set_message_rate(60.0);
+    simulation.run_for(Duration::from_secs(2))?;
+    for fault in [Fault::Destroy(3), Fault::Crash(2), Fault::Restart(2)] {
+        simulation.apply_fault(fault)?;
+    }
+    save_message(&mut simulation, 2)?;
+    assert_eq!(get_highest_view(&simulation), 0);
     Ok(())
 }

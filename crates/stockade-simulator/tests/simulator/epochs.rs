@@ -4,9 +4,9 @@ use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use stockade_consensus::Phase;
 use stockade_replica::wire::{Artifact, Control, Frame};
-use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::sign_proposal};
+use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
-    BlockHeader, BlockRef, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest, encode,
+    BlockHeader, BlockRef, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest, Parameters, encode,
     testing::TestGroup,
 };
 
@@ -22,13 +22,14 @@ fn prepares_no_child_of_a_closing_block_in_its_epoch() -> TestResult {
     let child = Rc::<RefCell<Option<BlockHeader>>>::default();
     let mut config = Config::new(4, 0);
     let proposed_child = child.clone();
-    let extend_closing_block = create_editor(move |context, _, frame| match &frame {
-        Frame::Proposal(closing) if closing.header.next_epoch.is_some() => {
-            let header = create_child(&closing.header, closing.view, &[]);
-            proposed_child.replace(Some(header.clone()));
-            vec![Frame::Proposal(sign_proposal(&context.identity.key, closing.view, header)), frame]
-        }
-        _ => vec![frame],
+    let extend_closing_block = create_editor(move |context, _, frame| {
+        let Some(closing) = get_proposal(&frame).filter(|proposal| proposal.header.next_epoch.is_some()) else {
+            return vec![frame];
+        };
+        let header = create_child(&closing.header, closing.view, &[]);
+        proposed_child.replace(Some(header.clone()));
+        let block = LeaderBlock::new(&context.identity.key, closing.view, header, &[]);
+        vec![create_control_frame(Control::Proposal(block.signed)), frame]
     });
     config.adversaries.insert(0, extend_closing_block);
     let mut simulation = start_group(config)?;
@@ -81,11 +82,11 @@ fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
     let request_id = Rc::<RefCell<Option<u64>>>::default();
     let seen_request_id = request_id.clone();
     FrameLog::install(&mut simulation, move |sender, receiver, frame| {
-        let Frame::Control { body: Control::Request { request_id, artifact }, .. } = frame else {
+        let Frame::Request { request_id, artifact, .. } = frame else {
             return true;
         };
         if (sender, receiver, artifact)
-            == (new_host, 3, &Artifact::History(HistoryRequest::Headers { first_height: 1 }))
+            == (new_host, 3, &Artifact::Sync(HistoryRequest::Headers { first_height: 1 }.into()))
         {
             seen_request_id.replace(Some(*request_id));
         }
@@ -110,7 +111,7 @@ fn enters_the_next_epoch_without_commit_votes_or_history_responses() -> TestResu
     let mut simulation = start_group(Config::new(4, 0))?;
     let closing_digest = RefCell::new(None);
     FrameLog::install(&mut simulation, move |_, receiver, frame| {
-        if let Frame::Proposal(proposal) = frame
+        if let Some(proposal) = get_proposal(frame)
             && proposal.header.next_epoch.is_some()
         {
             closing_digest.replace(Some(proposal.digest));
@@ -140,11 +141,11 @@ fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulato
     simulation.apply_fault(Fault::Crash(2))?;
     let closing_digest = RefCell::new(None);
     FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
-        Frame::Proposal(proposal) if proposal.header.next_epoch.is_some() => {
+        _ if let Some(proposal) = get_proposal(frame).filter(|proposal| proposal.header.next_epoch.is_some()) => {
             closing_digest.replace((proposal.view == 0).then_some(proposal.digest));
             true
         }
-        Frame::Batch(_) => receiver != 3,
+        Frame::Symbol(_) => receiver != 3,
         _ => !has_vote(frame, |phase, digest| {
             phase == Phase::Commit && Some(digest) == *closing_digest.borrow()
         }),
@@ -157,4 +158,21 @@ fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulato
     (0..2).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
     simulation.verify_recovery()?;
     Ok(closing.header.cut.iter().any(|tip| tip.lane.get_owner() == to_replica(6)))
+}
+
+/// The history has a cut entry that is larger than the new window allows.
+#[test]
+fn syncs_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters = Parameters { block_interval_ms: 500, ..Parameters::for_new_group() };
+    let parameters = Parameters { lane_window_bytes: 512 << 10, ..config.parameters.clone() };
+    let mut simulation = start_group(config)?;
+    let tip = get_main_tip(&simulation, 3);
+    let batches = seal_chain(&mut simulation, 3, tip, [30_000; 120]);
+    inject_batches(&mut simulation, 3, 0, &batches);
+    simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, 3) == batches[119].to_tip())?;
+    assert!(simulation.get_blocks().iter().any(|block| block.batches.len() >= 120));
+    change_membership(&mut simulation, MembershipChange::SetParameters(parameters))?;
+    change_membership(&mut simulation, MembershipChange::Replace(to_replica(3)))?;
+    simulation.verify_recovery().map(drop)
 }

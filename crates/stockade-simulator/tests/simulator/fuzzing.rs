@@ -59,6 +59,7 @@ fn retains_bounded_memory_under_a_flood_of_signed_frames() -> TestResult {
         let allocations = allocation_counter::measure(|| {
             while !input.is_empty() && result.is_ok() {
                 (0..100).for_each(|_| member.send_drawn_frame(&mut input));
+                (0..10).for_each(|_| _ = member.disperse_drawn_block(&mut input));
                 result = member.simulation.run_for(Duration::from_millis(10));
             }
         });

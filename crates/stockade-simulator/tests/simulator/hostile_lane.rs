@@ -1,150 +1,203 @@
-//! Batches with invalid signatures, sent to the honest leader (host 0). The script controls the lanes of host 6.
+//! Forks, invalid signatures and unreachable batches, sent to the honest leader (host 0). The script controls the
+//! lanes of host 6. No lane may cost a view change, a repair or an honest member's standing.
 
 use std::time::Duration;
 
-use bytes::Bytes;
-use stockade_replica::wire::{Control, Frame};
-use stockade_simulator::{Simulation, Violation};
-use stockade_types::{
-    BATCH_PREFIX_BYTES, Batch, BatchContent, Change, ChangeProposal, LaneId, LaneTip, Parameters, Record,
-};
+use stockade_replica::wire::Frame;
+use stockade_simulator::{Fault, MembershipChange, Simulation, Violation};
+use stockade_types::{BATCH_PREFIX_BYTES, Batch, BatchContent, LaneId, LaneTip, Message, Parameters};
 
 use crate::script::*;
 
 const OWNER: usize = 6;
 
-fn take_over_lanes() -> Result<Simulation, Violation> {
-    let mut simulation = start_group(create_idle_config(7))?;
-    simulation.mark_hostile(OWNER);
-    FrameLog::install(&mut simulation, |sender, _, frame| {
-        sender != OWNER || !matches!(frame, Frame::Batch(_))
-    });
-    Ok(simulation)
+struct Owner {
+    simulation: Simulation,
+    frames: FrameLog,
 }
 
-/// Returns the first batch of `lane`, with one new message, signed with the key of `signer`.
-fn seal_first_batch(simulation: &mut Simulation, lane: LaneId, signer: usize) -> Batch {
-    let message = simulation.create_message(16, LIFETIME);
-    let content = match lane.is_bulk() {
-        true => BatchContent::Fragment { bytes: Bytes::clone(message.get_encoding()), is_last: true },
-        false => BatchContent::Messages(vec![message]),
-    };
-    let group_id = simulation.get_epochs().get_group_id();
-    Batch::seal(group_id, simulation.get_key(signer), 0, LaneTip::empty(lane), content)
-}
+impl Owner {
+    /// The owner's replica stops voting and answering, so every quorum needs all but one of the honest members.
+    fn take_over() -> Result<Self, Violation> {
+        let mut simulation = start_steady_group(create_wide_area_config(7))?;
+        simulation.mark_hostile(OWNER);
+        let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+            sender != OWNER || (is_passive_frame(frame) && matches!(frame, Frame::Control { .. }))
+        });
+        Ok(Self { simulation, frames })
+    }
 
-fn push_batch(simulation: &mut Simulation, batch: &Batch, receivers: &[usize]) {
-    for &receiver in receivers {
-        simulation.inject_frame(OWNER, receiver, Frame::Batch(batch.encoding.clone()).encode());
+    fn get_tips(&self) -> [LaneTip; 2] {
+        LaneId::both_of(to_replica(OWNER)).map(|lane| get_final_tip(&self.simulation, lane))
+    }
+
+    fn seal_chain(&mut self, signer: usize, tip: LaneTip, batch_count: usize) -> Vec<Batch> {
+        seal_chain(&mut self.simulation, signer, tip, std::iter::repeat_n(16, batch_count))
+    }
+
+    fn send_batches(&mut self, batches: &[Batch]) {
+        inject_batches(&mut self.simulation, OWNER, 0, batches);
+    }
+
+    /// Tells the other voters that the leader omits `batch`.
+    fn offer_overdue_batch(&mut self, batch: &Batch) {
+        for receiver in 1..OWNER {
+            self.simulation.inject_frame(OWNER, receiver, Frame::OverdueBatch(batch.encoding.clone()).encode());
+        }
+    }
+
+    fn wait_for_tip(&mut self, tip: LaneTip) -> TestResult {
+        self.simulation.run_until(TIMEOUT, |simulation| get_final_tip(simulation, tip.lane) == tip)
+    }
+
+    fn assert_no_harm(mut self) -> TestResult {
+        for _ in 0..8 {
+            let latency = measure_save_latency(&mut self.simulation, 1)?;
+            assert!(latency < Duration::from_millis(300), "latency={latency:?}");
+            self.simulation.run_for(Duration::from_millis(500))?;
+        }
+        assert_eq!(get_highest_view(&self.simulation), 0);
+        assert!(!self.frames.has_frame(|sender, frame| sender != OWNER && is_repair_request(frame)));
+        Ok(())
     }
 }
 
-fn assert_leader_stays(mut simulation: Simulation) -> TestResult {
-    simulation.run_for(Duration::from_secs(15))?;
-    save_message(&mut simulation, 1)?;
-    assert_eq!(simulation.get_blocks().iter().map(|block| block.header.view).max(), Some(0));
-    Ok(())
-}
-
 #[test]
-fn keeps_a_leader_that_alone_holds_a_batch_with_an_invalid_signature() -> TestResult {
-    let mut simulation = take_over_lanes()?;
-    let batch = seal_first_batch(&mut simulation, LaneId::main_of(to_replica(OWNER)), 0);
-    push_batch(&mut simulation, &batch, &[0]);
-    assert_leader_stays(simulation)
+fn keeps_a_leader_that_gets_a_valid_batch_on_top_of_one_with_an_invalid_signature() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let invalid = owner.seal_chain(0, owner.get_tips()[0], 1);
+    owner.send_batches(&invalid);
+    owner.simulation.run_for(Duration::from_millis(200))?;
+    let valid = owner.seal_chain(OWNER, invalid[0].to_tip(), 1);
+    owner.send_batches(&valid);
+    // With a valid signature, the first batch is also acceptable as overdue.
+    let (group_id, key) = (owner.simulation.get_epochs().get_group_id(), owner.simulation.get_key(OWNER));
+    let content = BatchContent::Messages(invalid[0].messages.clone());
+    let resigned = Batch::seal(group_id, key, 0, invalid[0].to_parent_tip(), content);
+    owner.offer_overdue_batch(&resigned);
+    owner.assert_no_harm()
 }
 
-/// The two forks yield no proof, and the voters see a quorum hold a tip that the leader does not propose.
+/// The two forks yield no proof, and the voters hold a verified batch that the leader's own chain contradicts.
 #[test]
 fn keeps_a_leader_that_holds_a_fork_with_an_invalid_signature() -> TestResult {
-    for lane in LaneId::both_of(to_replica(OWNER)) {
-        let mut simulation = take_over_lanes()?;
-        let [invalid, valid] = [0, OWNER].map(|signer| seal_first_batch(&mut simulation, lane, signer));
-        push_batch(&mut simulation, &invalid, &[0]);
-        push_batch(&mut simulation, &valid, &[1, 2, 3, 4, 5]);
+    let mut owner = Owner::take_over()?;
+    let [invalid, valid] = [0, OWNER].map(|signer| owner.seal_chain(signer, owner.get_tips()[0], 1));
+    owner.send_batches(&invalid);
+    owner.offer_overdue_batch(&valid[0]);
+    owner.wait_for_tip(valid[0].to_tip())?;
+    owner.assert_no_harm()
+}
 
-        simulation.run_until(TIMEOUT, |simulation| {
-            simulation.get_blocks().iter().any(|block| block.header.cut.contains(&valid.to_tip()))
-        })?;
-        assert_leader_stays(simulation)?;
+/// The members can authenticate the lower batches only through the digests in the last one.
+#[test]
+fn orders_a_long_chain_with_one_valid_signature_without_a_repair() -> TestResult {
+    for lane_index in 0..2 {
+        let mut owner = Owner::take_over()?;
+        let mut chain = owner.seal_chain(0, owner.get_tips()[lane_index], 120);
+        chain.extend(owner.seal_chain(OWNER, chain[119].to_tip(), 1));
+        // In descending order, so that the leader never sees a tip with an invalid signature.
+        chain.reverse();
+        owner.send_batches(&chain);
+        owner.wait_for_tip(chain[0].to_tip())?;
+        owner.assert_no_harm()?;
     }
     Ok(())
 }
 
-/// The leader can authenticate the lower batches only through the digests in the last one.
+/// The leader proposes one fork of each lane, and then gets the other. The voters are shown the other one too.
 #[test]
-fn keeps_a_leader_that_must_fetch_a_chain_with_one_valid_signature() -> TestResult {
-    let mut simulation = take_over_lanes()?;
-    let group_id = simulation.get_epochs().get_group_id();
-    let mut tip = LaneTip::empty(LaneId::main_of(to_replica(OWNER)));
-    for signer in [OWNER; 14].into_iter().chain([0, OWNER, OWNER]) {
-        let batch =
-            Batch::seal(group_id, simulation.get_key(signer), 0, tip, BatchContent::Messages(Vec::new()));
-        push_batch(&mut simulation, &batch, &[1, 2, 3, 4, 5]);
-        tip = batch.to_tip();
+fn keeps_a_leader_that_gets_two_forks_of_a_main_or_bulk_lane() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    for tip in owner.get_tips() {
+        let [first, second] = [(); 2].map(|()| owner.seal_chain(OWNER, tip, 3));
+        owner.send_batches(&first[..1]);
+        owner.simulation.run_for(Duration::from_millis(60))?;
+        owner.send_batches(&second);
+        owner.offer_overdue_batch(&second[0]);
+        (1..OWNER).for_each(|receiver| inject_batches(&mut owner.simulation, OWNER, receiver, &second));
+        owner.wait_for_tip(first[0].to_tip())?;
     }
-    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).cut.contains(&tip))?;
-    assert_leader_stays(simulation)
+    owner.assert_no_harm()
 }
 
-/// Members vote on adverts, and a tip beyond the window can be part of a block that never executes.
 #[test]
-fn withdraws_adverts_beyond_a_window_that_operators_have_reduced() -> TestResult {
-    let mut simulation = take_over_lanes()?;
-    let (group_id, lane) = (simulation.get_epochs().get_group_id(), LaneId::main_of(to_replica(OWNER)));
-    let mut tip = LaneTip::empty(lane);
-    for _ in 0..20 {
-        let content = BatchContent::Messages(vec![simulation.create_message(30_000, LIFETIME)]);
-        let batch = Batch::seal(group_id, simulation.get_key(OWNER), 0, tip, content);
-        push_batch(&mut simulation, &batch, &[1]);
-        tip = batch.to_tip();
+fn orders_a_lane_whose_window_is_full_of_unreachable_batches() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let (group_id, tip) = (owner.simulation.get_epochs().get_group_id(), owner.get_tips()[0]);
+    for index in 0..4 {
+        let content = BatchContent::Messages(vec![Message::new(group_id, b"", 0, b"").unwrap(); 2_000]);
+        let parent = LaneTip { sequence: (1 << 40) + 2 * index, ..tip };
+        let batch = Batch::seal(group_id, owner.simulation.get_key(OWNER), 0, parent, content);
+        (0..OWNER).for_each(|receiver| inject_batches(&mut owner.simulation, OWNER, receiver, std::slice::from_ref(&batch)));
     }
-    let parameters = Parameters { lane_window_bytes: 512 << 10, ..create_idle_config(7).parameters };
-    let changes = vec![Change::SetParameters { parameters }];
-    let proposal = ChangeProposal {
-        base_epoch: 0,
-        proposer: to_replica(0),
-        created_at_ms: simulation.get_unix_ms(),
-        changes,
-    };
-    for host in 0..5 {
-        let approval =
-            Record::create_approval(simulation.get_key(host), group_id, to_replica(host), proposal.clone());
-        simulation.submit_record(host, &approval).unwrap();
-        simulation.run_for(Duration::from_millis(400))?;
+    let chain = owner.seal_chain(OWNER, tip, 1);
+    owner.send_batches(&chain);
+    owner.wait_for_tip(chain[0].to_tip())?;
+    owner.assert_no_harm()
+}
+
+/// The offers follow a gap, are on another fork, misstate their offset, or end inside a large message.
+#[test]
+fn keeps_a_leader_that_omits_overdue_batches_which_it_cannot_propose() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let [main_tip, bulk_tip] = owner.get_tips();
+    let (group_id, key) = (owner.simulation.get_epochs().get_group_id(), owner.simulation.get_key(OWNER).clone());
+    let parents = [
+        LaneTip { sequence: main_tip.sequence + 1, ..main_tip },
+        LaneTip { digest: group_id, ..main_tip },
+        LaneTip { offset: main_tip.offset + (1 << 30), ..main_tip },
+    ];
+    let fragment = Batch::seal(group_id, &key, 0, bulk_tip, BatchContent::Fragment { bytes: vec![0; 100].into(), is_last: false });
+    let offers = parents.map(|parent| owner.seal_chain(OWNER, parent, 1).remove(0));
+    for offer in offers.iter().chain([&fragment]) {
+        owner.offer_overdue_batch(offer);
+        owner.simulation.run_for(Duration::from_secs(1))?;
     }
-    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().epoch == 1)?;
-    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
-    simulation.run_for(Duration::from_secs(1))?;
-    let is_advertised = |sequence| {
-        frames.has_frame(|_, frame| {
-            matches!(frame, Frame::Control { body: Control::Status(status), .. }
-                if status.adverts.iter().any(|advert| (advert.slot, advert.sequence) == (lane.0, sequence)))
-        })
-    };
-    assert_eq!((is_advertised(17), is_advertised(20)), (true, false));
+    owner.assert_no_harm()
+}
+
+/// The owner never sends the leader anything, so each of its batches reaches the leader through the voters.
+#[test]
+fn keeps_a_leader_whose_owner_shows_every_batch_as_overdue() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    for batch in owner.seal_chain(OWNER, owner.get_tips()[0], 5) {
+        owner.offer_overdue_batch(&batch);
+        owner.wait_for_tip(batch.to_tip())?;
+        owner.simulation.run_for(Duration::from_millis(400))?;
+    }
+    owner.assert_no_harm()
+}
+
+/// A digest does not cover the signature, so a relay can alter the signature of an honest member's batch.
+#[test]
+fn blames_no_owner_for_an_overdue_batch_with_an_altered_signature() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let frames = FrameLog::install(&mut owner.simulation, |_, _, frame| !matches!(frame, Frame::Batch(_)));
+    let request_index = submit_payload(&mut owner.simulation, 1, 16);
+    let find_batch = || frames.find_frame(|_, frame| if let Frame::Batch(encoding) = frame { Some(encoding.to_vec()) } else { None });
+    owner.simulation.run_until(TIMEOUT, |_| find_batch().is_some())?;
+    let mut encoding = find_batch().unwrap();
+    encoding[BATCH_PREFIX_BYTES - 64] ^= 1;
+    owner.simulation.inject_frame(OWNER, 0, Frame::OverdueBatch(encoding.into()).encode());
+    owner.simulation.run_for(Duration::from_millis(50))?;
+    owner.simulation.set_frame_filter(|_| true);
+    wait_for_index(&mut owner.simulation, request_index)?;
+    assert_eq!(get_highest_view(&owner.simulation), 0);
     Ok(())
 }
 
-/// A digest does not cover the signature, so a holder can alter the signature of an honest member's batch.
+/// The leader holds more of the lane than one block may order in the next epoch.
 #[test]
-fn keeps_a_leader_that_fetched_a_batch_with_an_altered_signature() -> TestResult {
-    let mut config = create_idle_config(4);
-    let alter_signature = create_editor(|_, _, mut frame| {
-        if let Frame::Response { body: Some(body), .. } = &mut frame {
-            // The lengths of the sequence and of its first batch precede that batch.
-            let mut bytes = body.to_vec();
-            bytes[8 + BATCH_PREFIX_BYTES - 64] ^= 1;
-            *body = bytes.into();
-        }
-        vec![frame]
-    });
-    config.adversaries.insert(3, alter_signature);
-    let mut simulation = start_group(config)?;
-    FrameLog::install(&mut simulation, |sender, receiver, frame| {
-        receiver != 0 || sender == 3 || !matches!(frame, Frame::Batch(_) | Frame::Response { .. })
-    });
-    save_message(&mut simulation, 1)?;
-    assert_eq!(get_final_header(&simulation).view, 0);
-    Ok(())
+fn orders_a_backlog_beyond_a_window_that_operators_have_reduced() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let tip = owner.get_tips()[0];
+    let chain = seal_chain(&mut owner.simulation, OWNER, tip, [30_000; 30]);
+    owner.send_batches(&chain[1..]);
+    let parameters = Parameters { lane_window_bytes: 512 << 10, ..create_wide_area_config(7).parameters };
+    owner.simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
+    wait_for_honest_members(&mut owner.simulation, |status| status.epoch == 1)?;
+    owner.send_batches(&chain[..1]);
+    owner.simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, OWNER) != tip)?;
+    owner.assert_no_harm()
 }

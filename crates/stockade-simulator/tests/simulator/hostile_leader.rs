@@ -1,17 +1,17 @@
-//! Proposals with unavailable data, forked lanes and invalid times. Host 0 leads, under the control of the script.
+//! Proposals with unavailable or invalid bodies, forked lanes and invalid times. Host 0 leads, under the control of the
+//! script. A header that is valid gets prepare votes, and only a valid body gets commit votes.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+use std::{collections::VecDeque, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_consensus::{Phase, Vote};
-use stockade_replica::wire::{Artifact, Control, Frame, Status};
+use stockade_replica::wire::{Control, Frame, Status};
 use stockade_simulator::{
-    Config, Fault, Simulation, Violation,
-    adversaries::{Context, Outgoing, Strategy, edit_frame, sign_proposal},
+    Config, Fault, FrameKind, Simulation, Violation,
+    adversaries::{Context, LeaderBlock, Outgoing, Strategy, create_slice_frames, edit_frame},
 };
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet, Message, ReplicaId,
-    Signature, encode,
+    BATCH_PREFIX_BYTES, Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet, Message, ReplicaId, Signature,
 };
 
 use crate::script::*;
@@ -22,41 +22,53 @@ struct Leader {
     simulation: Simulation,
     frames: FrameLog,
     head: BlockHeader,
+    /// The final tip of its main lane.
+    tip: LaneTip,
 }
 
 impl Leader {
     fn take_over(config: Config) -> Result<Self, Violation> {
         let mut simulation = start_group(config)?;
         simulation.mark_hostile(0);
-        let frames =
-            FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
-        Ok(Self { head: get_final_header(&simulation), simulation, frames })
+        let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+            sender != 0 || (is_passive_frame(frame) && !matches!(frame, Frame::Response { .. }))
+        });
+        Ok(Self { head: get_final_header(&simulation), tip: get_main_tip(&simulation, 0), simulation, frames })
     }
 
     fn seal_batch(&self, parent: LaneTip, content: BatchContent) -> Batch {
         Batch::seal(self.head.group_id, self.simulation.get_key(0), 0, parent, content)
     }
 
-    /// Returns a batch of the main lane with one new message.
-    fn seal_message(&mut self, parent: Option<&Batch>) -> Batch {
-        let message = self.simulation.create_message(16, LIFETIME);
-        let parent = parent.map_or(LaneTip::empty(LaneId(0)), Batch::to_tip);
-        self.seal_batch(parent, BatchContent::Messages(vec![message]))
-    }
-
-    fn send_batch(&mut self, batch: &Batch) {
-        broadcast_frame(&mut self.simulation, 0, &Frame::Batch(batch.encoding.clone()));
-    }
-
-    /// Returns whether an honest member prepares any block of `chain`.
-    fn propose_chain(&mut self, chain: &[BlockHeader]) -> Result<bool, Violation> {
-        chain.iter().for_each(|header| self.send_proposal(header));
-        self.simulation.run_for(Duration::from_millis(300))?;
-        Ok(chain.iter().any(|header| self.frames.is_prepared(0, header)))
+    /// Returns a chain above the final tip of the main lane, with one message of each size.
+    fn seal_chain(&mut self, payload_sizes: impl IntoIterator<Item = usize>) -> Vec<Batch> {
+        seal_chain(&mut self.simulation, 0, self.tip, payload_sizes)
     }
 
     fn create_block(&self, parent: &BlockHeader, batch: &Batch) -> BlockHeader {
         create_child(parent, 0, &[(batch.to_tip(), batch.charge_bytes)])
+    }
+
+    /// Sends the blocks, each with its body, and returns whether an honest member prepares the last one.
+    fn propose_chain(&mut self, chain: &[(&BlockHeader, &[&Batch])]) -> Result<bool, Violation> {
+        chain.iter().for_each(|(header, batches)| broadcast_block(&mut self.simulation, 0, header, batches));
+        self.simulation.run_for(Duration::from_millis(300))?;
+        Ok(self.frames.is_prepared(0, chain.last().unwrap().0))
+    }
+
+    fn is_final(&self, header: &BlockHeader) -> bool {
+        self.simulation.get_blocks().iter().any(|block| block.header == *header)
+    }
+
+    /// Asserts that the group recovers, and that no honest member ever votes to commit `header`.
+    fn assert_abandoned(mut self, header: &BlockHeader) -> TestResult {
+        self.simulation.verify_recovery()?;
+        assert!(!self.frames.is_committed(0, header) && !self.is_final(header));
+        Ok(())
+    }
+
+    fn wait_for_disconnection(&mut self) -> TestResult {
+        self.simulation.run_until(TIMEOUT, |simulation| is_disconnected(simulation, 1, 0))
     }
 }
 
@@ -66,44 +78,56 @@ fn rejects_a_large_message_whose_first_fragment_nobody_holds() -> TestResult {
     let create_fragment = |is_last| BatchContent::Fragment { bytes: Bytes::from_static(&[1; 1000]), is_last };
     let first = leader.seal_batch(LaneTip::empty(LaneId(1)), create_fragment(false));
     let last = leader.seal_batch(first.to_tip(), create_fragment(true));
-    leader.send_batch(&last);
-    assert!(!leader.propose_chain(&[create_child(
-        &leader.head,
-        0,
-        &[(last.to_tip(), last.header.offset)]
-    )])?);
-    leader.simulation.verify_recovery().map(drop)
+    let header = create_child(&leader.head, 0, &[(last.to_tip(), last.header.offset)]);
+    assert!(leader.propose_chain(&[(&header, &[&last])])?);
+    leader.assert_abandoned(&header)
+}
+
+#[test]
+fn rejects_a_block_that_ends_inside_a_large_message() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let content = BatchContent::Fragment { bytes: Bytes::from_static(&[1; 1000]), is_last: false };
+    let fragment = leader.seal_batch(LaneTip::empty(LaneId(1)), content);
+    let header = leader.create_block(&leader.head, &fragment);
+    assert!(leader.propose_chain(&[(&header, &[&fragment])])?);
+    leader.assert_abandoned(&header)
 }
 
 #[test]
 fn rejects_a_held_fork_on_top_of_a_tip_that_nobody_holds() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
-    let (unheld, fork) = (leader.seal_message(None), leader.seal_message(None));
-    let fork_child = leader.seal_message(Some(&fork));
-    leader.send_batch(&fork);
-    leader.send_batch(&fork_child);
-    let first = leader.create_block(&leader.head, &unheld);
-    let second = leader.create_block(&first, &fork_child);
-    assert!(!leader.propose_chain(&[first, second])?);
-    leader.simulation.verify_recovery().map(drop)
+    let (unheld, fork) = (leader.seal_chain([16]), leader.seal_chain([16, 16]));
+    let first = leader.create_block(&leader.head, &unheld[0]);
+    let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, first.clone(), &[&unheld[0]]);
+    block.batches = vec![fork[0].encoding.clone()];
+    inject_block(&mut leader.simulation, 0, &block, to_member_set(1..4));
+    let second = leader.create_block(&first, &fork[1]);
+    assert!(leader.propose_chain(&[(&second, &[&fork[0], &fork[1]])])?);
+    leader.assert_abandoned(&second)
 }
 
 #[test]
-fn keeps_an_advertised_batch_after_seeing_a_second_fork() -> TestResult {
+fn delivers_the_fork_that_the_header_names_from_a_body_with_two_forks() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
-    let (advertised, fork) = (leader.seal_message(None), leader.seal_message(None));
-    leader.send_batch(&advertised);
-    leader.simulation.run_for(Duration::from_millis(100))?;
-    leader.send_batch(&fork);
-    assert!(leader.propose_chain(&[leader.create_block(&leader.head, &advertised)])?);
-    assert_eq!(
-        leader.simulation.get_blocks()[leader.head.height as usize].messages[0].id,
-        advertised.messages[0].get_id()
-    );
-    leader.simulation.verify_recovery()?;
-    leader.simulation.run_until(TIMEOUT, |simulation| {
-        simulation.get_protocol(1).unwrap().get_governance().get_disconnected().contains(to_replica(0))
-    })
+    let (named, fork) = (leader.seal_chain([16]).remove(0), leader.seal_chain([16]).remove(0));
+    leader.propose_chain(&[(&leader.create_block(&leader.head, &named), &[&fork, &named, &fork])])?;
+    assert_eq!(leader.simulation.get_blocks()[leader.head.height as usize].messages[0].id, named.messages[0].get_id());
+    leader.simulation.verify_recovery().map(drop)
+}
+
+/// The owner states one batch to the members and has another with its sequence proposed.
+#[test]
+fn convicts_an_owner_whose_proposed_batch_contradicts_its_statement() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let chain = leader.seal_chain([16, 16]);
+    let fork = seal_chain(&mut leader.simulation, 0, chain[0].to_tip(), [16]);
+    for batch in &chain {
+        let status = Status { batch: Some((batch.to_statement(), batch.signature)), ..Status::default() };
+        broadcast_frame(&mut leader.simulation, 0, &create_control_frame(Control::Status(status)));
+    }
+    let first = leader.create_block(&leader.head, &chain[0]);
+    leader.propose_chain(&[(&first, &[&chain[0]]), (&leader.create_block(&first, &fork[0]), &[&fork[0]])])?;
+    leader.wait_for_disconnection()
 }
 
 #[test]
@@ -111,10 +135,9 @@ fn rejects_a_timestamp_in_the_year_2100_or_before_the_parent() -> TestResult {
     for is_in_future in [true, false] {
         let mut leader = Leader::take_over(create_idle_config(4))?;
         let timestamp_ms = if is_in_future { YEAR_2100_MS } else { leader.head.timestamp_ms - 1 };
-        assert!(
-            !leader.propose_chain(&[BlockHeader { timestamp_ms, ..create_child(&leader.head, 0, &[]) }])?
-        );
-        leader.simulation.verify_recovery()?;
+        let header = BlockHeader { timestamp_ms, ..create_child(&leader.head, 0, &[]) };
+        assert!(!leader.propose_chain(&[(&header, &[])])?);
+        leader.assert_abandoned(&header)?;
     }
     Ok(())
 }
@@ -127,81 +150,29 @@ fn bounds_deduplication_state_under_messages_with_the_maximum_expiry() -> TestRe
     let latest_expiry_ms = create_child(&leader.head, 0, &[]).timestamp_ms + 10_000;
     let messages = [latest_expiry_ms, latest_expiry_ms + 1, u64::MAX]
         .map(|expires_at_ms| Message::new(leader.head.group_id, b"", expires_at_ms, b"payload").unwrap());
-    let batch = leader.seal_batch(LaneTip::empty(LaneId(0)), BatchContent::Messages(messages.into()));
-    leader.send_batch(&batch);
-    assert!(leader.propose_chain(&[leader.create_block(&leader.head, &batch)])?);
+    let batch = leader.seal_batch(leader.tip, BatchContent::Messages(messages.into()));
+    assert!(leader.propose_chain(&[(&leader.create_block(&leader.head, &batch), &[&batch])])?);
     let status = leader.simulation.get_status(1).unwrap();
     assert_eq!((status.message_count, status.live_message_count), (1, 1));
-    leader
-        .simulation
-        .run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
-}
-
-impl Leader {
-    /// Answers the honest members' requests for `batches`, one batch per response, for one second.
-    fn serve_batches(&mut self, batches: &[&Batch]) -> TestResult {
-        let requests = Rc::<RefCell<Vec<_>>>::default();
-        let observed = requests.clone();
-        self.frames = FrameLog::install(&mut self.simulation, move |sender, receiver, frame| {
-            if let (0, Frame::Control { body: Control::Request { request_id, artifact }, .. }) =
-                (receiver, frame)
-            {
-                observed.borrow_mut().push((sender, *request_id, *artifact));
-                return false;
-            }
-            sender != 0 || is_passive_frame(frame)
-        });
-        for _ in 0..100 {
-            self.simulation.run_for(Duration::from_millis(10))?;
-            for (requester, request_id, artifact) in requests.take() {
-                let Artifact::Batches { digest, .. } = artifact else { continue };
-                let batch = batches.iter().find(|batch| Some(batch.digest) == digest);
-                let body = batch.map(|batch| encode(&vec![&batch.encoding]).into());
-                self.simulation.inject_frame(0, requester, Frame::Response { request_id, body }.encode());
-            }
-        }
-        Ok(())
-    }
-
-    fn send_proposal(&mut self, header: &BlockHeader) {
-        let proposal = sign_proposal(self.simulation.get_key(0), 0, header.clone());
-        broadcast_frame(&mut self.simulation, 0, &Frame::Proposal(proposal));
-    }
-
-    /// Returns a chain of batches with one message of each size.
-    fn seal_chain(&mut self, payload_sizes: impl IntoIterator<Item = usize>) -> Vec<Batch> {
-        let mut chain: Vec<Batch> = Vec::new();
-        for payload_bytes in payload_sizes {
-            let message = self.simulation.create_message(payload_bytes, LIFETIME);
-            let parent = chain.last().map_or(LaneTip::empty(LaneId(0)), Batch::to_tip);
-            chain.push(self.seal_batch(parent, BatchContent::Messages(vec![message])));
-        }
-        chain
-    }
+    leader.simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
 }
 
 /// An owner that finds an unknown final batch in its lane concludes that its disk is stale, and stops voting.
 #[test]
 fn rejects_batches_that_the_leader_invents_in_honest_lanes() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
-    let batches = [1, 2, 3].map(|owner| {
-        leader.seal_batch(
-            LaneTip::empty(LaneId::main_of(to_replica(owner))),
-            BatchContent::Messages(Vec::new()),
-        )
-    });
-    let header =
-        create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
-    leader.send_proposal(&header);
-    leader.serve_batches(&batches.each_ref())?;
+    let batches = [1, 2, 3]
+        .map(|owner| leader.seal_batch(get_main_tip(&leader.simulation, owner), BatchContent::Messages(Vec::new())));
+    let header = create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
+    let child = create_child(&header, 0, &[]);
+    assert!(!leader.propose_chain(&[(&header, &batches.each_ref()), (&child, &[])])?);
     leader.simulation.verify_recovery()?;
     assert!(!leader.frames.is_prepared(0, &header));
     assert_eq!(get_epoch_number(&leader.simulation), 0);
     Ok(())
 }
 
-/// The second block's offset is within one window of the first block's, but its batches exceed the window, so it
-/// can never be executed. With a prepare certificate it would be the anchor of every later view.
+/// The second block's offset is within one window of the first block's, but its batches exceed the window.
 #[test]
 fn rejects_a_fork_whose_range_exceeds_the_window() -> TestResult {
     let mut config = create_idle_config(4);
@@ -209,16 +180,10 @@ fn rejects_a_fork_whose_range_exceeds_the_window() -> TestResult {
     let mut leader = Leader::take_over(config)?;
     let fork = leader.seal_chain([30_000]).remove(0);
     let chain = leader.seal_chain([16].into_iter().chain([30_000; 18]));
-    let (tip, pushed) = chain.split_last().unwrap();
-    pushed.iter().for_each(|batch| leader.send_batch(batch));
-    let first = leader.create_block(&leader.head, &fork);
-    let second = create_child(&first, 0, &[(tip.to_tip(), tip.header.offset - fork.header.offset)]);
-    leader.send_proposal(&first);
-    leader.send_proposal(&second);
-    leader.serve_batches(&[&fork, tip])?;
-    leader.simulation.verify_recovery()?;
-    assert!(!leader.frames.is_prepared(0, &second));
-    Ok(())
+    let (first, tip) = (leader.create_block(&leader.head, &fork), chain[18].to_tip());
+    let second = create_child(&first, 0, &[(tip, tip.offset - fork.header.offset)]);
+    assert!(leader.propose_chain(&[(&first, &[&fork]), (&second, &Vec::from_iter(&chain))])?);
+    leader.assert_abandoned(&second)
 }
 
 /// The group's capacity is charged by offset, so a batch that understates its offset would be ordered for free.
@@ -226,18 +191,12 @@ fn rejects_a_fork_whose_range_exceeds_the_window() -> TestResult {
 fn rejects_a_batch_that_understates_its_offset() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let first = leader.seal_chain([30_000]).remove(0);
-    let message = leader.simulation.create_message(31_000, LIFETIME);
-    let second =
-        leader.seal_batch(LaneTip { offset: 0, ..first.to_tip() }, BatchContent::Messages(vec![message]));
-    leader.send_batch(&first);
-    leader.send_batch(&second);
+    let second = seal_chain(&mut leader.simulation, 0, LaneTip { offset: leader.tip.offset, ..first.to_tip() }, [31_000]).remove(0);
     let parent = leader.create_block(&leader.head, &first);
-
-    let added_bytes = second.header.offset - first.header.offset;
-    let child = create_child(&parent, 0, &[(second.to_tip(), added_bytes)]);
-    assert!(leader.propose_chain(&[parent, child.clone()])?);
-    assert!(!leader.frames.is_prepared(0, &child));
-    leader.simulation.verify_recovery().map(drop)
+    let child = create_child(&parent, 0, &[(second.to_tip(), second.header.offset - first.header.offset)]);
+    leader.propose_chain(&[(&parent, &[&first]), (&child, &[&second])])?;
+    assert!(leader.is_final(&parent));
+    leader.assert_abandoned(&child)
 }
 
 /// Without a proof, the leader could make the voters verify and store any number of proposals.
@@ -245,32 +204,110 @@ fn rejects_a_batch_that_understates_its_offset() -> TestResult {
 fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let first = create_child(&leader.head, 0, &[]);
-    let vote = Vote {
-        phase: Phase::Prepare,
-        height: first.height,
-        digest: Digest::ZERO,
-        summary: None,
-        signature: Signature([0; 64]),
-    };
+    let (height, signature) = (first.height, Signature([0; 64]));
+    let vote = Vote { phase: Phase::Prepare, height, digest: Digest::ZERO, summary: None, signature };
     let status = Status { votes: vec![vote], ..Status::default() };
     broadcast_frame(&mut leader.simulation, 0, &create_control_frame(Control::Status(status)));
-    leader.propose_chain(&[first.clone(), BlockHeader { timestamp_ms: first.timestamp_ms + 1, ..first }])?;
-    leader.simulation.run_until(TIMEOUT, |simulation| {
-        simulation.get_protocol(1).unwrap().get_governance().get_disconnected().contains(to_replica(0))
-    })
+    let second = BlockHeader { timestamp_ms: first.timestamp_ms + 1, ..first.clone() };
+    leader.propose_chain(&[(&first, &[]), (&second, &[])])?;
+    leader.wait_for_disconnection()
 }
 
-/// Proposes its own batches at once, but sends them late, and ignores every suspicion and report of a late lane.
-struct DelayOwnBatches {
+/// Host 1 gets a body with valid signatures, and the others the same batches with every signature altered.
+#[test]
+fn signatures_inside_a_body_do_not_split_the_verdict() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let chain = leader.seal_chain([16, 16]);
+    let header = create_child(&leader.head, 0, &[(chain[1].to_tip(), chain[1].header.offset - leader.tip.offset)]);
+    let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&chain));
+    inject_block(&mut leader.simulation, 0, &block, to_member_set([1]));
+    for encoding in &mut block.batches {
+        let mut bytes = encoding.to_vec();
+        bytes[BATCH_PREFIX_BYTES - 64] ^= 1;
+        *encoding = bytes.into();
+    }
+    inject_block(&mut leader.simulation, 0, &block, to_member_set([2, 3]));
+    leader.simulation.run_for(Duration::from_millis(100))?;
+    assert!(leader.is_final(&header));
+    leader.simulation.verify_recovery().map(drop)
+}
+
+/// Each member gets the slice of another commitment, or all get symbols that are no codeword. The accountability
+/// checker fails if a member blames a relay for them.
+#[test]
+fn blames_no_relay_for_different_commitments_or_a_non_codeword() -> TestResult {
+    for is_codeword in [true, false] {
+        let mut leader = Leader::take_over(create_idle_config(7))?;
+        let (batch, members) = (leader.seal_chain([20_000]).remove(0), to_member_set(0..7));
+        let header = leader.create_block(&leader.head, &batch);
+        let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &[&batch]);
+        for host in 1..7 {
+            block.batches.extend(is_codeword.then(|| Bytes::from_static(&[0; 64])));
+            let encode_body = if is_codeword { LeaderBlock::encode_body } else { LeaderBlock::encode_non_codeword };
+            let mut frames = create_slice_frames(&encode_body(&block, to_replica(0), members), members, to_member_set([host]));
+            frames.push(block.create_proposal_frame(to_replica(host)));
+            inject_frames(&mut leader.simulation, 0, frames);
+        }
+        leader.simulation.run_for(Duration::from_millis(100))?;
+        assert!(leader.frames.is_prepared(0, &header));
+        leader.assert_abandoned(&header)?;
+    }
+    Ok(())
+}
+
+/// The leader proposes 200 blocks above one whose body nobody gets, as fast as block time allows.
+#[test]
+fn voters_bound_the_blocks_above_an_unavailable_one() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.block_interval_ms = 5;
+    let mut leader = Leader::take_over(config)?;
+    let batch = leader.seal_chain([16]).remove(0);
+    let mut header = leader.create_block(&leader.head, &batch);
+    let block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &[&batch]);
+    broadcast_frame(&mut leader.simulation, 0, &create_control_frame(Control::Proposal(block.signed)));
+    for _ in 0..200 {
+        header = BlockHeader { timestamp_ms: header.timestamp_ms + 5, ..create_child(&header, 0, &[]) };
+        broadcast_block(&mut leader.simulation, 0, &header, &[]);
+        leader.simulation.run_for(Duration::from_millis(2))?;
+    }
+    let has_prepared = |depth: u64| {
+        leader.frames.has_status(|sender, status| sender != 0 && status.votes.iter().any(|vote| vote.height >= leader.head.height + depth))
+    };
+    assert!(has_prepared(32) && !has_prepared(65));
+    assert!(leader.simulation.verify_recovery()? < Duration::from_secs(3));
+    Ok(())
+}
+
+/// Host 1 alone can decode a block with a long fork of the leader's lane, and is the only one to report it.
+#[test]
+fn recovers_within_seconds_from_a_long_fork_that_one_member_holds() -> TestResult {
+    let mut leader = Leader::take_over(create_wide_area_config(4))?;
+    let (proposed, other) = (leader.seal_chain([0; 1_000]), leader.seal_chain([0; 200]));
+    (2..4).for_each(|receiver| inject_batches(&mut leader.simulation, 0, receiver, &other));
+    let tip = proposed[999].to_tip();
+    let header = create_child(&leader.head, 0, &[(tip, tip.offset - leader.tip.offset)]);
+    let block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&proposed));
+    leader.simulation.apply_fault(Fault::DropFrames { kind: FrameKind::Symbol, receivers: vec![2, 3] })?;
+    let members = to_member_set(0..4);
+    inject_block(&mut leader.simulation, 0, &block, members);
+    leader.simulation.run_until(TIMEOUT, |_| leader.frames.is_committed(0, &header))?;
+    leader.simulation.apply_fault(Fault::Destroy(0))?;
+    assert!(leader.simulation.verify_recovery()? < Duration::from_secs(3));
+    assert!(leader.is_final(&header));
+    Ok(())
+}
+
+/// Sends its proposals at once, but their slices late, and ignores every suspicion.
+struct DelaySlices {
     max_delay: Duration,
     delayed: VecDeque<(Instant, Outgoing)>,
 }
 
-impl Strategy for DelayOwnBatches {
+impl Strategy for DelaySlices {
     fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
         Some(edit_frame(frame, |frame| {
             get_status_mut(frame).into_iter().for_each(|status| {
-                (status.position.late_lanes, status.position.suspected_until) = (MemberSet::EMPTY, 0)
+                status.position.suspected_until = 0
             });
         }))
     }
@@ -282,7 +319,7 @@ impl Strategy for DelayOwnBatches {
                 Default::default();
         }
         let now = context.now.instant;
-        if matches!(frame, Frame::Batch(_) | Frame::Response { .. }) && now > Instant(3_000_000) {
+        if matches!(frame, Frame::Symbol(_) | Frame::Response { .. }) && now > Instant(3_000_000) {
             // The delay grows in steps, each of which is below the progress timeout.
             let delay = Duration::from_micros(2 * (now.0 - 3_000_000)).min(self.max_delay);
             self.delayed.push_back((now + delay, outgoing));
@@ -303,7 +340,7 @@ fn start_delaying_leader(max_delay: Duration) -> Result<Simulation, Violation> {
     let mut config = Config::new(4, 0);
     (config.parameters.block_interval_ms, config.load.zipf_exponent) = (40, 3.0);
     config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
-    let create_strategy = move || Box::new(DelayOwnBatches { max_delay, delayed: VecDeque::new() }) as _;
+    let create_strategy = move || Box::new(DelaySlices { max_delay, delayed: VecDeque::new() }) as _;
     config.adversaries.insert(0, Rc::new(create_strategy));
     Simulation::start(config)
 }
@@ -323,7 +360,7 @@ fn replaces_a_leader_with_slow_commits_that_one_honest_member_cannot_measure() -
 
 /// Certificates still arrive regularly, and once the voters' pipelines are full they excuse slow commits.
 #[test]
-fn replaces_a_leader_that_keeps_proposing_batches_that_nobody_holds_yet() -> TestResult {
+fn replaces_a_leader_that_keeps_proposing_blocks_that_nobody_holds_yet() -> TestResult {
     let mut simulation = start_delaying_leader(Duration::from_millis(1_400))?;
     simulation.run_for(Duration::from_secs(20))?;
     let message = simulation.create_message(16, LIFETIME);

@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::{Control, Frame, SuspicionKind};
+use stockade_replica::wire::SuspicionKind;
 use stockade_simulator::{
-    Config, Fault, HostId, MembershipChange, Simulation, Violation, adversaries::sign_proposal,
+    Config, Fault, HostId, MembershipChange, Simulation, Violation,
 };
-use stockade_types::{BlockHeader, Digest};
+use stockade_types::BlockHeader;
 
 use crate::script::*;
 
@@ -86,38 +86,10 @@ fn votes_to_leave_on_a_proof_without_waiting_for_suspicions() -> TestResult {
     simulation.run_for(Duration::from_millis(1_100))?;
     let first = create_child(&get_final_header(&simulation), 0, &[]);
     for header in [BlockHeader { timestamp_ms: first.timestamp_ms + 1, ..first.clone() }, first] {
-        let proposal = sign_proposal(simulation.get_key(0), 0, header);
-        broadcast_frame(&mut simulation, 0, &Frame::Proposal(proposal));
+        broadcast_block(&mut simulation, 0, &header, &[]);
     }
     simulation.run_for(2 * ONE_WAY_DELAY)?;
     assert_eq!(get_leader(&simulation), 1);
-    Ok(())
-}
-
-/// The old leader skips the new one, or another voter, and no request for a proposal is answered.
-#[test]
-fn starts_a_view_without_fetching_the_prepared_block() -> TestResult {
-    for skipped in [1, 2] {
-        let mut simulation = start_group(add_delay(create_idle_config(4)))?;
-        simulation.run_for(Duration::from_millis(1_100))?;
-        let frames = FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
-            Frame::Proposal(proposal) => receiver != skipped || proposal.view > 0,
-            Frame::Response { .. } => false,
-            Frame::Control { body: Control::Status(status), .. } if status.position.view == 0 => {
-                !has_vote(frame, |phase, _| phase == stockade_consensus::Phase::Commit)
-                    || status.position.suspected_until > 0 && receiver == 0
-            }
-            _ => true,
-        });
-        simulation.run_until(TIMEOUT, |_| {
-            frames.has_frame(|_, frame| {
-                has_vote(frame, |phase, _: Digest| phase == stockade_consensus::Phase::Commit)
-            })
-        })?;
-        simulation.apply_fault(Fault::Destroy(0))?;
-        wait_for_next_view(&mut simulation)?;
-        assert_eq!(get_final_header(&simulation).view, 1);
-    }
     Ok(())
 }
 
@@ -177,10 +149,9 @@ fn ignores_the_successor_that_colluders_name() -> TestResult {
     Ok(())
 }
 
-/// A stalled pipeline stretches the block interval. If adverts that wait for it held back the heartbeats, no member
-/// would see a responsive quorum, and none would suspect the leader.
+/// If heartbeats waited for the next block, no member would see a responsive quorum, and none would suspect the leader.
 #[test]
-fn sends_heartbeats_while_adverts_wait_for_a_long_block_interval() -> TestResult {
+fn sends_heartbeats_within_a_long_block_interval() -> TestResult {
     let mut config = Config::new(4, 0);
     config.parameters.block_interval_ms = 1_000;
     let mut simulation = Simulation::start(config)?;

@@ -3,6 +3,7 @@
 //! Every test also runs under all checkers of the simulator, so each `?` asserts their invariants.
 
 mod accountability;
+mod availability;
 mod block_time;
 mod checkers;
 mod collusion;
@@ -19,4 +20,5 @@ mod power_loss;
 mod resource_use;
 mod retention;
 mod script;
+mod slices;
 mod view_change;

@@ -1,11 +1,10 @@
 //! Votes that a quorum needs and that are late or withheld. All times are simulated.
 
-use std::{cell::Cell, rc::Rc, time::Duration};
+use std::time::Duration;
 
 use stockade_consensus::Phase;
-use stockade_gossip::{CreditHeader, FRAMES_PER_S};
 use stockade_replica::wire::Frame;
-use stockade_simulator::{Config, Fault, HostId, Simulation, Violation};
+use stockade_simulator::{Fault, Simulation};
 
 use crate::script::*;
 
@@ -24,14 +23,15 @@ fn issues_a_receipt_from_a_commit_vote_that_arrives_after_the_view_change() -> T
     simulation.run_for(Duration::from_millis(300))?;
     let has_commit = |frame: &Frame| has_vote(frame, |phase, _| phase == Phase::Commit);
     let frames = FrameLog::install(&mut simulation, move |sender, receiver, frame| match frame {
-        Frame::Proposal(proposal) => proposal.view == 0,
+        Frame::Symbol(symbol) => symbol.body.source == to_replica(0),
+        Frame::Response { .. } => false,
+        _ if let Some(proposal) = get_proposal(frame) => proposal.view == 0,
         _ => !has_commit(frame) || matches!((sender, receiver), (1, 2) | (2, 1)),
     });
     let request_index = submit_payload(&mut simulation, 2, 16);
     let find_late_vote = || {
-        let expected_digest = frames.find_frame(|_, frame| match frame {
-            Frame::Proposal(proposal) if !proposal.header.cut.is_empty() => Some(proposal.digest),
-            _ => None,
+        let expected_digest = frames.find_frame(|_, frame| {
+            get_proposal(frame).filter(|proposal| !proposal.header.cut.is_empty()).map(|proposal| proposal.digest)
         })?;
         frames.find_frame(|sender, frame| {
             let is_match =
@@ -50,81 +50,18 @@ fn issues_a_receipt_from_a_commit_vote_that_arrives_after_the_view_change() -> T
     Ok(())
 }
 
-/// Returns the latency of a message whose proposal the leader does not send to `skipped_voter`.
-fn measure_skip_latency(simulation: &mut Simulation, skipped_voter: HostId) -> Result<Duration, Violation> {
-    // A message is followed by a few blocks without messages, which must reach every voter.
-    simulation.set_frame_filter(|_| true);
-    simulation.run_for(Duration::from_secs(2))?;
-    wait_for_next_block(simulation)?;
-    FrameLog::install(simulation, move |sender, receiver, frame| {
-        (sender, receiver) != (0, skipped_voter) || !matches!(frame, Frame::Proposal(_))
-    });
-    measure_save_latency(simulation, 0)
-}
-
-/// The leader skips host 2 and then host 1, and a quorum needs both. The first block's age is within what slow syncs
-/// explain, so only the missing prepare vote makes host 1 request relays before it is skipped itself.
+/// The leader sends host 2 neither proposals nor slices, and every quorum needs host 2.
 #[test]
-fn relays_proposals_to_the_next_skipped_voter_despite_slow_disks() -> TestResult {
+fn voter_that_the_leader_skips_gets_each_block_from_the_slices_without_a_request() -> TestResult {
     let mut config = create_wide_area_config(4);
-    config.disk.sync_latency = Duration::from_millis(40)..=Duration::from_millis(40);
     config.adversaries.insert(3, create_status_editor(|_, status| status.votes.clear()));
     let mut simulation = start_steady_group(config)?;
-    let fetch_latency = measure_skip_latency(&mut simulation, 2)?;
-    let relay_latency = measure_skip_latency(&mut simulation, 1)?;
-    assert!(
-        relay_latency + Duration::from_millis(40) < fetch_latency,
-        "relay_latency={relay_latency:?}, fetch_latency={fetch_latency:?}"
-    );
-    Ok(())
-}
-
-/// Spends all frame credit of host 6 at host 1, and returns the credit that it is granted in the next second.
-fn measure_credit_rate(simulation: &mut Simulation) -> Result<u64, Violation> {
-    let granted = Rc::new(Cell::new(0));
-    let filter_granted = granted.clone();
-    FrameLog::install(simulation, move |sender, receiver, frame| {
-        if let (1, 6, Frame::Control { credit, .. }) = (sender, receiver, frame) {
-            filter_granted.set(credit.granted);
-        }
-        true
-    });
-    // The rate depends on the last eight blocks.
-    simulation.run_for(Duration::from_millis(1_500))?;
-    let serial = granted.get();
-    simulation.inject_frame(6, 1, Frame::Credit(CreditHeader { serial, granted: 0 }).encode());
-    simulation.run_for(Duration::from_secs(1))?;
-    Ok(granted.get() - serial)
-}
-
-/// Members without votes share one member's extra credit, so the limit takes effect from `f = 2`.
-#[test]
-fn grants_less_frame_credit_only_while_blocks_are_certified_without_a_members_votes() -> TestResult {
-    for is_group_stalled in [false, true] {
-        let is_withholding = Rc::new(Cell::new(true));
-        let editor_is_withholding = is_withholding.clone();
-        let editor =
-            create_status_editor(move |_, status| status.votes.retain(|_| !editor_is_withholding.get()));
-        let mut config = Config::new(7, 0);
-        config.load.messages_per_s = 30.0;
-        config.adversaries.extend([5, 6].map(|host| (host, editor.clone())));
-        let mut simulation = start_group(config)?;
-        let reduced_rate = measure_credit_rate(&mut simulation)?;
-        assert!(
-            (FRAMES_PER_S / 3..FRAMES_PER_S * 2 / 3).contains(&reduced_rate),
-            "reduced_rate={reduced_rate}"
-        );
-
-        if is_group_stalled {
-            simulation.apply_fault(Fault::Pause(2))?;
-        } else {
-            is_withholding.set(false);
-        }
-        let restored_rate = measure_credit_rate(&mut simulation)?;
-        assert!(
-            restored_rate >= FRAMES_PER_S * 4 / 5,
-            "restored_rate={restored_rate}, is_group_stalled={is_group_stalled}"
-        );
-    }
+    let direct_latency = measure_save_latency(&mut simulation, 0)?;
+    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| (sender, receiver) != (0, 2) || !is_block_frame(frame));
+    simulation.run_for(Duration::from_secs(3))?;
+    let skipped_latency = measure_save_latency(&mut simulation, 0)?;
+    // The block takes one more hop to host 2.
+    assert!(skipped_latency < direct_latency + Duration::from_millis(75), "{skipped_latency:?} against {direct_latency:?}");
+    assert!(!frames.has_frame(|_, frame| is_repair_request(frame)));
     Ok(())
 }

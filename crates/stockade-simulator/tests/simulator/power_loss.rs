@@ -36,7 +36,7 @@ fn leader_does_not_contradict_a_proposal_that_only_an_attacker_received() -> Tes
     let frames = FrameLog::install(&mut simulation, |sender, receiver, _| {
         sender != 3 && (sender != 0 || receiver == 3)
     });
-    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| matches!(frame, Frame::Proposal(_))))?;
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| get_proposal(frame).is_some()))?;
     cycle_power(&mut simulation, [0])?;
     FrameLog::install(&mut simulation, |sender, _, _| sender != 3);
     simulation.verify_recovery()?;
@@ -165,23 +165,6 @@ fn damaged_blocks_are_repaired_while_one_member_is_down() -> TestResult {
     simulation.verify_recovery().map(drop)
 }
 
-/// `f + 1` such reports would move every lane to the slower certified path for 20 s.
-#[test]
-fn reports_no_lane_as_late_after_an_outage_of_the_whole_group() -> TestResult {
-    let mut config = Config::new(4, 0);
-    config.load.messages_per_s = 50.0;
-    let mut simulation = start_group(config)?;
-    simulation.run_for(Duration::from_secs(2))?;
-    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
-    cycle_power(&mut simulation, 0..4)?;
-    simulation.run_for(Duration::from_secs(5))?;
-    assert!(!frames.has_frame(|_, frame| matches!(
-        frame,
-        Frame::Control { body: Control::Status(status), .. } if !status.position.late_lanes.is_empty()
-    )));
-    Ok(())
-}
-
 #[test]
 fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
@@ -196,5 +179,39 @@ fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() ->
     simulation
         .run_until(TIMEOUT, |simulation| simulation.get_status(3).is_some_and(|status| status.is_ready))?;
     assert_eq!(simulation.get_status(3).unwrap().message_count, 10);
+    Ok(())
+}
+
+/// Only the leader holds the body, and every member has prepared the header.
+#[test]
+fn leader_serves_its_proposed_body_after_a_restart_of_the_whole_group() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, frame| !matches!(frame, Frame::Symbol(_) | Frame::Response { .. }));
+    let request_index = submit_payload(&mut simulation, 1, 16);
+    let find_header = || frames.find_frame(|_, frame| Some(get_proposal(frame)?.header.clone()).filter(|header| !header.cut.is_empty()));
+    simulation.run_until(TIMEOUT, |_| find_header().is_some_and(|header| frames.is_prepared(0, &header)))?;
+    cycle_power(&mut simulation, 0..4)?;
+    simulation.set_frame_filter(|_| true);
+    wait_for_index(&mut simulation, request_index)?;
+    assert!(simulation.get_blocks().iter().any(|block| Some(&block.header) == find_header().as_ref()));
+    assert_eq!(simulation.get_status(1).unwrap().view, 0);
+    Ok(())
+}
+
+/// Host 0 alone gets the newest batch of host 1, and proposes nothing more. The other members have its statement.
+#[test]
+fn backup_is_exposed_by_a_batch_that_only_a_hostile_leader_received() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    simulation.mark_hostile(0);
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || (is_passive_frame(frame) && !is_answer(frame)));
+    simulation.run_for(Duration::from_millis(100))?;
+    simulation.apply_fault(Fault::BackUpDisk(1))?;
+    submit_payload(&mut simulation, 1, 16);
+    simulation.run_for(Duration::from_millis(300))?;
+    assert!(frames.has_frame(|_, frame| matches!(frame, Frame::Batch(_))));
+    simulation.apply_fault(Fault::RestoreDisk { host: 1, is_exposed: true })?;
+    simulation.apply_fault(Fault::Restart(1))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role != Role::Recovering)?;
+    assert_eq!(simulation.get_status(1).unwrap().role, Role::Observer);
     Ok(())
 }

@@ -1,17 +1,15 @@
 //! Work that a member can cause without violating the protocol, and the quotas that limit it.
 
 use std::{
-    cell::RefCell,
-    rc::Rc,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
 
 use stockade_replica::{
-    Inventory, ServiceFrame, SnapshotId, SnapshotOffer,
+    Inventory, SyncFrame, SnapshotId, SnapshotOffer,
     wire::{Control, Frame},
 };
-use stockade_simulator::{Config, Fault, Simulation};
+use stockade_simulator::Fault;
 use stockade_types::{Batch, BatchContent, Digest, LaneId, LaneTip, Message, Signature};
 
 use crate::script::*;
@@ -22,32 +20,29 @@ fn stops_decoding_the_batches_of_a_member_that_repeats_useless_ones() -> TestRes
     let mut simulation = start_group(create_idle_config(4))?;
     let group_id = simulation.get_epochs().get_group_id();
     let messages = vec![Message::new(group_id, b"", 0, b"").unwrap(); 4_500];
-    // The first batch uses the lane's room for batches that are out of order, so the second one is never stored.
-    let [first, second] = [100, 200].map(|sequence| {
-        let parent = LaneTip { sequence, ..LaneTip::empty(LaneId::main_of(to_replica(3))) };
-        let content = BatchContent::Messages(messages.clone());
-        Frame::Batch(Batch::seal(group_id, simulation.get_key(3), 0, parent, content).encoding).encode()
-    });
-    simulation.inject_frame(3, 1, first);
+    // The leader stores the batch once, and it never joins the lane's chain.
+    let parent = LaneTip { sequence: 100, ..LaneTip::empty(LaneId::main_of(to_replica(3))) };
+    let batch = Batch::seal(group_id, simulation.get_key(3), 0, parent, BatchContent::Messages(messages));
+    let frame = Frame::Batch(batch.encoding).encode();
     let mut result = Ok(());
     let allocations = allocation_counter::measure(|| {
-        (0..200).for_each(|_| simulation.inject_frame(3, 1, second.clone()));
+        (0..200).for_each(|_| simulation.inject_frame(3, 0, frame.clone()));
         result = simulation.run_for(Duration::from_millis(100));
     });
     assert!(allocations.bytes_total < 20 << 20, "{allocations:?}");
     result
 }
 
-/// An honest member's quota is also spent by the batches of hostile lanes that it relays. Snapshot offers stand in
-/// for those here.
+/// An honest member's quota is also spent by what it passes on for hostile members. Snapshot offers stand in for
+/// that here.
 #[test]
 fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     let id = SnapshotId { height: 1, digest: Digest::ZERO };
     let offer = SnapshotOffer { id, signatures: vec![(to_replica(3), Signature([0; 64])); 128] };
     let inventory =
-        ServiceFrame::Inventory(Inventory { first_height: 1, takes_snapshots: true, offers: vec![offer; 3] });
-    let frame = create_control_frame(Control::Service(inventory));
+        SyncFrame::Inventory(Inventory { first_height: 1, takes_snapshots: true, offers: vec![offer; 3] });
+    let frame = create_control_frame(Control::Sync(inventory));
     for step in 0..4 {
         broadcast_frame(&mut simulation, 3, &frame);
         if step == 2 {
@@ -91,29 +86,5 @@ fn logs_one_line_per_offender_under_a_flood_of_malformed_frames() -> TestResult 
     }
     assert_eq!(simulation.get_status(1).unwrap().peers[2].rejected_frame_count, 20 * 256);
     assert_eq!(LINE_COUNT.load(Relaxed), 1);
-    Ok(())
-}
-
-#[test]
-fn sends_fewer_statuses_to_a_member_that_withholds_its_votes() -> TestResult {
-    let mut config = Config::new(4, 0);
-    (config.parameters.block_interval_ms, config.load.messages_per_s) = (40, 100.0);
-    let remove_votes = create_editor(|_, _, mut frame| {
-        get_status_mut(&mut frame).into_iter().for_each(|status| status.votes.clear());
-        vec![frame]
-    });
-    config.adversaries.insert(3, remove_votes);
-    let mut simulation = Simulation::start(config)?;
-    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= 15)?;
-    let status_counts = Rc::new(RefCell::new([0; 4]));
-    let counts = status_counts.clone();
-    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
-        let is_status = matches!(frame, Frame::Control { body: Control::Status(_), .. });
-        counts.borrow_mut()[receiver] += usize::from(is_status && sender == 1);
-        true
-    });
-    simulation.run_for(Duration::from_secs(1))?;
-    let [.., voter_count, withholder_count] = *status_counts.borrow();
-    assert!(withholder_count <= 26 && voter_count >= 40, "{status_counts:?}");
     Ok(())
 }

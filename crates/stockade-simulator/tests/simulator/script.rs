@@ -1,18 +1,18 @@
 //! Tools for scripted executions.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use stockade_consensus::Phase;
-use stockade_gossip::CreditHeader;
 use stockade_replica::{
     ReplicaStatus,
-    wire::{Control, Frame, Status},
+    wire::{Artifact, Control, Frame, Status},
 };
+pub use stockade_simulator::adversaries::create_control_frame;
 use stockade_simulator::{
     Config, HostId, Simulation, Violation,
-    adversaries::{Context, Outgoing, Strategy, StrategyFactory},
+    adversaries::{Context, LeaderBlock, Outgoing, Strategy, StrategyFactory},
 };
-use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneTip, ReplicaId};
+use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, MemberSet, Proposal, ReplicaId};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -51,10 +51,10 @@ pub fn start_group(config: Config) -> Result<Simulation, Violation> {
     Ok(simulation)
 }
 
-/// Like [`start_group`], and runs past the period in which links count as lossy and no lane is reported.
+/// Like [`start_group`], and runs past the grace period after the start.
 pub fn start_steady_group(config: Config) -> Result<Simulation, Violation> {
     let mut simulation = start_group(config)?;
-    simulation.run_for(Duration::from_secs(5))?;
+    simulation.run_for(Duration::from_secs(2))?;
     Ok(simulation)
 }
 
@@ -116,42 +116,92 @@ pub fn get_final_header(simulation: &Simulation) -> BlockHeader {
     simulation.get_blocks().last().unwrap().header.clone()
 }
 
-/// Wraps `body` with a credit header that is valid on any link.
-pub fn create_control_frame(body: Control) -> Frame {
-    Frame::Control { credit: CreditHeader { serial: 0, granted: 0 }, body }
-}
-
 pub fn broadcast_frame(simulation: &mut Simulation, sender: HostId, frame: &Frame) {
     for receiver in simulation.get_honest_members() {
         simulation.inject_frame(sender, receiver, frame.encode());
     }
 }
 
-/// Returns the frames of `batch_count` batches of 25 kB that extend `tip`, and advances `tip`.
-pub fn seal_burst(simulation: &mut Simulation, tip: &mut LaneTip, batch_count: usize) -> Vec<Frame> {
-    seal_batches(simulation, tip, batch_count, 25_000)
+/// Makes `receivers` read the proposal of `block` and their slices, as if `leader` had sent them.
+pub fn inject_block(simulation: &mut Simulation, leader: HostId, block: &LeaderBlock, receivers: MemberSet) {
+    let members = simulation.get_epochs().get_newest().members;
+    inject_frames(simulation, leader, block.create_frames(to_replica(leader), members, receivers));
 }
 
-pub fn seal_batches(
-    simulation: &mut Simulation,
-    tip: &mut LaneTip,
-    batch_count: usize,
-    payload_bytes: usize,
-) -> Vec<Frame> {
-    let (group_id, owner) = (simulation.get_epochs().get_group_id(), tip.lane.get_owner().to_index());
-    let seal_batch = |_| {
-        let content = BatchContent::Messages(vec![simulation.create_message(payload_bytes, LIFETIME)]);
-        let batch = Batch::seal(group_id, simulation.get_key(owner), 0, *tip, content);
-        *tip = batch.to_tip();
-        Frame::Batch(batch.encoding)
-    };
-    (0..batch_count).map(seal_batch).collect()
+/// Signs `header` in its own view, and gives it to every member, with `batches` as its body.
+pub fn broadcast_block(simulation: &mut Simulation, leader: HostId, header: &BlockHeader, batches: &[&Batch]) {
+    let block = LeaderBlock::new(simulation.get_key(leader), header.view, header.clone(), batches);
+    inject_block(simulation, leader, &block, simulation.get_epochs().get_newest().members);
 }
 
-pub fn inject_frames(simulation: &mut Simulation, sender: HostId, receivers: &[HostId], frames: &[Frame]) {
-    for &receiver in receivers {
-        frames.iter().for_each(|frame| simulation.inject_frame(sender, receiver, frame.encode()));
+pub fn inject_frames(simulation: &mut Simulation, sender: HostId, frames: Vec<Outgoing>) {
+    frames.into_iter().for_each(|outgoing| simulation.inject_frame(sender, outgoing.peer.to_index(), outgoing.frame));
+}
+
+pub fn inject_batches(simulation: &mut Simulation, sender: HostId, receiver: HostId, batches: &[Batch]) {
+    for batch in batches {
+        simulation.inject_frame(sender, receiver, Frame::Batch(batch.encoding.clone()).encode());
     }
+}
+
+pub fn to_member_set(hosts: impl IntoIterator<Item = HostId>) -> MemberSet {
+    hosts.into_iter().map(to_replica).collect()
+}
+
+/// Returns one batch per element of `payload_sizes`, each with one new message. They extend `tip`, and are signed with
+/// the key of `signer`.
+pub fn seal_chain(
+    simulation: &mut Simulation,
+    signer: HostId,
+    mut tip: LaneTip,
+    payload_sizes: impl IntoIterator<Item = usize>,
+) -> Vec<Batch> {
+    let seal_batch = |payload_bytes| {
+        let message = simulation.create_message(payload_bytes, LIFETIME);
+        let content = match tip.lane.is_bulk() {
+            true => BatchContent::Fragment { bytes: message.get_encoding().clone(), is_last: true },
+            false => BatchContent::Messages(vec![message]),
+        };
+        let batch = Batch::seal(simulation.get_epochs().get_group_id(), simulation.get_key(signer), 0, tip, content);
+        tip = batch.to_tip();
+        batch
+    };
+    payload_sizes.into_iter().map(seal_batch).collect()
+}
+
+pub fn get_final_tip(simulation: &Simulation, lane: LaneId) -> LaneTip {
+    let mut tips = simulation.get_blocks().iter().rev().flat_map(|block| &block.header.cut);
+    tips.find(|tip| tip.lane == lane).copied().unwrap_or(LaneTip::empty(lane))
+}
+
+pub fn get_main_tip(simulation: &Simulation, owner: HostId) -> LaneTip {
+    get_final_tip(simulation, LaneId::main_of(to_replica(owner)))
+}
+
+/// Returns the highest view in which a final block was first proposed.
+pub fn get_highest_view(simulation: &Simulation) -> u64 {
+    simulation.get_blocks().iter().map(|block| block.header.view).max().unwrap_or(0)
+}
+
+pub fn is_disconnected(simulation: &Simulation, observer: HostId, member: HostId) -> bool {
+    let is_removed = !simulation.get_epochs().get_newest().members.contains(to_replica(member));
+    is_removed || simulation.get_protocol(observer).unwrap().get_governance().get_disconnected().contains(to_replica(member))
+}
+
+pub fn get_proposal(frame: &Frame) -> Option<&Arc<Proposal>> {
+    match frame {
+        Frame::Control { body: Control::Proposal(signed), .. } => Some(&signed.proposal),
+        _ => None,
+    }
+}
+
+/// Returns whether `frame` can carry a proposal without a request: directly, or as part of a body.
+pub fn is_block_frame(frame: &Frame) -> bool {
+    get_proposal(frame).is_some() || matches!(frame, Frame::Symbol(_))
+}
+
+pub fn is_repair_request(frame: &Frame) -> bool {
+    matches!(frame, Frame::Request { artifact: Artifact::Block(_), .. })
 }
 
 pub fn get_status_mut(frame: &mut Frame) -> Option<&mut Status> {
@@ -164,16 +214,6 @@ pub fn get_status_mut(frame: &mut Frame) -> Option<&mut Status> {
 pub fn has_vote(frame: &Frame, is_match: impl Fn(Phase, Digest) -> bool) -> bool {
     matches!(frame, Frame::Control { body: Control::Status(status), .. }
         if status.votes.iter().any(|vote| is_match(vote.phase, vote.digest)))
-}
-
-/// Returns whether `frame` is a pushed batch or shard of a lane of `owner`.
-pub fn is_lane_push(frame: &Frame, owner: HostId) -> bool {
-    let lane = match frame {
-        Frame::Batch(encoding) => Batch::decode_header(encoding).unwrap().lane,
-        Frame::Shard(shard) => shard.lane,
-        _ => return false,
-    };
-    lane.get_owner() == to_replica(owner)
 }
 
 /// Every frame sent since its creation, with its sender.
@@ -207,6 +247,10 @@ impl FrameLog {
         self.0.borrow().iter().any(|(sender, frame)| is_match(*sender, frame))
     }
 
+    pub fn count_frames(&self, is_match: impl Fn(HostId, &Frame) -> bool) -> usize {
+        self.0.borrow().iter().filter(|(sender, frame)| is_match(*sender, frame)).count()
+    }
+
     pub fn has_status(&self, is_match: impl Fn(HostId, &Status) -> bool) -> bool {
         self.has_frame(|sender, frame| {
             matches!(frame, Frame::Control { body: Control::Status(status), .. } if is_match(sender, status))
@@ -215,7 +259,16 @@ impl FrameLog {
 
     /// Returns whether a host other than `leader` has prepared `header`.
     pub fn is_prepared(&self, leader: HostId, header: &BlockHeader) -> bool {
-        let expected = (Phase::Prepare, header.compute_digest());
+        self.has_other_vote(leader, Phase::Prepare, header)
+    }
+
+    /// Returns whether a host other than `leader` has voted to commit `header`.
+    pub fn is_committed(&self, leader: HostId, header: &BlockHeader) -> bool {
+        self.has_other_vote(leader, Phase::Commit, header)
+    }
+
+    fn has_other_vote(&self, leader: HostId, phase: Phase, header: &BlockHeader) -> bool {
+        let expected = (phase, header.compute_digest());
         self.has_frame(|sender, frame| {
             sender != leader && has_vote(frame, |phase, digest| (phase, digest) == expected)
         })
@@ -249,6 +302,7 @@ pub fn create_status_editor(edit: impl Fn(HostId, &mut Status) + Clone + 'static
 
 /// Returns `false` for the frames with which a replica leads or votes, so that a script can take its place.
 pub fn is_passive_frame(frame: &Frame) -> bool {
-    !matches!(frame, Frame::Proposal(_) | Frame::Batch(_) | Frame::Control { body: Control::NewView(_), .. })
+    !is_block_frame(frame)
+        && !matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_) | Frame::Control { body: Control::NewView(_), .. })
         && !has_vote(frame, |_, _| true)
 }

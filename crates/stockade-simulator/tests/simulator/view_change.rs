@@ -72,10 +72,8 @@ impl Handover {
         }
         let new_view = Control::NewView(Arc::new(NewView { view: 2, epoch: 0, reports, prepared }));
         // The proposals go first, because an invalid view start makes the voters ignore its sender.
-        let proposals = chain.iter().map(|header| Frame::Proposal(sign_proposal(&key, 2, header.clone())));
-        for frame in proposals.chain([create_control_frame(new_view)]) {
-            broadcast_frame(&mut self.simulation, HOSTILE_LEADER, &frame);
-        }
+        chain.iter().for_each(|header| broadcast_block(&mut self.simulation, HOSTILE_LEADER, header, &[]));
+        broadcast_frame(&mut self.simulation, HOSTILE_LEADER, &create_control_frame(new_view));
         self.simulation.run_for(Duration::from_millis(300))?;
         let is_prepared = chain.iter().any(|header| self.frames.is_prepared(HOSTILE_LEADER, header));
         self.simulation.set_frame_filter(|_| true);
@@ -185,9 +183,7 @@ fn rejects_the_timestamp_of_a_leader_with_a_wrong_clock_that_attackers_endorse()
     let mut simulation = start_group(create_idle_config(4))?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     let find_proposal = || {
-        frames.find_frame(
-            |_, frame| if let Frame::Proposal(proposal) = frame { Some(proposal.clone()) } else { None },
-        )
+        frames.find_frame(|_, frame| get_proposal(frame).cloned())
     };
     simulation.apply_fault(Fault::SetClockOffset { host: 0, offset_ms: 365 * 24 * 3_600_000 })?;
     simulation.run_until(TIMEOUT, |_| find_proposal().is_some())?;

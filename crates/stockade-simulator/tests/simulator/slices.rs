@@ -1,0 +1,172 @@
+//! Relays and leaders that withhold, corrupt or selectively send slices. All times are simulated.
+
+use std::{cell::RefCell, rc::Rc, time::Duration};
+
+use stockade_replica::wire::Frame;
+use stockade_simulator::{Config, Fault, FrameKind, HostId, Simulation, Violation, adversaries::{StrategyFactory, find_strategy}};
+use stockade_types::{MemberSet, Reason, Record};
+
+use crate::script::*;
+
+const MEMBER_COUNT: usize = 7;
+const COLLUDERS: [HostId; 2] = [1, 2];
+
+/// What the honest members have sent.
+#[derive(Clone, Copy, Debug, Default)]
+struct Traffic {
+    frame_count: usize,
+    size_bytes: usize,
+    request_count: usize,
+}
+
+fn record_traffic(simulation: &mut Simulation) -> Rc<RefCell<Traffic>> {
+    let traffic = Rc::<RefCell<Traffic>>::default();
+    let shared = traffic.clone();
+    simulation.set_frame_filter(move |envelope| {
+        if !COLLUDERS.contains(&envelope.sender) {
+            let mut traffic = shared.borrow_mut();
+            traffic.frame_count += 1;
+            traffic.size_bytes += envelope.frame.len();
+            traffic.request_count += usize::from(matches!(Frame::decode(envelope.frame.clone()), Ok(Frame::Request { .. })));
+        }
+        true
+    });
+    traffic
+}
+
+fn create_config(strategy: Option<StrategyFactory>, colluders: [HostId; 2]) -> Config {
+    let mut config = create_wide_area_config(MEMBER_COUNT);
+    config.adversaries.extend(strategy.iter().flat_map(|strategy| colluders.map(|host| (host, strategy.clone()))));
+    config
+}
+
+/// Submits a message of 4 kB to each of `entries` once per block interval, and returns the highest latency.
+fn run_load(simulation: &mut Simulation, entries: &[HostId], block_count: usize) -> Result<Duration, Violation> {
+    let mut request_indexes = Vec::new();
+    for _ in 0..block_count {
+        request_indexes.extend(entries.iter().map(|&entry| submit_payload(simulation, entry, 4_000)));
+        simulation.run_for(Duration::from_millis(40))?;
+    }
+    request_indexes.into_iter().try_fold(Duration::ZERO, |highest, request_index| {
+        wait_for_index(simulation, request_index)?;
+        Ok(highest.max(simulation.get_completion(request_index).unwrap().latency))
+    })
+}
+
+fn measure_traffic(strategy: Option<StrategyFactory>) -> Result<(Traffic, Duration), Violation> {
+    let mut simulation = start_steady_group(create_config(strategy, COLLUDERS))?;
+    let traffic = record_traffic(&mut simulation);
+    let latency = run_load(&mut simulation, &[0, 3, 4, 5, 6], 50)?;
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok((traffic.take(), latency))
+}
+
+#[test]
+fn withholding_corrupting_or_selectively_forwarding_slices_causes_no_repair_and_no_extra_send() -> TestResult {
+    let (expected, expected_latency) = measure_traffic(None)?;
+    let forward_selectively = create_editor(|_, peer, frame| match frame {
+        Frame::Symbol(_) if peer.to_index() > 4 => Vec::new(),
+        _ => vec![frame],
+    });
+    let strategies = [
+        ("withhold", find_strategy("withhold-data").unwrap()),
+        ("corrupt", find_strategy("corrupt-slices").unwrap()),
+        ("forward selectively", forward_selectively),
+    ];
+    for (name, strategy) in strategies {
+        let (traffic, latency) = measure_traffic(Some(strategy))?;
+        // The margin covers the different phases of the runs' cadences.
+        assert!(
+            traffic.request_count == 0
+                && traffic.frame_count <= expected.frame_count * 102 / 100
+                && traffic.size_bytes <= expected.size_bytes * 102 / 100
+                && latency <= expected_latency * 110 / 100,
+            "{name}: {traffic:?} and {latency:?}, against {expected:?} and {expected_latency:?}"
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn large_message_costs_each_member_under_three_copies_although_relays_withhold_or_corrupt() -> TestResult {
+    const PAYLOAD_BYTES: usize = 2_000_000;
+    let mut config = create_config(find_strategy("withhold-data"), COLLUDERS);
+    config.adversaries.insert(COLLUDERS[0], find_strategy("corrupt-slices").unwrap());
+    let mut simulation = start_steady_group(config)?;
+    let traffic = record_traffic(&mut simulation);
+    let request_index = submit_payload(&mut simulation, 3, PAYLOAD_BYTES);
+    wait_for_index(&mut simulation, request_index)?;
+    let (traffic, latency) = (traffic.take(), simulation.get_completion(request_index).unwrap().latency);
+    assert!(
+        traffic.request_count == 0 && traffic.size_bytes < 5 * 3 * PAYLOAD_BYTES && latency < Duration::from_millis(900),
+        "{traffic:?} in {latency:?}"
+    );
+    Ok(())
+}
+
+/// Returns the members that honest members have reported for `reason`.
+fn get_reported_members(simulation: &Simulation, colluders: [HostId; 2], reason: Reason) -> MemberSet {
+    let records = simulation.get_blocks().iter().flat_map(|block| &block.records);
+    let statements = records.filter_map(|(_, record)| match Record::decode(record) {
+        Ok(Record::Complaint(complaint)) => Some(complaint.statement),
+        _ => None,
+    });
+    let statements = statements.filter(|statement| statement.reason == reason && !colluders.contains(&statement.accuser.to_index()));
+    statements.map(|statement| statement.accused).collect()
+}
+
+#[test]
+fn demotes_relays_that_claim_to_forward_slices_and_withhold_them() -> TestResult {
+    let mut simulation = start_steady_group(create_config(find_strategy("withhold-data"), COLLUDERS))?;
+    run_load(&mut simulation, &[3], 150)?;
+    assert_eq!(simulation.get_protocol(3).unwrap().get_governance().get_demoted(), to_member_set(COLLUDERS));
+    Ok(())
+}
+
+/// The leader gives host 6 its proposals but no slice, so that host 6 votes and forwards nothing.
+#[test]
+fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
+    let skip_victim = create_editor(|context, peer, frame| match frame {
+        Frame::Symbol(_) if (context.identity.replica, peer) == (to_replica(0), to_replica(6)) => Vec::new(),
+        _ => vec![frame],
+    });
+    let mut simulation = start_steady_group(create_config(Some(skip_victim), [0, 1]))?;
+    run_load(&mut simulation, &[3], 150)?;
+    assert_eq!(get_reported_members(&simulation, [0, 1], Reason::PartialAdverts), MemberSet::EMPTY);
+    Ok(())
+}
+
+/// The leader withholds the slices of hosts 5 and 6, and its colluder relays only to the others. Those certify on time,
+/// while the victims must fetch every body before they can issue receipts.
+#[test]
+fn replaces_a_leader_that_chooses_who_can_decode() -> TestResult {
+    let starve_victims = create_editor(|_, peer, mut frame| {
+        get_status_mut(&mut frame).into_iter().for_each(|status| status.position.suspected_until = 0);
+        match frame {
+            Frame::Symbol(_) if peer.to_index() > 4 => Vec::new(),
+            _ => vec![frame],
+        }
+    });
+    let mut simulation = start_steady_group(create_config(Some(starve_victims), [0, 2]))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    run_load(&mut simulation, &[3, 4, 5, 6], 125)?;
+    assert!(frames.has_frame(|sender, frame| sender > 4 && is_repair_request(frame)));
+    assert!(![0, 2].contains(&simulation.get_status(6).unwrap().leader.to_index()));
+    let latency = run_load(&mut simulation, &[5, 6], 25)?;
+    assert!(latency < Duration::from_millis(290), "latency={latency:?}");
+    Ok(())
+}
+
+/// At light load no next block repeats a lost vote or proposal, and with `f` silent every one of them is needed.
+#[test]
+fn lost_votes_and_proposals_cost_no_idle_interval() -> TestResult {
+    for kind in [FrameKind::Prepare, FrameKind::Commit, FrameKind::Proposal] {
+        let mut simulation = start_steady_group(create_wide_area_config(4))?;
+        simulation.apply_fault(Fault::Destroy(3))?;
+        simulation.apply_fault(Fault::DropFrames { kind, receivers: vec![1] })?;
+        simulation.schedule_fault(Duration::from_millis(200), Fault::UnblockPaths);
+        let latency = measure_save_latency(&mut simulation, 1)?;
+        assert!(latency < Duration::from_millis(400), "kind={kind:?}, latency={latency:?}");
+    }
+    Ok(())
+}
