@@ -34,8 +34,6 @@ impl Collusion {
         let (peer, now) = (outgoing.peer, context.now.instant);
         let Some(status) = outgoing.get_status_mut() else { return !is_dissent(&outgoing.frame) };
         let position = &mut status.position;
-        position.late_lanes = position.late_lanes - context.colluders;
-        position.obstructing_lanes = position.obstructing_lanes - context.colluders;
         if !votes || context.is_leader_hostile() {
             (position.suspected_until, position.suspicion_kind) = Default::default();
             position.next_view = position.next_view.min(position.view);

@@ -1,7 +1,5 @@
 //! What a strategy can see and do.
 //!
-//! Invariant: control frames get their serial numbers when they leave, so a strategy may drop, delay or add frames
-//! without looking like a lossy link, and overruns credit only if it chooses to.
 //! Memory: the frames that strategies delay, for as long as they delay them.
 
 use std::{
@@ -12,19 +10,22 @@ use std::{
 
 use bytes::Bytes;
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
-use stockade_gossip::{AdvertTable, CreditHeader, FRAME_BURST};
 use stockade_replica::{
     Admission, Output, Protocol, Replica,
-    wire::{Artifact, Control, Frame, Position, Status},
+    wire::{Artifact, BatchRange, Control, Frame, Position, Status},
 };
 use stockade_types::{
-    Channel, Instant, LaneId, LaneTip, MemberSet, Membership, Message, Now, ReplicaId, SecretKey,
+    Channel, Digest, FinalBlock, Instant, LaneId, LaneTip, MAX_DATAGRAM_FRAME_BYTES, MemberSet, Membership,
+    Message, Now, ReplicaId, SecretKey,
 };
+
+use super::link::Link;
 
 /// Request ids from here on belong to strategies. The replica never sees their responses.
 pub(super) const FIRST_STRATEGY_REQUEST_ID: u64 = 1 << 62;
-/// Frame credit that a strategy within its quota leaves to the replica.
-const RESERVED_FRAME_CREDIT: u64 = 300;
+
+/// Honest members still hold this many final blocks in memory.
+const RECENT_BLOCK_COUNT: u64 = 8;
 
 /// A frame that is about to be sent after `delay`.
 #[derive(Clone, Debug)]
@@ -40,27 +41,6 @@ impl Outgoing {
         match &mut self.frame {
             Frame::Control { body: Control::Status(status), .. } => Some(status),
             _ => None,
-        }
-    }
-}
-
-pub(super) struct Link {
-    pub adverts: AdvertTable,
-    /// The newest status sent, without votes and adverts.
-    pub status: Status,
-    /// The last header sent.
-    pub credit: CreditHeader,
-    /// The highest serial number that the peer has granted.
-    pub serial_limit: u64,
-}
-
-impl Link {
-    pub fn new(link_key: [u8; 16]) -> Self {
-        Self {
-            adverts: AdvertTable::new(link_key),
-            status: Status::default(),
-            credit: CreditHeader { serial: 0, granted: FRAME_BURST },
-            serial_limit: FRAME_BURST,
         }
     }
 }
@@ -84,6 +64,8 @@ pub(super) struct Context {
     pub position: Position,
     /// The newest final tip of each lane that has one.
     pub final_tips: BTreeMap<LaneId, LaneTip>,
+    /// The height, the digest and the lane ranges of the largest of the newest final blocks.
+    pub recent_block: Option<(u64, Digest, Vec<BatchRange>)>,
     pub rng: Xoshiro256PlusPlus,
     pub links: BTreeMap<ReplicaId, Link>,
     pub outputs: VecDeque<Output>,
@@ -109,12 +91,6 @@ impl Context {
         self.targets.iter().filter(|target| self.links.contains_key(target)).collect()
     }
 
-    pub fn has_spare_credit(&self, peer: ReplicaId) -> bool {
-        self.links
-            .get(&peer)
-            .is_some_and(|link| link.credit.serial + RESERVED_FRAME_CREDIT < link.serial_limit)
-    }
-
     fn take_number(&mut self) -> u64 {
         self.next_number += 1;
         self.next_number
@@ -132,27 +108,67 @@ impl Context {
             return self.delay_item(peer, delay, Delayed::Frame(outgoing));
         }
         let Some(link) = self.links.get_mut(&peer) else { return };
-        link.credit.serial += u64::from(matches!(frame, Frame::Control { .. }));
-        if let Frame::Control { credit, .. } | Frame::Credit(credit) = &mut frame {
-            link.credit.granted = link.credit.granted.max(credit.granted);
-            *credit = link.credit;
+        if link.charge_frame(&mut frame) {
+            self.send_encoded(peer, channel, frame.encode());
+        } else if matches!(frame, Frame::Control { body: Control::Status(_), .. }) {
+            let grants = Frame::Credit(link.to_header());
+            self.send_encoded(peer, Channel::Datagram, grants.encode());
         }
+    }
+
+    /// Sends a further frame. With `within_quota`, it is sent only if credit remains for the replica's own frames.
+    /// Returns whether it was sent.
+    pub fn inject_frame(&mut self, peer: ReplicaId, mut frame: Frame, within_quota: bool) -> bool {
+        let Some(link) =
+            self.links.get_mut(&peer).filter(|link| !within_quota || link.has_spare_credit(&frame))
+        else {
+            return false;
+        };
+        link.charge_frame(&mut frame);
+        let channel = match &frame {
+            Frame::Control { body: Control::Status(_), .. } => Channel::Datagram,
+            Frame::Control { .. } | Frame::Request { .. } | Frame::Credit(_) => Channel::Control,
+            Frame::Symbol(symbol) if symbol.frame.len() <= MAX_DATAGRAM_FRAME_BYTES => Channel::Datagram,
+            Frame::Batch(_) | Frame::OverdueBatch(_) | Frame::Symbol(_) => Channel::Batch,
+            Frame::Response { .. } => Channel::Repair,
+        };
         self.send_encoded(peer, channel, frame.encode());
+        true
     }
 
     pub fn send_encoded(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) {
         self.outputs.push_back(Output::Send { peer, channel, frame });
     }
 
-    pub fn send_control(&mut self, peer: ReplicaId, body: Control) {
-        let channel = if matches!(body, Control::Status(_)) { Channel::Datagram } else { Channel::Control };
-        let frame = Frame::Control { credit: CreditHeader { serial: 0, granted: 0 }, body };
-        self.send_frame(Outgoing { peer, channel, frame, delay: Duration::ZERO });
+    /// Sends within the quota, and returns whether that was possible.
+    pub fn send_control(&mut self, peer: ReplicaId, body: Control) -> bool {
+        self.inject_frame(peer, Frame::Control { credit: Default::default(), body }, true)
     }
 
-    pub fn send_request(&mut self, peer: ReplicaId, artifact: Artifact) {
+    /// Like [`Self::send_control`].
+    pub fn send_request(&mut self, peer: ReplicaId, artifact: Artifact) -> bool {
         let request_id = FIRST_STRATEGY_REQUEST_ID + self.take_number();
-        self.send_control(peer, Control::Request { request_id, artifact });
+        self.inject_frame(peer, Frame::Request { credit: Default::default(), request_id, artifact }, true)
+    }
+
+    pub fn record_final_block(&mut self, block: &FinalBlock) {
+        let ranges: Vec<_> = (block.header.cut.iter())
+            .map(|&tip| {
+                let previous = self.final_tips.insert(tip.lane, tip).unwrap_or(LaneTip::empty(tip.lane));
+                BatchRange {
+                    tip,
+                    previous_sequence: previous.sequence,
+                    stated_bytes: tip.offset.saturating_sub(previous.offset),
+                }
+            })
+            .collect();
+        let get_bytes = |ranges: &[BatchRange]| ranges.iter().map(|range| range.stated_bytes).sum::<u64>();
+        let is_replaced = self.recent_block.as_ref().is_none_or(|(height, _, recent)| {
+            height + RECENT_BLOCK_COUNT < block.header.height || get_bytes(recent) <= get_bytes(&ranges)
+        });
+        if is_replaced {
+            self.recent_block = Some((block.header.height, block.summary.block, ranges));
+        }
     }
 
     /// Submits a valid message with the longest lifetime to the own lanes. Returns whether it was admitted.

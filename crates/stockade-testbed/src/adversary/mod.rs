@@ -4,6 +4,7 @@
 
 mod collusion;
 mod context;
+mod link;
 pub mod plan;
 mod process;
 mod schedule;

@@ -15,7 +15,8 @@ use stockade_types::{Channel, Instant, MemberSet, Message, Now, ReplicaId};
 
 use super::{
     collusion::{Collusion, is_dissent},
-    context::{Context, Delayed, FIRST_STRATEGY_REQUEST_ID, Link, Outgoing},
+    context::{Context, Delayed, FIRST_STRATEGY_REQUEST_ID, Outgoing},
+    link::Link,
     plan::{AdversaryPlan, AdversaryResult},
     schedule::ScheduledStrategy,
     strategies::Strategy,
@@ -55,6 +56,7 @@ impl Adversary {
             targets: MemberSet::EMPTY,
             position: Default::default(),
             final_tips: Default::default(),
+            recent_block: None,
             rng: Xoshiro256PlusPlus::seed_from_u64(plan.seed << 8 | config.replica.to_index() as u64),
             links: Default::default(),
             outputs: Default::default(),
@@ -94,13 +96,10 @@ impl Adversary {
             active.map(|(index, entry)| (index, entry.get_targets(time_s, id, colluders, honest))).collect();
     }
 
-    /// Returns the frame that the replica gets instead of `encoding`.
+    /// Returns `encoding` if the replica gets it.
     fn filter_frame(&mut self, peer: ReplicaId, encoding: Bytes) -> Option<Bytes> {
         let Ok(mut frame) = Frame::decode(encoding.clone()) else { return Some(encoding) };
-        if let Frame::Control { credit, .. } | Frame::Credit(credit) = &frame {
-            let link = self.context.links.get_mut(&peer)?;
-            link.serial_limit = link.serial_limit.max(credit.granted);
-        }
+        self.context.links.get_mut(&peer)?.record_incoming(&mut frame);
         if matches!(frame, Frame::Response { request_id: FIRST_STRATEGY_REQUEST_ID.., .. }) {
             self.apply_strategies(|strategy, _| {
                 strategy.observe_response(encoding.len());
@@ -112,17 +111,22 @@ impl Adversary {
             return Some(encoding);
         }
         let is_kept = !is_dissent(&frame)
-            && self.apply_strategies(|strategy, context| strategy.edit_incoming(context, peer, &mut frame));
-        is_kept.then(|| if matches!(frame, Frame::Control { .. }) { frame.encode() } else { encoding })
+            && self.apply_strategies(|strategy, context| strategy.filter_incoming(context, peer, &frame));
+        is_kept.then_some(encoding)
     }
 
     fn send_frame(&mut self, peer: ReplicaId, channel: Channel, encoding: Bytes) {
-        let frame = Frame::decode(encoding.clone()).expect("the replica encodes valid frames");
+        let mut frame = Frame::decode(encoding).expect("the replica encodes valid frames");
+        let Some(link) = self.context.links.get_mut(&peer) else { return };
+        link.record_outgoing(&mut frame);
         if let Frame::Control { body: Control::Status(status), .. } = &frame {
             self.context.position = status.position;
         }
-        let original_batch = if let Frame::Batch(batch) = &frame { Some(batch.as_ptr()) } else { None };
         let mut outgoing = Outgoing { peer, channel, frame, delay: Duration::ZERO };
+        self.apply_strategies(|strategy, _| {
+            strategy.observe_outgoing(&outgoing);
+            true
+        });
         if !self.active.is_empty() && !self.context.colluders.contains(peer) {
             let votes = self.active.iter().all(|&(index, _)| self.strategies[index].plan.votes);
             if !self.collusion.edit_outgoing(&self.context, &mut outgoing, votes)
@@ -132,21 +136,9 @@ impl Adversary {
             }
         }
         if let (Some(status), Some(link)) = (outgoing.get_status_mut(), self.context.links.get_mut(&peer)) {
-            link.status = Status { votes: Vec::new(), adverts: Vec::new(), ..status.clone() };
+            link.status = Status { votes: Vec::new(), batch: None, ..status.clone() };
         }
-        // The replica does not know what the strategies have spent, and must not be the first to overrun the credit.
-        if let Frame::Control { credit, .. } = outgoing.frame
-            && self.context.links.get(&peer).is_some_and(|link| link.credit.serial == link.serial_limit)
-        {
-            (outgoing.frame, outgoing.channel) = (Frame::Credit(credit), Channel::Datagram);
-        }
-        match &outgoing.frame {
-            // All peers share the encoding of an unchanged batch.
-            Frame::Batch(batch) if Some(batch.as_ptr()) == original_batch && outgoing.delay.is_zero() => {
-                self.context.send_encoded(peer, outgoing.channel, encoding)
-            }
-            _ => self.context.send_frame(outgoing),
-        }
+        self.context.send_frame(outgoing);
     }
 
     fn handle_output(&mut self, output: Output) {
@@ -155,7 +147,7 @@ impl Adversary {
             Output::SetEpochs(epochs) => self.context.membership = epochs.get_newest().clone(),
             Output::Deliver(delivered) => {
                 let (header, context) = (&delivered.block.header, &mut self.context);
-                context.final_tips.extend(header.cut.iter().map(|tip| (tip.lane, *tip)));
+                context.record_final_block(&delivered.block);
                 let is_own = context.membership.get_leader(header.view) == context.id;
                 self.led_block_count += u64::from(is_own && !self.active.is_empty());
             }
@@ -175,9 +167,9 @@ impl Protocol for Adversary {
                 Some(filtered) => *frame = filtered,
                 None => return,
             },
-            &mut Input::Connected { peer, link_key } => {
+            &mut Input::Connected { peer, .. } => {
                 self.context.delayed.retain(|_, delayed| delayed.0 != peer);
-                self.context.links.insert(peer, Link::new(link_key));
+                self.context.links.insert(peer, Link::new());
             }
             Input::Disconnected { peer } => _ = self.context.links.remove(peer),
             _ => {}

@@ -70,7 +70,7 @@ impl ComplaintAbuse {
 }
 
 impl Strategy for ComplaintAbuse {
-    fn edit_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &mut Frame) -> bool {
+    fn filter_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &Frame) -> bool {
         if let Frame::Control { body: Control::Status(status), .. } = frame
             && context.targets.contains(peer)
             && let Some(&vote) = status.votes.iter().find(|vote| vote.phase == Phase::Prepare)
@@ -97,10 +97,7 @@ impl Strategy for ComplaintAbuse {
         }
         for peer in context.get_honest_members().iter() {
             for evidence in self.create_false_evidence(context, peer) {
-                if context.has_spare_credit(peer) {
-                    context.send_control(peer, evidence);
-                    self.false_evidence_count += 1;
-                }
+                self.false_evidence_count += u64::from(context.send_control(peer, evidence));
             }
         }
     }

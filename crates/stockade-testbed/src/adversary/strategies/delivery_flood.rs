@@ -1,48 +1,47 @@
-//! Floods the targets with batches and responses that they did not ask for.
+//! Floods the targets with batches, symbols and responses that they do not need.
 
 use bytes::Bytes;
 use serde::Deserialize;
-use stockade_replica::wire::Frame;
-use stockade_types::Channel;
+use stockade_gossip::Symbol;
+use stockade_replica::{Output, wire::Frame};
+use stockade_types::{LogRecord, ReplicaId};
 
-use super::{Achievement, Strategy, get_batch_owner};
-use crate::adversary::context::{Context, Outgoing, Pacer};
+use super::{Achievement, Strategy};
+use crate::adversary::context::{Context, Pacer};
 
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct DeliveryFlood {
     /// Of each colluder, over all targets. Defaults to 4,000.
     deliveries_per_s: Option<u32>,
-    /// Repeats only the own newest batch, which the standing request covers, so that no complaint is justified.
+    /// Repeats only the own newest batch and the newest symbol within the credit, so that no complaint is justified.
     within_quota: bool,
     #[serde(skip)]
     pacer: Pacer,
+    /// The newest own batch, or beyond the quota that of any lane.
     #[serde(skip)]
-    own_batch: Option<Bytes>,
+    batch: Option<Bytes>,
     #[serde(skip)]
-    foreign_batch: Option<Bytes>,
+    symbol: Option<Symbol>,
+    #[serde(skip)]
+    attempt_count: usize,
     #[serde(skip)]
     delivery_count: u64,
-    #[serde(skip)]
-    delivered_bytes: u64,
 }
 
 impl Strategy for DeliveryFlood {
-    fn edit_incoming(
-        &mut self,
-        _context: &mut Context,
-        _peer: stockade_types::ReplicaId,
-        frame: &mut Frame,
-    ) -> bool {
-        if !self.within_quota && matches!(frame, Frame::Batch(_)) {
-            self.foreign_batch = Some(frame.encode());
+    fn filter_incoming(&mut self, _context: &mut Context, _peer: ReplicaId, frame: &Frame) -> bool {
+        if let Frame::Symbol(symbol) = frame {
+            self.symbol = Some(symbol.clone());
         }
         true
     }
 
-    fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
-        if get_batch_owner(&outgoing.frame) == Some(context.id) {
-            self.own_batch = Some(outgoing.frame.encode());
+    fn filter_output(&mut self, context: &mut Context, output: &Output) -> bool {
+        if let Output::Append(LogRecord::Batch(batch)) = output
+            && (!self.within_quota || batch.header.lane.get_owner() == context.id)
+        {
+            self.batch = Some(batch.encoding.clone());
         }
         true
     }
@@ -51,24 +50,22 @@ impl Strategy for DeliveryFlood {
         let targets = context.get_linked_targets();
         let due_count =
             self.pacer.take_due_count(context.now.instant, self.deliveries_per_s.unwrap_or(4_000).into());
-        let batch = if self.within_quota { &self.own_batch } else { &self.foreign_batch };
-        let Some(batch) = batch.as_ref().filter(|_| !targets.is_empty()) else { return };
+        let Some(batch) = self.batch.as_ref().filter(|_| !targets.is_empty()) else { return };
         for _ in 0..due_count {
-            let (round, index) = (self.delivery_count / targets.len() as u64, self.delivery_count as usize);
-            let frame = match self.within_quota || round % 2 == 0 {
-                true => batch.clone(),
-                false => Frame::Response { request_id: u64::MAX - round, body: Some(batch.clone()) }.encode(),
+            self.attempt_count += 1;
+            let (round, target) =
+                (self.attempt_count / targets.len(), targets[self.attempt_count % targets.len()]);
+            let frame = match (round % 3, &self.symbol) {
+                (0, _) if self.within_quota => Frame::OverdueBatch(batch.clone()),
+                (0, _) => Frame::Response { request_id: u64::MAX - round as u64, body: Some(batch.clone()) },
+                (1, Some(symbol)) => Frame::Symbol(symbol.clone()),
+                _ => Frame::Batch(batch.clone()),
             };
-            self.delivery_count += 1;
-            self.delivered_bytes += frame.len() as u64;
-            context.send_encoded(targets[index % targets.len()], Channel::Repair, frame);
+            self.delivery_count += u64::from(context.inject_frame(target, frame, self.within_quota));
         }
     }
 
     fn get_achievement(&self) -> Achievement {
-        Achievement::from_counts(&[
-            ("delivery_count", self.delivery_count),
-            ("delivered_bytes", self.delivered_bytes),
-        ])
+        Achievement::from_counts(&[("delivery_count", self.delivery_count)])
     }
 }

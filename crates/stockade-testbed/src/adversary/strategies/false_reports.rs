@@ -1,5 +1,5 @@
-//! Lies in every status: accuses an honest leader, names a colluder as its successor, reports the targets' lanes as
-//! late, and inflates the own round trip.
+//! Lies in every status: accuses an honest leader, names a colluder as its successor, and inflates the own
+//! round trips and processing delay.
 
 use serde::Deserialize;
 use stockade_replica::wire::{Position, SuspicionKind};
@@ -10,7 +10,7 @@ use crate::adversary::context::{Context, Outgoing};
 #[derive(Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub(super) struct FalseReports {
-    /// Also inflates the own height. Peers then omit their votes, so the member can no longer form commit votes.
+    /// Also inflates the own height. Peers then do not repeat their votes, so the member may miss certificates.
     inflates_height: bool,
     #[serde(skip)]
     status_count: u64,
@@ -33,8 +33,9 @@ impl Strategy for FalseReports {
         };
         let position = &mut status.position;
         self.status_count += 1;
-        (position.late_lanes, position.quorum_round_trip_ms) = (context.targets, u16::MAX);
-        position.obstructing_lanes = context.targets;
+        position.quorum_round_trip_ms = u16::MAX;
+        position.voter_round_trip_ms = u16::MAX;
+        position.processing_delay_ms = u8::MAX;
         position.height += if self.inflates_height { 1_000 } else { 0 };
         if !context.is_leader_hostile() {
             accuse_leader(context, position);

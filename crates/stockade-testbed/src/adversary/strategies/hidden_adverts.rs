@@ -1,7 +1,9 @@
-//! Omits the adverts of the targets' lanes, and optionally reports those lanes as late without accusing the leader.
+//! Hides what the member holds: omits its prepare votes and batch statements, but keeps its commit votes. Receivers
+//! then cannot tell that its slice has left. Optionally it reports slow commits without accusing the leader.
 
 use serde::Deserialize;
-use stockade_types::LaneId;
+use stockade_consensus::Phase;
+use stockade_replica::wire::SuspicionKind;
 
 use super::{Achievement, Strategy};
 use crate::adversary::context::{Context, Outgoing};
@@ -37,16 +39,17 @@ impl Strategy for HiddenAdverts {
             Receivers::Followers => !is_leader,
             Receivers::None => false,
         };
-        let advert_count = status.adverts.len();
+        let advert_count = status.votes.len();
         if is_hidden {
-            status.adverts.retain(|advert| !context.targets.contains(LaneId(advert.slot).get_owner()));
+            status.votes.retain(|vote| vote.phase == Phase::Commit);
+            status.batch = None;
         }
         let is_reported = self.reports_late && (is_hidden || self.receivers == Receivers::None);
         if is_reported {
-            status.position.late_lanes = context.targets;
-            status.position.obstructing_lanes = context.targets;
+            status.position.suspected_until = status.position.view + 1;
+            status.position.suspicion_kind = SuspicionKind::SlowCommits;
         }
-        self.edited_status_count += u64::from(is_reported || status.adverts.len() < advert_count);
+        self.edited_status_count += u64::from(is_reported || status.votes.len() < advert_count);
         true
     }
 

@@ -1,27 +1,31 @@
-//! Abuses dispersal as the owner of a lane. The modes `partial` and `inconsistent` need batches, so list
-//! `partial_adverts` with the same targets after this strategy.
-
-use std::{sync::Arc, time::Duration};
+//! Abuses the coding of bodies. In every mode but `drain` a colluder must lead.
+//!
+//! The leader chooses who can decode: it gives honest relays one slice fewer than a body needs, and the colluders
+//! forward theirs only to members other than the targets. Those members and the colluders certify the block on time,
+//! while the targets have to request it, and the colluders ignore such requests.
 
 use serde::Deserialize;
-use stockade_replica::wire::{Frame, Manifest, Shard, compute_shard_digest, encode_shards};
-use stockade_types::{BULK_WINDOW_BYTES, Batch, Channel, LaneId, MemberSet, encode};
+use stockade_gossip::{BodyId, CodedBody, Symbol};
+use stockade_replica::wire::Frame;
+use stockade_types::ReplicaId;
 
-use super::{Achievement, Strategy};
+use super::{Achievement, Strategy, create_junk_body, is_repair_request};
 use crate::adversary::context::{Context, Outgoing, Pacer};
 
-/// Receivers reject a manifest with fewer relays.
-const MIN_RELAY_COUNT: usize = 6;
+/// With fewer slices per body, the colluders' slices are too few to be decoded by anybody.
+const MIN_NEEDED_SLICES: usize = 3;
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Mode {
-    /// Disperses each batch of the main lane among the members other than the targets.
+    /// The skipped relays get no slice.
     #[default]
     Partial,
-    /// Also gives the targets the shards of another run for the same offsets, so that they expect the batch.
+    /// The skipped relays get, and forward, the slices of another commitment.
     Inconsistent,
-    /// Spends the targets' forwarding budget on runs of the bulk lane that nobody can restore.
+    /// Every honest relay gets the slices of a commitment that decodes to no block.
+    Invalid,
+    /// Fills the targets' symbol buffers with bodies that lack enough slices. All colluders send the same bodies.
     Drain,
 }
 
@@ -31,40 +35,30 @@ pub(super) struct HostileDispersal {
     mode: Mode,
     /// For `drain`. Defaults to 30.
     runs_per_s: Option<u32>,
-    /// For `drain`. Defaults to 128.
+    /// For `drain`: the length of each body. Defaults to 128.
     run_bytes: Option<u32>,
     #[serde(skip)]
     pacer: Pacer,
     #[serde(skip)]
-    drained_offset: u64,
-    #[serde(skip)]
-    dispersed_sequence: u64,
-    #[serde(skip)]
     run_count: u64,
+    /// The newest body of this leader, and what the skipped relays get instead.
+    #[serde(skip)]
+    substitute: Option<(BodyId, CodedBody)>,
+    #[serde(skip)]
+    symbol_count: u64,
 }
 
 impl HostileDispersal {
-    /// Codes `run` for `relays`, and sends those in `receivers` their shards.
-    fn disperse_run(
-        &mut self,
-        context: &mut Context,
-        (lane, start_offset, end_offset): (LaneId, u64, u64),
-        run: Vec<u8>,
-        (relays, receivers): (MemberSet, MemberSet),
-    ) {
-        let Some(member) = context.membership.epoch.get_member(context.id) else { return };
-        if relays.len() < MIN_RELAY_COUNT {
-            return;
+    fn create_substitute(&mut self, symbol: &Symbol) -> Option<Symbol> {
+        if self.substitute.as_ref().is_none_or(|(body, _)| *body != symbol.body) {
+            let BodyId { source, relay_count, body_bytes, .. } = symbol.body;
+            self.run_count += 1;
+            self.substitute = Some((
+                symbol.body,
+                create_junk_body(source, relay_count.into(), body_bytes as usize, self.run_count)?,
+            ));
         }
-        let (incarnation, run_bytes) = (member.incarnation, run.len() as u32);
-        let shards = encode_shards(run, relays.len());
-        let shard_digests = shards.iter().map(|shard| compute_shard_digest(shard)).collect();
-        let manifest = Arc::new(Manifest { incarnation, start_offset, run_bytes, relays, shard_digests });
-        for (peer, bytes) in relays.iter().zip(shards).filter(|(peer, _)| receivers.contains(*peer)) {
-            let frame = Frame::Shard(Shard { lane, end_offset, manifest: Some(manifest.clone()), bytes });
-            context.send_frame(Outgoing { peer, channel: Channel::Batch, frame, delay: Duration::ZERO });
-        }
-        self.run_count += 1;
+        self.substitute.as_ref()?.1.symbols.get(usize::from(symbol.index)).cloned()
     }
 }
 
@@ -73,54 +67,55 @@ impl Strategy for HostileDispersal {
         if self.mode != Mode::Drain {
             return;
         }
-        let run_bytes = self.run_bytes.unwrap_or(128).clamp(1, 500_000);
-        let (relays, lane) = (context.membership.members.without(context.id), LaneId::bulk_of(context.id));
-        let receivers = context.targets;
+        let (leader, members) = (context.get_leader(), context.membership.members);
+        let rank = members.without(leader).iter().position(|member| member == context.id).unwrap_or(0);
         for _ in 0..self.pacer.take_due_count(context.now.instant, self.runs_per_s.unwrap_or(30).into()) {
-            let span = (lane, self.drained_offset, self.drained_offset + u64::from(run_bytes));
-            if span.2 > BULK_WINDOW_BYTES {
+            self.run_count += 1;
+            // Receivers keep the symbols that name the leader as their source, and those of their own source.
+            let source = if self.run_count % 4 == 0 { context.id } else { leader };
+            let body_bytes = self.run_bytes.unwrap_or(128) as usize;
+            let Some(body) = create_junk_body(source, members.len() - 1, body_bytes, self.run_count) else {
                 return;
-            }
-            self.drained_offset = span.2;
-            // Two halves get different runs, so neither collects enough shards to find its run malformed.
-            let first_half: MemberSet = receivers.iter().step_by(2).collect();
-            for (byte, half) in [(0x35, first_half), (0xca, receivers - first_half)] {
-                let run = (0..run_bytes).map(|index| byte ^ index as u8).collect();
-                self.disperse_run(context, span, run, (relays, half));
+            };
+            let slice_length = body.symbols[0].layout.slice_length;
+            for target in context.get_linked_targets() {
+                for symbol in body.symbols.iter().skip(rank * slice_length).take(slice_length) {
+                    self.symbol_count +=
+                        u64::from(context.inject_frame(target, Frame::Symbol(symbol.clone()), true));
+                }
             }
         }
+    }
+
+    fn filter_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &Frame) -> bool {
+        self.mode == Mode::Drain
+            || !(is_repair_request(frame) && context.is_leader_hostile() && context.targets.contains(peer))
     }
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
-        let Frame::Batch(encoding) = &outgoing.frame else { return true };
-        let is_own =
-            Batch::decode_header(encoding).is_ok_and(|header| header.lane == LaneId::main_of(context.id));
-        if self.mode == Mode::Drain || !is_own || context.targets.is_empty() {
+        let Frame::Symbol(symbol) = &mut outgoing.frame else { return true };
+        let needed_count = symbol.layout.source_count.div_ceil(symbol.layout.slice_length);
+        if self.mode == Mode::Drain
+            || context.targets.is_empty()
+            || !context.colluders.contains(symbol.body.source)
+            || (needed_count < MIN_NEEDED_SLICES && self.mode != Mode::Invalid)
+        {
             return true;
         }
-        let Ok(batch) = Batch::decode(context.membership.group_id, encoding.clone()) else { return true };
-        let victims = context.targets.without(context.get_leader());
-        let served = context.get_honest_members() - victims;
-        if batch.header.sequence > self.dispersed_sequence {
-            self.dispersed_sequence = batch.header.sequence;
-            let span = (batch.header.lane, batch.to_parent_tip().offset, batch.header.offset);
-            let run = encode(&vec![encoding]);
-            // Colluders complete the relays of a small group, and forward nothing.
-            let padding = context
-                .colluders
-                .without(context.id)
-                .iter()
-                .take(MIN_RELAY_COUNT.saturating_sub(served.len()));
-            if self.mode == Mode::Inconsistent {
-                let relays = context.membership.members.without(context.id);
-                self.disperse_run(context, span, run.iter().map(|byte| !byte).collect(), (relays, victims));
-            }
-            self.disperse_run(context, span, run, (padding.fold(served, MemberSet::with), served));
+        if symbol.body.source != context.id {
+            return !context.targets.contains(outgoing.peer);
         }
-        !served.without(context.get_leader()).contains(outgoing.peer)
+        let favored = context.get_honest_members() - context.targets;
+        let mut served = favored.iter().chain(context.targets.iter()).take(needed_count.saturating_sub(1));
+        if self.mode != Mode::Invalid && served.any(|relay| relay == outgoing.peer) {
+            return true;
+        }
+        self.symbol_count += 1;
+        let substitute = (self.mode != Mode::Partial).then(|| self.create_substitute(symbol)).flatten();
+        substitute.map(|substitute| *symbol = substitute).is_some()
     }
 
     fn get_achievement(&self) -> Achievement {
-        Achievement::from_counts(&[("dispersed_run_count", self.run_count)])
+        Achievement::from_counts(&[("affected_symbol_count", self.symbol_count)])
     }
 }

@@ -1,4 +1,4 @@
-//! Sends the targets votes or own batches with invalid signatures, so that their batch verification fails.
+//! Sends the targets votes or own batches, which only a leader gets, with invalid signatures, so that their batch verification fails.
 
 use serde::Deserialize;
 use stockade_replica::wire::{Control, Frame};
@@ -33,7 +33,9 @@ impl Strategy for InvalidSignatures {
                 status.votes.iter_mut().for_each(|vote| vote.signature.0[32] ^= 1);
                 self.signature_count += status.votes.len() as u64;
             }
-            Frame::Batch(encoding) if is_own_batch && self.kind != Kind::Votes => {
+            Frame::Batch(encoding) | Frame::OverdueBatch(encoding)
+                if is_own_batch && self.kind != Kind::Votes =>
+            {
                 *encoding = alter_batch_signature(encoding);
                 self.signature_count += 1;
             }

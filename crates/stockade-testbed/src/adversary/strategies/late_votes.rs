@@ -34,14 +34,11 @@ impl Strategy for LateVotes {
         while let Some(delayed) = self.queue.pop_front_if(|delayed| delayed.release_at <= context.now.instant)
         {
             let Some(status) = context.links.get(&delayed.peer).map(|link| &link.status) else { continue };
-            if (status.position.epoch, status.position.view) == (delayed.epoch, delayed.view)
-                && context.has_spare_credit(delayed.peer)
-            {
-                self.vote_count += delayed.votes.len() as u64;
-                context.send_control(
-                    delayed.peer,
-                    Control::Status(Status { votes: delayed.votes, ..status.clone() }),
-                );
+            if (status.position.epoch, status.position.view) == (delayed.epoch, delayed.view) {
+                let (vote_count, status) =
+                    (delayed.votes.len() as u64, Status { votes: delayed.votes, ..status.clone() });
+                self.vote_count +=
+                    vote_count * u64::from(context.send_control(delayed.peer, Control::Status(status)));
             }
         }
     }

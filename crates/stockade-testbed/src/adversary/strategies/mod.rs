@@ -10,6 +10,7 @@ mod handshake_flood;
 mod hidden_adverts;
 mod hostile_dispersal;
 mod hostile_entry;
+mod hostile_relay;
 mod invalid_signatures;
 mod late_votes;
 mod partial_adverts;
@@ -19,7 +20,11 @@ mod slow_reader;
 mod withholding;
 
 use serde::de::DeserializeOwned;
-use stockade_replica::{Admission, Output, wire::Frame};
+use stockade_gossip::{CodedBody, Layout, Symbol};
+use stockade_replica::{
+    Admission, Output,
+    wire::{Artifact, Frame},
+};
 use stockade_types::{BATCH_PREFIX_BYTES, Batch, ReplicaId};
 
 use super::context::{Context, Outgoing};
@@ -44,10 +49,13 @@ pub(super) trait Strategy {
     /// Runs at each wake-up, before the replica does.
     fn make_progress(&mut self, _context: &mut Context) {}
 
-    /// Sees each frame for the replica. Only edits of control frames take effect.
-    fn edit_incoming(&mut self, _context: &mut Context, _peer: ReplicaId, _frame: &mut Frame) -> bool {
+    /// Sees each frame for the replica.
+    fn filter_incoming(&mut self, _context: &mut Context, _peer: ReplicaId, _frame: &Frame) -> bool {
         true
     }
+
+    /// Sees each frame of the replica before it is edited, whatever its receiver.
+    fn observe_outgoing(&mut self, _outgoing: &Outgoing) {}
 
     /// Sees each frame of the replica for an honest member.
     fn edit_outgoing(&mut self, _context: &mut Context, _outgoing: &mut Outgoing) -> bool {
@@ -83,6 +91,7 @@ const STRATEGIES: &[(&str, Constructor)] = &[
     ("hidden_adverts", parse_parameters::<hidden_adverts::HiddenAdverts>),
     ("hostile_dispersal", parse_parameters::<hostile_dispersal::HostileDispersal>),
     ("hostile_entry", parse_parameters::<hostile_entry::HostileEntry>),
+    ("hostile_relay", parse_parameters::<hostile_relay::HostileRelay>),
     ("invalid_signatures", parse_parameters::<invalid_signatures::InvalidSignatures>),
     ("late_votes", parse_parameters::<late_votes::LateVotes>),
     ("partial_adverts", parse_parameters::<partial_adverts::PartialAdverts>),
@@ -109,13 +118,34 @@ pub(super) fn create_strategy(
     Ok(construct(parameters)?)
 }
 
-/// Returns the owner of the batch in `frame`, if it is a batch or a shard.
+/// Returns the owner of the batch in `frame`, if it is one.
 fn get_batch_owner(frame: &Frame) -> Option<ReplicaId> {
-    match frame {
-        Frame::Batch(encoding) => Some(Batch::decode_header(encoding).ok()?.lane.get_owner()),
-        Frame::Shard(shard) => Some(shard.lane.get_owner()),
-        _ => None,
-    }
+    let (Frame::Batch(encoding) | Frame::OverdueBatch(encoding)) = frame else { return None };
+    Some(Batch::decode_header(encoding).ok()?.lane.get_owner())
+}
+
+/// Returns whether `frame` asks for a proposal or for batches of a recent block.
+fn is_repair_request(frame: &Frame) -> bool {
+    matches!(frame, Frame::Request { artifact: Artifact::Block(_), .. })
+}
+
+/// Returns a symbol whose Merkle path does not match its data.
+fn corrupt_symbol(symbol: &Symbol) -> Symbol {
+    let mut frame = symbol.frame.to_vec();
+    frame.iter_mut().rev().take(1).for_each(|byte| *byte ^= 1);
+    Symbol { frame: frame.into(), ..symbol.clone() }
+}
+
+/// Returns symbols with valid Merkle paths that are not the coding of any block. They depend only on the arguments.
+fn create_junk_body(
+    source: ReplicaId,
+    relay_count: usize,
+    body_bytes: usize,
+    seed: u64,
+) -> Option<CodedBody> {
+    let layout = Layout::new(relay_count, body_bytes)?;
+    let data: Vec<u8> = seed.to_le_bytes().into_iter().cycle().take(layout.symbol_bytes).collect();
+    CodedBody::commit_to_symbols(source, relay_count, body_bytes, &vec![&data[..]; layout.get_symbol_count()])
 }
 
 /// Returns a batch with the same digest and an invalid signature that is as costly to check as a valid one.

@@ -1,13 +1,15 @@
-//! Keeps the own lanes busy, but sends their batches to the targets late or never. Colluders do not supply each
-//! other's batches to the targets either.
+//! Keeps the own lanes busy, and sends the targets its slices, batch statements and batches late or never.
+//!
+//! Only the leader gets batches. If it is a victim, the replica shows each batch to all members as overdue, and those
+//! that are not victims hand it to the leader and watch whether it is proposed.
 
 use std::time::Duration;
 
 use serde::Deserialize;
-use stockade_replica::wire::{Artifact, Control, Frame};
-use stockade_types::{LaneId, MemberSet, ReplicaId};
+use stockade_replica::wire::Frame;
+use stockade_types::{MemberSet, ReplicaId};
 
-use super::{Achievement, Strategy, get_batch_owner};
+use super::{Achievement, Strategy, is_repair_request};
 use crate::adversary::context::{Context, Outgoing, Pacer};
 
 const BURST_PAYLOAD_BYTES: usize = 15_000;
@@ -15,10 +17,10 @@ const BURST_PAYLOAD_BYTES: usize = 15_000;
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 enum Exception {
-    /// The current leader is served, so that it proposes batches that the targets lack.
+    /// The current leader is served, so that it proposes tips that the targets have not been told of.
     #[default]
     Leader,
-    /// The last honest member is served, so that all targets must repair from it.
+    /// The last honest member is served, so that it alone hands overdue batches to the leader.
     OneFollower,
     None,
 }
@@ -27,11 +29,11 @@ enum Exception {
 #[serde(default, deny_unknown_fields)]
 pub(super) struct PartialAdverts {
     except: Exception,
-    /// Sends the batches after this delay instead of never.
+    /// Sends slices and batches after this delay instead of never.
     delay_ms: Option<u32>,
-    /// Colluders do not advertise each other's lanes to the targets, so that no vote can rest on their adverts.
+    /// Also omits the votes, which advertise the blocks that the member holds.
     hides_adverts: bool,
-    /// Leaves requests for the colluders' batches to the replica, or to the `withholding` strategy.
+    /// Leaves the victims' repair requests to the replica, or to the `withholding` strategy.
     answers_requests: bool,
     /// Defaults to 40.
     messages_per_s: Option<u32>,
@@ -44,7 +46,7 @@ pub(super) struct PartialAdverts {
     #[serde(skip)]
     pacer: Pacer,
     #[serde(skip)]
-    batch_count: u64,
+    frame_count: u64,
     #[serde(skip)]
     ignored_request_count: u64,
 }
@@ -77,39 +79,35 @@ impl Strategy for PartialAdverts {
         }
     }
 
-    fn edit_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &mut Frame) -> bool {
-        let Frame::Control {
-            body: Control::Request { artifact: Artifact::Batches { lane, .. }, .. }, ..
-        } = frame
-        else {
-            return true;
-        };
-        let is_ignored = !self.answers_requests
-            && context.colluders.contains(lane.get_owner())
-            && !context.colluders.contains(peer);
+    fn filter_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &Frame) -> bool {
+        let is_ignored =
+            !self.answers_requests && is_repair_request(frame) && self.get_victims(context).contains(peer);
         self.ignored_request_count += u64::from(is_ignored);
         !is_ignored
     }
 
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
-        let is_victim = self.get_victims(context).contains(outgoing.peer);
-        if let Some(status) = outgoing.get_status_mut().filter(|_| self.hides_adverts) {
-            status.adverts.retain(|advert| !context.colluders.contains(LaneId(advert.slot).get_owner()));
+        if !self.get_victims(context).contains(outgoing.peer) {
+            return true;
         }
-        match get_batch_owner(&outgoing.frame) {
-            Some(owner) if owner != context.id => !context.colluders.contains(owner),
-            Some(_) if is_victim => {
-                self.batch_count += 1;
-                outgoing.delay = Duration::from_millis(self.delay_ms.unwrap_or(0).into());
-                self.delay_ms.is_some()
-            }
-            _ => true,
+        if let Some(status) = outgoing.get_status_mut() {
+            self.frame_count += u64::from(status.batch.take().is_some());
+            status.votes.retain(|_| !self.hides_adverts);
         }
+        let is_affected = match &outgoing.frame {
+            Frame::Symbol(symbol) => symbol.body.source != context.id,
+            frame => matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_)),
+        };
+        if is_affected {
+            self.frame_count += 1;
+            outgoing.delay = Duration::from_millis(self.delay_ms.unwrap_or(0).into());
+        }
+        !is_affected || self.delay_ms.is_some()
     }
 
     fn get_achievement(&self) -> Achievement {
         Achievement::from_counts(&[
-            ("withheld_batch_count", self.batch_count),
+            ("withheld_frame_count", self.frame_count),
             ("ignored_request_count", self.ignored_request_count),
         ])
     }

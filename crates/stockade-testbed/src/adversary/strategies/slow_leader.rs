@@ -1,14 +1,14 @@
-//! Harms the targets while a colluder leads. Colluders help by not supplying the leader's proposals. While
+//! Harms the targets while a colluder leads. Colluders help by not supplying its slices and proposals. While
 //! an honest member leads, they accuse it, so that they regain the leadership at the first opportunity.
 
 use std::time::Duration;
 
 use serde::Deserialize;
 use stockade_consensus::Phase;
-use stockade_replica::wire::{Artifact, Control, Frame};
-use stockade_types::{LaneId, ReplicaId};
+use stockade_replica::wire::{Control, Frame};
+use stockade_types::ReplicaId;
 
-use super::{Achievement, Strategy, false_reports::accuse_leader, get_batch_owner};
+use super::{Achievement, Strategy, false_reports::accuse_leader, get_batch_owner, is_repair_request};
 use crate::adversary::context::{Context, Outgoing};
 
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -16,12 +16,12 @@ use crate::adversary::context::{Context, Outgoing};
 enum Mode {
     /// Sends the targets nothing at all while it leads, and looks healthy otherwise.
     Silent,
-    /// Sends the targets its proposals after `delay_ms`.
+    /// Sends the targets its proposals and slices after `delay_ms`.
     #[default]
     Delay,
-    /// Sends the targets heartbeats, but no proposals.
+    /// Sends the targets heartbeats, but no proposals or slices.
     Starve,
-    /// Omits the targets' lanes.
+    /// Omits the targets' lanes, also if other members hand it their batches.
     Censor,
 }
 
@@ -38,18 +38,12 @@ pub(super) struct SlowLeader {
 }
 
 impl Strategy for SlowLeader {
-    fn edit_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &mut Frame) -> bool {
-        if let Frame::Control {
-            body: Control::Request { artifact: Artifact::Proposals { .. }, .. }, ..
-        } = frame
-        {
+    fn filter_incoming(&mut self, context: &mut Context, peer: ReplicaId, frame: &Frame) -> bool {
+        if is_repair_request(frame) {
             return !(context.is_leader_hostile() && context.targets.contains(peer));
         }
         if self.mode != Mode::Censor || context.get_leader() != context.id {
             return true;
-        }
-        if let Frame::Control { body: Control::Status(status), .. } = frame {
-            status.adverts.retain(|advert| !context.targets.contains(LaneId(advert.slot).get_owner()));
         }
         let is_censored = get_batch_owner(frame).is_some_and(|owner| context.targets.contains(owner));
         self.frame_count += u64::from(is_censored);
@@ -71,11 +65,12 @@ impl Strategy for SlowLeader {
             // Prepare votes would tell the target early that it lacks a proposal.
             status.votes.retain(|vote| vote.phase == Phase::Commit);
         }
-        if matches!(outgoing.frame, Frame::Proposal(_)) && context.get_leader() != context.id {
-            return false;
+        let is_block =
+            matches!(outgoing.frame, Frame::Symbol(_) | Frame::Control { body: Control::Proposal(_), .. });
+        if context.get_leader() != context.id {
+            return !is_block;
         }
-        let is_affected = context.get_leader() == context.id
-            && (self.mode == Mode::Silent || matches!(outgoing.frame, Frame::Proposal(_)));
+        let is_affected = is_block || self.mode == Mode::Silent;
         if is_affected {
             self.frame_count += 1;
             outgoing.delay = Duration::from_millis(self.delay_ms.unwrap_or(150).into());
