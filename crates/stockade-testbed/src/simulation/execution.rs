@@ -6,6 +6,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use anyhow::{anyhow, bail};
 use serde::Serialize;
+use stockade_replica::wire::{Artifact, Frame};
 use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Violation, WrapperFactory};
 use stockade_types::{MAX_INLINE_MESSAGE_BYTES, MemberSet, ReplicaId};
 
@@ -44,6 +45,10 @@ pub struct Outcome {
     pub large_message_ms: Option<[f64; 2]>,
     /// Of the honest member that sent the most.
     pub max_sent_bytes_per_s: f64,
+    /// Of all honest members together.
+    pub sent_frame_count: u64,
+    /// Their requests for proposals and batches of recent blocks.
+    pub repair_request_count: u64,
     pub view: u64,
     /// The number of hostile members in each state at the end.
     pub hostile_states: BTreeMap<MemberState, usize>,
@@ -67,6 +72,14 @@ impl Outcome {
         };
         (find_worst(false), find_worst(true))
     }
+}
+
+/// What one member sent.
+#[derive(Clone, Copy, Default)]
+struct Traffic {
+    frame_bytes: usize,
+    frame_count: u64,
+    repair_request_count: u64,
 }
 
 struct Group<'a> {
@@ -297,18 +310,26 @@ pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcom
         Group { scenario, layout: GroupLayout::new(scenario, 0, None)?, windows: list_windows(scenario) };
     let (result, mut outcome) = (SharedResult::default(), Outcome::default());
     let mut simulation = group.start_simulation(kind, &result)?;
-    let sent_bytes = Rc::new(RefCell::new(vec![0; group.layout.members.len()]));
+    let traffic = Rc::new(RefCell::new(vec![Traffic::default(); group.layout.members.len()]));
     simulation.set_frame_filter({
-        let sent_bytes = sent_bytes.clone();
+        let traffic = traffic.clone();
         move |envelope| {
-            sent_bytes.borrow_mut()[envelope.sender] += envelope.frame.len();
+            let (sent, frame) =
+                (&mut traffic.borrow_mut()[envelope.sender], Frame::decode(envelope.frame.clone()));
+            sent.frame_bytes += envelope.frame.len();
+            sent.frame_count += 1;
+            sent.repair_request_count +=
+                u64::from(matches!(frame, Ok(Frame::Request { artifact: Artifact::Block(_), .. })));
             true
         }
     });
     let samples = group.offer_load(&mut simulation, &mut outcome)?;
     group.summarize_latencies(samples, &mut outcome);
     let honest_hosts = group.get_hosts(group.layout.get_honest());
-    let max_sent_bytes = honest_hosts.iter().map(|&host| sent_bytes.borrow()[host]).max();
+    let honest_traffic = || honest_hosts.iter().map(|&host| traffic.borrow()[host]);
+    outcome.sent_frame_count = honest_traffic().map(|sent| sent.frame_count).sum();
+    outcome.repair_request_count = honest_traffic().map(|sent| sent.repair_request_count).sum();
+    let max_sent_bytes = honest_traffic().map(|sent| sent.frame_bytes).max();
     outcome.max_sent_bytes_per_s = max_sent_bytes.unwrap_or(0) as f64 / scenario.duration_s;
     outcome.view = outcome.seconds.last().map_or(0, |second| second.view);
     let observer = honest_hosts.iter().find_map(|&host| simulation.get_protocol(host));

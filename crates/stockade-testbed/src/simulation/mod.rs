@@ -78,6 +78,9 @@ impl Row {
             || (p99_ratio.max(worst_entry_p99_ratio) <= expect.max_p99_ratio
                 && throughput_ratio >= expect.min_throughput_ratio
                 && control_ratio.zip(expect.max_control_ratio).is_none_or(|(ratio, limit)| ratio <= limit)
+                && expect.max_sent_bytes_ratio.is_none_or(|limit| {
+                    outcome.max_sent_bytes_per_s <= limit * baseline.max_sent_bytes_per_s
+                })
                 && is_sanctioned);
         Self {
             name,
@@ -93,7 +96,7 @@ impl Row {
 
 fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Error> {
     let mut text =
-        String::from("p50 ms  p99 ms  ratio  worst entry  of control  saved  max MB/s  view  run\n");
+        String::from("p50 ms  p99 ms  ratio  worst entry  of control  saved  max MB/s  repairs  view  run\n");
     for Row {
         name,
         p99_ratio,
@@ -104,13 +107,13 @@ fn render_rows(rows: &[Row], has_timeline: bool) -> Result<String, std::fmt::Err
         outcome,
     } in rows
     {
-        let Outcome { p50_ms, p99_ms, view, missing_strategies, .. } = outcome;
+        let Outcome { p50_ms, p99_ms, view, repair_request_count, missing_strategies, .. } = outcome;
         let control_ratio = control_ratio.map_or("-".into(), |ratio| format!("{ratio:.2}"));
         let sent_mb_per_s = outcome.max_sent_bytes_per_s / 1e6;
         write!(
             text,
             "{p50_ms:6.0}  {p99_ms:6.0}  {p99_ratio:5.2}  {worst_entry_p99_ratio:11.2}  {control_ratio:>10}  \
-             {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {view:4}  {name}"
+             {throughput_ratio:5.2}  {sent_mb_per_s:8.1}  {repair_request_count:7}  {view:4}  {name}"
         )?;
         if let Some([p50_ms, max_ms]) = outcome.large_message_ms {
             write!(text, "; large messages p50 {p50_ms:.0} ms, max {max_ms:.0} ms")?;

@@ -106,13 +106,12 @@ fn relays_proposals_to_members_that_the_leader_skips() {
 }
 
 #[test]
-fn leader_supplies_the_batches_of_lanes_that_skip_all_voters() {
+fn members_that_serve_only_the_leader_delay_nobody() {
     let outcome = simulate_attack(
         "duration_s = 4",
         "{ name = 'partial_adverts', votes = false, parameters = { turn_s = 2 } }",
     );
-    // The first offence turns the leader's pushes on.
-    assert!(outcome.seconds[2..].iter().all(|second| second.p99_ms < 340.0), "{:?}", outcome.seconds);
+    assert_eq!(count_slow_seconds(&outcome), 0, "{:?}", outcome.seconds);
 }
 
 #[test]
@@ -124,9 +123,8 @@ fn burst_that_only_the_leader_gets_delays_no_other_lane() {
     assert_eq!(count_slow_seconds(&outcome), 0, "{:?}", outcome.seconds);
 }
 
-/// The leader's pushes supply the victims for about a second, and each later batch would cost them a fetch.
 #[test]
-fn lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_is_spent() {
+fn members_that_skip_rotating_victims_delay_nobody() {
     let outcome = simulate_attack(
         "duration_s = 4",
         "{ name = 'partial_adverts', start_s = 1.2, targets = 'busiest:c-1', votes = false, \
@@ -141,18 +139,51 @@ fn lanes_that_depend_on_backup_pushes_take_the_certified_path_before_the_budget_
     assert!(outcome.seconds[2].p99_ms < 280.0, "{outcome:?}");
 }
 
-/// The other members restore each batch after two hops, so their relays are one hop too late for the three victims.
 #[test]
-fn lanes_that_obstruct_f_needed_voters_take_the_certified_path() {
-    let scenario = "replicas = 10\nduration_s = 3\nnetwork.rtt_ms = 100\nload.rate_per_s = 300\nhostile.strategies = [\
-        { name = 'hostile_dispersal', targets = 'busiest:c-1', votes = false }, \
-        { name = 'partial_adverts', targets = 'busiest:c-1', parameters = { hides_adverts = true, messages_per_s = 15, payload_bytes = 9000 } }]";
-    let outcome = simulate_run(&Scenario::from_toml(scenario, &[]).unwrap(), RunKind::Attack).unwrap();
-    assert!(outcome.missing_strategies.is_empty() && outcome.seconds[2].p99_ms < 290.0, "{outcome:?}");
+fn hostile_slices_cause_no_repair_and_no_extra_send() {
+    let scenario = create_scenario("duration_s = 2", "{ name = 'silent' }").unwrap();
+    let baseline = simulate_run(&scenario, RunKind::Baseline).unwrap();
+    for (targets, mode) in [
+        ("honest", "withhold"),
+        ("honest:half", "withhold"),
+        ("honest", "corrupt"),
+        ("honest", "corrupt_last"),
+        ("honest", "repeat"),
+        ("honest", "delay"),
+    ] {
+        let strategy = format!(
+            "{{ name = 'hostile_relay', targets = '{targets}', parameters = {{ mode = '{mode}' }} }}"
+        );
+        let outcome = simulate_attack("duration_s = 2", &strategy);
+        assert_eq!((outcome.repair_request_count, count_slow_seconds(&outcome)), (0, 0), "{strategy}");
+        assert!(outcome.sent_frame_count <= baseline.sent_frame_count * 101 / 100, "{strategy}: {outcome:?}");
+    }
 }
 
 #[test]
-fn dispersed_lane_survives_loss_and_colluders_that_spend_the_forwarding_budget() {
+fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
+    let strategy = "{ name = 'partial_adverts', targets = 'leader', parameters = { except = 'none' } }";
+    let outcome = simulate_attack("duration_s = 4", strategy);
+    assert_eq!((outcome.view, count_slow_seconds(&outcome)), (0, 0), "{outcome:?}");
+}
+
+#[test]
+fn replaces_a_leader_that_chooses_who_can_decode() {
+    for mode in ["partial", "inconsistent", "invalid"] {
+        let strategy = format!(
+            "{{ name = 'hostile_dispersal', start_s = 0.5, targets = 'busiest:f', parameters = {{ mode = '{mode}' }} }}"
+        );
+        let outcome = simulate_attack(
+            "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
+            &strategy,
+        );
+        let is_recovered = outcome.view > 0 && outcome.seconds[5].p99_ms < MAX_P99_MS;
+        assert!(outcome.repair_request_count > 0 && is_recovered, "{strategy}: {outcome:?}");
+    }
+}
+
+#[test]
+fn hot_lane_survives_loss_and_colluders_that_fill_the_symbol_buffers() {
     let base = "replicas = 10\nduration_s = 3\nnetwork = { rtt_ms = 100, loss_percent = 1, bandwidth_mbit_per_s = 120 }\n\
         load = { rate_per_s = 150, entry_skew = 9, sizes = [{ bytes = 9000, weight = 1 }] }\n\
         hostile.strategies = [{ name = 'hostile_dispersal', parameters = { mode = 'drain', runs_per_s = 100 } }]";
