@@ -162,7 +162,8 @@ fn hostile_slices_cause_no_repair_and_no_extra_send() {
 
 #[test]
 fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
-    let strategy = "{ name = 'partial_adverts', targets = 'leader', parameters = { except = 'none' } }";
+    let strategy =
+        "{ name = 'partial_adverts', targets = 'leader', votes = false, parameters = { except = 'none' } }";
     let outcome = simulate_attack("duration_s = 4", strategy);
     assert_eq!((outcome.view, count_slow_seconds(&outcome)), (0, 0), "{outcome:?}");
 }
