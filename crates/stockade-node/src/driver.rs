@@ -292,6 +292,8 @@ impl<P: Protocol> Driver<P> {
                     .max(get_max_frame_bytes(&self.epochs))
                     .max(get_max_frame_bytes(&epochs));
                 self.transport.raise_max_frame_bytes(self.state.max_frame_bytes);
+                let block_interval_ms = epochs.get_newest().epoch.parameters.block_interval_ms;
+                self.transport.set_block_interval(Duration::from_millis(block_interval_ms));
                 self.epochs = epochs;
                 self.publish_snapshot(now);
             }

@@ -10,6 +10,9 @@ pub const MAX_URGENT_FRAME_BYTES: usize = 256 * 1024;
 pub(crate) const MIN_UDP_PAYLOAD_BYTES: u16 = 1200;
 /// Largest UDP payload, and largest total of one segmented send.
 pub(crate) const MAX_UDP_PAYLOAD_BYTES: u16 = 65_000;
+/// What each stream of a link may hold whatever the others hold.
+pub const STREAM_RESERVE_BYTES: usize = 128 * 1024;
+/// Of the largest slices that travel as datagrams.
 const TWO_SLICES_BYTES: usize = 3_400_000;
 
 /// Identity and limits of the local replica.
@@ -69,8 +72,8 @@ pub struct Limits {
     pub sync_bytes_per_s: u64,
     /// Largest frame on [`Channel::Repair`], [`Channel::Bulk`] and [`Channel::Sync`].
     pub max_frame_bytes: usize,
-    /// A channel's queue to one member accepts a frame while it holds less than this; see
-    /// [`Self::get_queue_bytes`].
+    /// Frames that wait for one member, on its streams together and on its unreliable channels together. The
+    /// limits are never lower than a block needs; see [`Self::get_stream_queue_bytes`].
     pub queue_bytes: usize,
     /// Flow-control window of a link, in each direction. One stream may use three quarters of it.
     pub window_bytes: usize,
@@ -148,15 +151,15 @@ impl Limits {
         Ok(())
     }
 
-    /// Returns the size below which the queue of `channel` accepts a frame. The channels that carry slices, batches
-    /// and fragments get a block's worth at once, and hold two of the largest slices at the default capacity.
-    pub fn get_queue_bytes(&self, channel: Channel) -> usize {
-        match channel {
-            Channel::Datagram | Channel::Protected | Channel::Batch | Channel::Bulk => {
-                self.queue_bytes.max(self.max_frame_bytes).max(TWO_SLICES_BYTES)
-            }
-            _ => self.queue_bytes,
-        }
+    /// Returns the limit of the queued and unacknowledged frames on one link's streams: a window and at least two of
+    /// the largest frames. Beyond it, a stream accepts frames only within [`STREAM_RESERVE_BYTES`].
+    pub fn get_stream_queue_bytes(&self) -> usize {
+        self.queue_bytes.max(2 * self.max_frame_bytes) + self.window_bytes
+    }
+
+    /// Returns the size below which a link's queue of unreliable frames accepts another.
+    pub(crate) fn get_datagram_queue_bytes(&self) -> usize {
+        self.queue_bytes.max(TWO_SLICES_BYTES)
     }
 
     /// Returns the largest frame that `channel` carries.

@@ -73,7 +73,9 @@ mod tls;
 mod token_bucket;
 mod transport;
 
-pub use config::{Limits, MAX_URGENT_FRAME_BYTES, PeerConfig, TransportConfig, TransportError};
+pub use config::{
+    Limits, MAX_URGENT_FRAME_BYTES, PeerConfig, STREAM_RESERVE_BYTES, TransportConfig, TransportError,
+};
 pub use event::{Event, PeerStats};
 pub use memory::MemoryBound;
 pub use poller::Waker;

@@ -11,14 +11,14 @@ use stockade_types::{Channel, ReplicaId};
 
 use crate::{
     Event, Limits, PeerStats,
-    config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
+    config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES, STREAM_RESERVE_BYTES},
     context::{Account, Context},
     datagram::{Content, DatagramPath},
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received, Route},
-    stream::{self, FrameQueue, OversizedFrame, STREAM_CHANNELS, STREAM_COUNT},
+    stream::{self, FrameQueue, OversizedFrame, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
     stream_input::StreamInput,
 };
 
@@ -124,6 +124,16 @@ impl Link {
         self.queues.iter().any(|queue| queue.get_queued_bytes() > 0)
     }
 
+    pub fn has_room_for(&self, channel: Channel, frame_bytes: usize, limits: &Limits) -> bool {
+        let Some(stream_index) = stream::get_stream_index(channel) else {
+            return self.datagrams.get_queued_bytes(channel) < limits.get_datagram_queue_bytes();
+        };
+        let size_bytes = frame_bytes + RETAINED_ENTRY_BYTES;
+        let total_bytes: usize = self.queues.iter().map(FrameQueue::get_retained_bytes).sum();
+        total_bytes + size_bytes <= limits.get_stream_queue_bytes()
+            || self.queues[stream_index].get_retained_bytes() + size_bytes <= STREAM_RESERVE_BYTES
+    }
+
     /// Queues a frame that is within the channel's limits.
     pub fn queue_frame(
         &mut self,
@@ -157,9 +167,7 @@ impl Link {
         context: &mut Context,
         now: Instant,
     ) -> usize {
-        let includes_records = is_uplink_available
-            && self.get_queued_bytes(Channel::Datagram) > 0
-            && account.send_quota.get_paced_bytes(true, now) > 0.0;
+        let includes_records = is_uplink_available && self.get_queued_bytes(Channel::Datagram) > 0;
         let is_due =
             includes_records || self.get_queued_bytes(Channel::Duplicated) > 0 || self.is_feedback_due(now);
         if !is_due || !account.send_quota.is_available(now) {
@@ -200,7 +208,8 @@ impl Link {
         {
             return 0;
         }
-        let quota_bytes = account.send_quota.get_paced_bytes(is_urgent, now) - self.granted_bytes as f64;
+        let quota_bytes = account.send_quota.get_stream_bytes(STREAM_CHANNELS[stream_index], now)
+            - self.granted_bytes as f64;
         let max_bytes =
             max_bytes.min(quota_bytes.min(self.pacer.get_available_bytes(is_urgent, now)) as usize);
         let (window_bytes, max_start_bytes) = if is_urgent {

@@ -1,13 +1,13 @@
 //! The heap memory that follows from the limits, whatever peers send. Kernel socket buffers are separate.
 
-use stockade_types::{Channel, MAX_PROTECTED_FRAME_BYTES};
+use stockade_types::MAX_PROTECTED_FRAME_BYTES;
 
 use crate::{
-    Limits,
+    Limits, STREAM_RESERVE_BYTES,
     peer::HANDSHAKE_SLOT_COUNT,
     quic::get_max_unacknowledged_packets,
     shard::MAX_PARTIAL_BYTES,
-    stream::{MAX_UNACKNOWLEDGED_FRAMES, STREAM_CHANNELS, STREAM_COUNT},
+    stream::STREAM_COUNT,
     stream_input::{get_max_held_bytes, get_max_partial_bytes, get_max_run_count},
 };
 
@@ -15,7 +15,7 @@ use crate::{
 const CONNECTION_STATE_BYTES: usize = 64 * 1024;
 /// Allowance for the capacity that one read can add to quinn's event queue and chunk tables.
 const READ_TABLE_BYTES: usize = 768 * 1024;
-/// At least a sent packet's record, an unacknowledged frame's allocations, or the entries of two gaps.
+/// At least a sent packet's record, or the entries of two gaps.
 const ENTRY_BYTES: usize = 256;
 
 /// Worst-case heap memory of a transport, in bytes.
@@ -23,8 +23,8 @@ const ENTRY_BYTES: usize = 256;
 pub struct MemoryBound {
     /// What one hostile member can make the transport hold by sending.
     pub receive_bytes_per_peer: usize,
-    /// The queued and unacknowledged frames to one member that does not read, if the caller fills every channel.
-    /// Frames are shared with the caller and between members, so a broadcast counts once.
+    /// The stream frames to one member that acknowledges nothing. Unreliable frames leave whatever the member
+    /// does. Frames are shared with the caller and between members, so a broadcast counts once.
     pub send_bytes_per_peer: usize,
 }
 
@@ -34,19 +34,13 @@ impl MemoryBound {
         let entry_count = get_max_run_count(limits) / 2 + get_max_unacknowledged_packets(limits);
         // Parity shards add at most half to the data shards of incomplete frames.
         let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
-        let queue_bytes: usize =
-            (STREAM_CHANNELS.into_iter().chain([Channel::Protected, Channel::Duplicated]))
-                .map(|channel| limits.get_queue_bytes(channel) + limits.get_max_frame_bytes(channel))
-                .sum();
         Self {
             receive_bytes_per_peer: get_max_partial_bytes(limits)
                 + reordered_bytes
                 + entry_count * ENTRY_BYTES
                 + shard_bytes
                 + (1 + HANDSHAKE_SLOT_COUNT) * CONNECTION_STATE_BYTES,
-            send_bytes_per_peer: queue_bytes
-                + limits.window_bytes
-                + STREAM_COUNT * MAX_UNACKNOWLEDGED_FRAMES * ENTRY_BYTES,
+            send_bytes_per_peer: limits.get_stream_queue_bytes() + STREAM_COUNT * STREAM_RESERVE_BYTES,
         }
     }
 

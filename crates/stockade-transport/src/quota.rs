@@ -9,6 +9,8 @@
 
 use std::time::{Duration, Instant};
 
+use stockade_types::Channel;
+
 use crate::{
     Limits, cipher::COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
     shard::SHARD_HEADER_BYTES, token_bucket::TokenBucket,
@@ -28,6 +30,11 @@ const SEND_BURST: Duration = Duration::from_millis(50);
 const MIN_BURST_BYTES: f64 = 128.0 * 1024.0;
 const FULL_PACKET_BYTES: f64 = MIN_UDP_PAYLOAD_BYTES as f64;
 
+/// Returns a bucket that is full at whatever rate it is given next.
+fn create_full_bucket(now: Instant) -> TokenBucket {
+    TokenBucket::new(1.0, Duration::ZERO, f64::MAX, now)
+}
+
 /// Returns the refund that one record of a delivered frame earns at least.
 fn get_refunded_bytes(kind: RecordKind, size_bytes: usize) -> usize {
     match kind {
@@ -43,18 +50,28 @@ pub(crate) struct ReadQuota {
     bytes: TokenBucket,
     work: TokenBucket,
     datagrams: TokenBucket,
+    is_throttled: bool,
 }
 
 impl ReadQuota {
     pub fn new(limits: &Limits, is_throttled: bool, now: Instant) -> Self {
-        let create_full_bucket = || TokenBucket::new(1.0, Duration::ZERO, f64::MAX, now);
-        let mut quota =
-            Self { bytes: create_full_bucket(), work: create_full_bucket(), datagrams: create_full_bucket() };
-        quota.set_throttled(limits, is_throttled);
+        let mut quota = Self {
+            bytes: create_full_bucket(now),
+            work: create_full_bucket(now),
+            datagrams: create_full_bucket(now),
+            is_throttled,
+        };
+        quota.apply_limits(limits);
         quota
     }
 
     pub fn set_throttled(&mut self, limits: &Limits, is_throttled: bool) {
+        self.is_throttled = is_throttled;
+        self.apply_limits(limits);
+    }
+
+    pub fn apply_limits(&mut self, limits: &Limits) {
+        let is_throttled = self.is_throttled;
         let (bytes_per_s, packets_per_s, datagrams_per_s) = if is_throttled {
             (limits.throttled_bytes_per_s, limits.throttled_packets_per_s, limits.throttled_packets_per_s)
         } else {
@@ -120,19 +137,28 @@ pub(crate) struct SendQuota {
 
 impl SendQuota {
     pub fn new(limits: &Limits, now: Instant) -> Self {
-        Self {
-            bytes: TokenBucket::new(0.95 * limits.peer_bytes_per_s as f64, SEND_BURST, MIN_BURST_BYTES, now),
-            sends: TokenBucket::new(0.75 * limits.peer_packets_per_s as f64, READ_BURST / 4, 1.0, now),
-        }
+        let mut quota = Self { bytes: create_full_bucket(now), sends: create_full_bucket(now) };
+        quota.apply_limits(limits);
+        quota
+    }
+
+    pub fn apply_limits(&mut self, limits: &Limits) {
+        self.bytes.set_rate(0.95 * limits.peer_bytes_per_s as f64, SEND_BURST, MIN_BURST_BYTES);
+        self.sends.set_rate(0.75 * limits.peer_packets_per_s as f64, READ_BURST / 4, 1.0);
     }
 
     pub fn is_available(&mut self, now: Instant) -> bool {
         self.bytes.get_tokens(now) > 0.0 && self.sends.get_tokens(now) > 0.0
     }
 
-    /// Returns the bytes available to streams and queued datagrams, after a reserve for higher priorities.
-    pub fn get_paced_bytes(&mut self, is_urgent: bool, now: Instant) -> f64 {
-        self.bytes.get_tokens(now) - self.bytes.get_burst() * if is_urgent { 0.25 } else { 0.5 }
+    /// Returns the bytes available to a stream, after a reserve for the channels of higher priority.
+    pub fn get_stream_bytes(&mut self, channel: Channel, now: Instant) -> f64 {
+        let reserved_fraction = match channel {
+            Channel::Control => 0.0,
+            Channel::Batch => 0.25,
+            _ => 0.5,
+        };
+        self.bytes.get_tokens(now) - reserved_fraction * self.bytes.get_burst()
     }
 
     pub fn charge_bytes(&mut self, size_bytes: usize) {

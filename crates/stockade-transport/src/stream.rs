@@ -1,9 +1,15 @@
 //! Framing of the stream channels: a little-endian `u32` length, then the frame.
 //!
-//! Invariant: a queue holds less than its limit plus one frame, and shares each frame with the caller. A reader
-//! allocates at most twice the bytes that arrived, or [`MIN_ALLOCATION_BYTES`].
+//! Invariant: a frame is shared with the caller, and counts as retained until the peer has acknowledged it and all
+//! earlier data. A reader allocates at most twice the bytes that arrived, or [`MIN_ALLOCATION_BYTES`].
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+};
 
 use bytes::Bytes;
 use quinn_proto::{SendStream, WriteError};
@@ -15,8 +21,8 @@ pub(crate) const STREAM_CHANNELS: [Channel; STREAM_COUNT] =
 pub(crate) const STREAM_COUNT: usize = 5;
 const LENGTH_BYTES: usize = 4;
 const MIN_ALLOCATION_BYTES: usize = 64 * 1024;
-/// quinn counts only the bytes of unacknowledged frames, although each also has several allocations.
-pub(crate) const MAX_UNACKNOWLEDGED_FRAMES: usize = 1024;
+/// The allocations of one frame in its queue and inside quinn, which counts only its bytes.
+pub(crate) const RETAINED_ENTRY_BYTES: usize = 384;
 /// Charged to a queue for each frame, so that empty frames fill it too.
 pub(crate) const QUEUE_ENTRY_BYTES: usize = 64;
 
@@ -29,23 +35,35 @@ pub(crate) fn is_urgent(stream_index: usize) -> bool {
     STREAM_CHANNELS[stream_index] <= Channel::Batch
 }
 
-/// A frame's length. quinn drops it once the peer has acknowledged it and all earlier data.
-struct LengthPrefix {
-    bytes: [u8; LENGTH_BYTES],
-    _unacknowledged_token: Arc<()>,
+/// Counts a frame in `total_bytes` until its last part is dropped.
+struct Reservation {
+    size_bytes: usize,
+    total_bytes: Arc<AtomicUsize>,
 }
 
-impl AsRef<[u8]> for LengthPrefix {
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        self.total_bytes.fetch_sub(self.size_bytes, Relaxed);
+    }
+}
+
+/// A frame's length or its bytes, which quinn drops when they are acknowledged.
+struct FramePart<T> {
+    bytes: T,
+    _reservation: Arc<Reservation>,
+}
+
+impl<T: AsRef<[u8]>> AsRef<[u8]> for FramePart<T> {
     fn as_ref(&self) -> &[u8] {
-        &self.bytes
+        self.bytes.as_ref()
     }
 }
 
 #[derive(Default)]
 pub(crate) struct FrameQueue {
-    /// Each [`LengthPrefix`] inside quinn holds a reference.
-    unacknowledged_token: Arc<()>,
-    frames: VecDeque<Bytes>,
+    /// The length and the bytes of each frame.
+    frames: VecDeque<(Bytes, Bytes)>,
+    retained_bytes: Arc<AtomicUsize>,
     queued_bytes: usize,
     /// Bytes of the first frame, its length included, that were written.
     written_bytes: usize,
@@ -56,14 +74,25 @@ impl FrameQueue {
         self.queued_bytes
     }
 
+    /// Returns the memory of the queued and the unacknowledged frames.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.retained_bytes.load(Relaxed)
+    }
+
     pub fn push_frame(&mut self, frame: Bytes) {
         self.queued_bytes += frame.len() + QUEUE_ENTRY_BYTES;
-        self.frames.push_back(frame);
+        let size_bytes = frame.len() + RETAINED_ENTRY_BYTES;
+        self.retained_bytes.fetch_add(size_bytes, Relaxed);
+        let reservation = Arc::new(Reservation { size_bytes, total_bytes: self.retained_bytes.clone() });
+        let length =
+            FramePart { bytes: (frame.len() as u32).to_le_bytes(), _reservation: reservation.clone() };
+        let frame = FramePart { bytes: frame, _reservation: reservation };
+        self.frames.push_back((Bytes::from_owner(length), Bytes::from_owner(frame)));
     }
 
     /// Returns the size of the partly written frame, or 0.
     pub fn get_started_frame_bytes(&self) -> usize {
-        self.frames.front().filter(|_| self.written_bytes > 0).map_or(0, Bytes::len)
+        self.frames.front().filter(|_| self.written_bytes > 0).map_or(0, |(_, frame)| frame.len())
     }
 
     /// Writes about `max_bytes` and returns the count. Starts no frame that is above `max_start_bytes`.
@@ -75,20 +104,12 @@ impl FrameQueue {
     ) -> Result<usize, WriteError> {
         let mut total_bytes = 0;
         while total_bytes < max_bytes
-            && Arc::strong_count(&self.unacknowledged_token) <= MAX_UNACKNOWLEDGED_FRAMES
-            && let Some(frame) = self.frames.front()
+            && let Some((length, frame)) = self.frames.front()
             && (self.written_bytes > 0 || frame.len() <= max_start_bytes)
         {
             let start = self.written_bytes.saturating_sub(LENGTH_BYTES);
             let end = frame.len().min(start + (max_bytes - total_bytes));
-            let length_chunk = if self.written_bytes < LENGTH_BYTES {
-                let bytes = (frame.len() as u32).to_le_bytes();
-                let prefix = LengthPrefix { bytes, _unacknowledged_token: self.unacknowledged_token.clone() };
-                Bytes::from_owner(prefix).slice(self.written_bytes..)
-            } else {
-                Bytes::new()
-            };
-            let mut chunks = [length_chunk, frame.slice(start..end)];
+            let mut chunks = [length.slice(self.written_bytes.min(LENGTH_BYTES)..), frame.slice(start..end)];
             let first_index = usize::from(chunks[0].is_empty());
             let end_index = if start == end { 1 } else { 2 };
             let size_bytes = match stream.write_chunks(&mut chunks[first_index..end_index]) {

@@ -40,11 +40,15 @@ const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
 const MAX_READS_PER_TURN: usize = 32;
 /// A socket's turn also ends after this much input.
 const MAX_TURN_BYTES: usize = 96 * 1024;
+/// The block interval for which the packet and datagram quotas are stated.
+const QUOTA_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
 /// The links of one replica to all other members.
 pub struct Transport {
     context: Context,
+    /// `peer_packets_per_s` and `peer_datagrams_per_s` as configured.
+    configured_rates: [u64; 2],
     identity: Identity,
     local_address: SocketAddr,
     peers: Vec<Peer>,
@@ -86,6 +90,7 @@ impl Transport {
         poller.register_socket(&listen_socket, LISTEN_TOKEN)?;
         let handshakes_per_s = limits.peer_handshakes_per_s.saturating_mul(UNADVERTISED_HANDSHAKE_FACTOR);
         Ok(Self {
+            configured_rates: [limits.peer_packets_per_s, limits.peer_datagrams_per_s],
             identity,
             local_address: listen_socket.get_local_address()?,
             peers: Vec::new(),
@@ -170,6 +175,18 @@ impl Transport {
         self.context.limits.max_frame_bytes = self.context.limits.max_frame_bytes.max(max_frame_bytes);
     }
 
+    /// Raises the packet and datagram quotas in proportion if blocks are more frequent than 25 per second.
+    pub fn set_block_interval(&mut self, block_interval: Duration) {
+        let factor = QUOTA_BLOCK_INTERVAL.div_duration_f64(block_interval).max(1.0);
+        let limits = &mut self.context.limits;
+        [limits.peer_packets_per_s, limits.peer_datagrams_per_s] =
+            self.configured_rates.map(|rate| (rate as f64 * factor) as u64);
+        for Peer { account, .. } in &mut self.peers {
+            account.read_quota.apply_limits(limits);
+            account.send_quota.apply_limits(limits);
+        }
+    }
+
     /// Queues a frame until the next [`flush`](Self::flush). Never blocks.
     ///
     /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
@@ -179,14 +196,13 @@ impl Transport {
         let limits = &self.context.limits;
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
-                && link.get_queued_bytes(channel) < limits.get_queue_bytes(channel)
+                && link.has_room_for(channel, frame.len(), limits)
         });
         account.stats.queue_drops += u64::from(link.is_none());
         link.map(|link| link.queue_frame(peer, channel, frame, &mut self.encoder)).is_some()
     }
 
-    /// Returns the bytes that wait in one queue. It accepts frames while this is below
-    /// [`Limits::get_queue_bytes`](crate::Limits::get_queue_bytes).
+    /// Returns the bytes of `channel` that have not left yet. `Datagram` and `Protected` share one queue.
     pub fn get_queued_bytes(&self, peer: ReplicaId, channel: Channel) -> usize {
         let link = self.get_peer_index(peer).and_then(|index| self.peers[index].link.as_ref());
         link.map_or(0, |link| link.get_queued_bytes(channel))

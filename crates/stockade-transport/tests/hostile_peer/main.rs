@@ -110,3 +110,18 @@ fn tiny_frames_to_a_peer_that_acknowledges_nothing_stay_in_the_bounded_queue() {
         }
     }));
 }
+
+#[test]
+fn large_frames_on_every_stream_stay_within_the_send_bound() {
+    let mut peer = RawPeer::connect(&create_limits());
+    let allocations = allocation_counter::measure(|| {
+        for channel in
+            [Channel::Sync, Channel::Bulk, Channel::Repair, Channel::Batch, Channel::Control].repeat(50)
+        {
+            peer.target.send_frame(PEER, channel, vec![0; 250_000].into());
+            peer.run_target();
+        }
+    });
+    let max_bytes = MemoryBound::from_limits(&create_limits()).send_bytes_per_peer as i64;
+    assert!((max_bytes / 2..max_bytes).contains(&allocations.bytes_current), "{allocations:?}");
+}

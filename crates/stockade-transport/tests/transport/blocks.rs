@@ -65,6 +65,23 @@ fn two_largest_slices_fit_the_queue_and_the_default_quotas() {
 }
 
 #[test]
+fn short_block_interval_raises_the_quota_of_small_frames() {
+    let limits = Limits { peer_datagrams_per_s: 300, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], None);
+    group
+        .replicas
+        .iter_mut()
+        .for_each(|replica| replica.transport.set_block_interval(Duration::from_millis(5)));
+    for _ in 0..200 {
+        assert!((0..7).all(|index| group.send_frame(0, 1, Datagram, create_frame(index, 100))));
+        group.run_for(Duration::from_millis(5), |_| {});
+    }
+    group
+        .run_until(|group| group.replicas[1].frames.len() as u64 + group.get_stats(1, 0).quota_drops == 1400);
+    assert_eq!(group.get_stats(1, 0).quota_drops, 0);
+}
+
+#[test]
 fn slices_wait_for_the_uplink_and_statuses_do_not() {
     let start = Instant::now();
     let limits = Limits { uplink_bytes_per_s: 1_000_000, max_udp_payload_bytes: 1472, ..Limits::default() };

@@ -54,7 +54,7 @@ fn backlog_lasts_while_read_passes_leave_input_in_a_socket() {
 
 #[test]
 fn concurrent_streams_stay_ordered_under_loss_without_exceeding_a_quota() {
-    let limits = Limits { queue_bytes: 8 << 20, ..Limits::default() };
+    let limits = Limits { queue_bytes: 16 << 20, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], create_lossy_path(0.02));
     let create_frames = |channel: Channel| {
         let sizes =
@@ -135,7 +135,11 @@ fn paused_reader_bounds_the_queue_and_later_receives_every_accepted_frame() {
         }
         group.get_stats(0, 1).queue_drops > 200
     });
-    assert!(accepted.len() * 20_000 <= limits.get_queue_bytes(Batch) + limits.window_bytes);
+    assert!(accepted.len() * 20_000 <= limits.get_stream_queue_bytes());
+    assert!(
+        group.send_frame(0, 1, Control, create_frame(0, 100_000)),
+        "a full link leaves a reserve to each stream"
+    );
     group.replicas[1].is_paused = false;
     group.run_until(|group| group.get_frames(1, Batch).len() == accepted.len());
     assert!(group.get_frames(1, Batch) == accepted);
@@ -143,7 +147,7 @@ fn paused_reader_bounds_the_queue_and_later_receives_every_accepted_frame() {
 
 #[test]
 fn urgent_frames_overtake_a_bulk_backlog() {
-    let limits = Limits { peer_bytes_per_s: 1_000_000, ..Limits::default() };
+    let limits = Limits { peer_bytes_per_s: 1_000_000, queue_bytes: 10_000_000, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], None);
     for channel in [Sync, Bulk, Repair] {
         assert!(group.send_frame(0, 1, channel, create_frame(0, 3_000_000)));
