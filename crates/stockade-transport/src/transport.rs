@@ -66,6 +66,8 @@ pub struct Transport {
     last_pass_bytes: usize,
     /// Since when every read pass has ended at its limit.
     backlog_since: Option<Instant>,
+    /// When a read pass last left no input in the sockets.
+    drained_at: Instant,
     ready_tokens: Vec<usize>,
     receive_buffer: Box<[u8]>,
 }
@@ -105,6 +107,7 @@ impl Transport {
             iteration_due_at: now,
             last_pass_bytes: 0,
             backlog_since: None,
+            drained_at: now,
             ready_tokens: Vec::new(),
             receive_buffer: vec![0; 1 << 16].into(),
             context: Context {
@@ -273,6 +276,9 @@ impl Transport {
             now = Instant::now();
         }
         self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| !ready_tokens.is_empty());
+        if ready_tokens.is_empty() {
+            self.drained_at = now;
+        }
         self.ready_tokens = ready_tokens;
     }
 
@@ -306,7 +312,9 @@ impl Transport {
             stats.read_pauses += 1;
             return None;
         }
-        let received = socket.receive(&mut self.receive_buffer)?;
+        let mut received = socket.receive(&mut self.receive_buffer)?;
+        // The kernel's timestamp follows the wall clock, so this limits the effect of a step.
+        received.arrived_at = received.arrived_at.max(self.drained_at);
         let packet_count = received.size_bytes.div_ceil(received.segment_bytes).max(1);
         quota.charge_packets(packet_count, received.size_bytes);
         stats.received_bytes += received.size_bytes as u64;
