@@ -2,7 +2,7 @@
 //!
 //! Invariant: each peer has at most one read in progress, so the thread's first-in, first-out queue serves peers
 //! round-robin. A read starts only when the peer has taken most of the previous response, so a peer that does not
-//! read causes no disk reads.
+//! read causes no disk reads. Reads take about half of the thread's time at most, however costly the requests are.
 //! Memory: per peer, [`MAX_QUEUED_REQUESTS`] requests, one response and [`REFILL_BYTES`] of the previous one.
 
 use std::{
@@ -25,6 +25,8 @@ const MAX_QUEUED_REQUESTS: usize = 32;
 const REFILL_BYTES: usize = 256 << 10;
 /// Per peer. It bounds the cost of requests whose responses are too small for the byte quota to do so.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
+/// A read that a stalled disk or a pause has lengthened delays the peer's next one by at most this time.
+const MAX_READ_INTERVAL: Duration = Duration::from_millis(500);
 
 struct Read {
     peer: ReplicaId,
@@ -38,6 +40,7 @@ pub(crate) struct HistoryResponse {
     peer: ReplicaId,
     link_number: u64,
     frame: Bytes,
+    duration: Duration,
 }
 
 #[derive(Default)]
@@ -64,11 +67,13 @@ impl HistoryServer {
         let (reads, receiver) = mpsc::channel();
         std::thread::Builder::new().name("history".into()).spawn(move || {
             for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {
+                let started_at = std::time::Instant::now();
                 let frame = build_history_response(&reader, request_id, request, max_frame_bytes);
                 notifier.send_notification(Notification::History(HistoryResponse {
                     peer,
                     link_number,
                     frame,
+                    duration: started_at.elapsed(),
                 }));
             }
         })?;
@@ -91,8 +96,12 @@ impl HistoryServer {
     }
 
     pub fn send_response(&mut self, transport: &mut Transport, response: HistoryResponse) {
+        let busy_count =
+            self.peers.values().filter(|state| state.is_reading || !state.requests.is_empty()).count();
         let state = self.peers.entry(response.peer).or_default();
         state.is_reading = false;
+        let pause = (2 * busy_count as u32 * response.duration).min(MAX_READ_INTERVAL);
+        state.next_read = state.next_read + pause.saturating_sub(MIN_READ_INTERVAL);
         if state.link_number == response.link_number {
             transport.send_frame(response.peer, Channel::Sync, response.frame);
         }
