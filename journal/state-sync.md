@@ -18,7 +18,7 @@ but a response then cannot be sized in advance or divided among holders.
 
 ## Experiment
 
-`cargo test --release -p stockade-replica measure_bandwidth_shares -- --ignored --nocapture` runs the sync and the
+`cargo test --release -p stockade-sync measure_bandwidth_shares -- --ignored --nocapture` runs the sync and the
 fetcher on a virtual clock with real encodings and verification. The round trip is 100 ms, and responses share one
 downlink in arrival order. There is no transport, disk or serving quota, and verification takes no virtual time. The
 `f` colluders also claim the greatest possible height. The history has about 3.3 GB at n = 40 and 1.5 GB at n = 4 for

@@ -138,7 +138,7 @@ pub struct Follower<'a> {
     pub height: u64,
     digest: Digest,
     lane_tips: Vec<LaneTip>,
-    epochs: EpochChain,
+    pub epochs: EpochChain,
 }
 
 impl<'a> Follower<'a> {

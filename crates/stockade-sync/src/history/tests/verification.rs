@@ -210,3 +210,19 @@ fn serving_is_bounded_for_any_request() {
     let body = history.serve_request(HistoryRequest::FinalBlock { height: 3 }, MAX_FRAME_BYTES).unwrap();
     assert_eq!(borsh::from_slice::<FinalBlock>(&body).unwrap(), *history.blocks[2].0);
 }
+
+/// The frame limit follows `lane_window_bytes` of the delivered epochs, and a later epoch may have raised it.
+#[test]
+fn requests_no_batches_of_an_epoch_that_is_known_but_not_delivered() {
+    let mut history = History::new(4);
+    history.close_epoch();
+    history.append_blocks(3, 2, 100, 1);
+    let mut follower = Follower::new(&history);
+    follower.epochs = history.group.epochs.clone();
+    for first_height in [1, 2] {
+        follower.fetch_request(HistoryRequest::Headers { first_height });
+    }
+    assert_eq!(follower.get_requests(), []);
+    follower.deliver_blocks();
+    assert!(matches!(follower.get_requests()[..], [HistoryRequest::Batches { height: 2, .. }]));
+}

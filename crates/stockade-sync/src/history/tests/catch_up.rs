@@ -1,0 +1,209 @@
+//! The whole component, against peers that serve an in-memory history.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use stockade_gossip::Outcome;
+use stockade_types::*;
+
+use super::fixture::{History, MAX_FRAME_BYTES};
+use crate::{
+    history::{
+        encoding::{BLOCKS_PER_CERTIFICATE, RecordDigests},
+        serving::RESPONSE_PREFIX_BYTES,
+    },
+    *,
+};
+
+const STEP_DURATION: Duration = Duration::from_millis(100);
+
+/// Replica 0 of seven.
+struct Fixture {
+    history: History,
+    catch_up: CatchUp,
+    epochs: EpochChain,
+    now: Instant,
+    /// In descending order.
+    prepended: Vec<RepairedBlock>,
+    blamed: MemberSet,
+}
+
+impl Fixture {
+    fn new(history: History) -> Self {
+        let (catch_up, epochs) = (CatchUp::new(ReplicaId::from_index(0)), history.group.epochs.clone());
+        Self { history, catch_up, epochs, now: Instant(0), prepended: Vec::new(), blamed: MemberSet::EMPTY }
+    }
+
+    /// The replica has restored a snapshot of the whole history. Peer `k + 1` claims `first_heights[k]`.
+    fn from_snapshot(history: History, first_heights: &[u64]) -> Self {
+        let mut fixture = Self::new(history);
+        for (index, &first_height) in first_heights.iter().enumerate() {
+            let (peer, inventory) =
+                (ReplicaId::from_index(index + 1), Inventory { first_height, ..Inventory::default() });
+            fixture.catch_up.reset_link(fixture.now, peer, true);
+            fixture.catch_up.handle_frame(fixture.now, peer, SyncFrame::Inventory(inventory));
+        }
+        fixture
+    }
+
+    /// Sends each need to its first holder that has not failed it. `edit_body` stands for the holder.
+    fn run_steps(
+        &mut self,
+        step_count: usize,
+        edit_body: impl Fn(usize, SyncRequest, Option<Bytes>) -> Option<Bytes>,
+    ) {
+        let height = self.history.get_height();
+        for _ in 0..step_count {
+            self.now = self.now + STEP_DURATION;
+            let context = &SyncContext {
+                now: self.now,
+                key: &self.history.group.keys[0],
+                position: HistoryPosition {
+                    height,
+                    digest: Digest::ZERO,
+                    lane_tips: &[],
+                    epochs: &self.epochs,
+                },
+                delivered_epochs: &self.epochs,
+                signing_epoch: self.epochs.get_newest().epoch.number,
+                peers: (1..7).map(ReplicaId::from_index).collect(),
+                round_trip: STEP_DURATION,
+            };
+            let first_height = height + 1 - self.prepended.len() as u64;
+            let stored = StoredHistory {
+                first_height,
+                final_height: height,
+                covers_retention: false,
+                is_space_low: false,
+            };
+            self.catch_up.handle_input(context, ServiceInput::StoredHistory(stored));
+            self.catch_up.run_tick(context);
+            for (request, spec) in self.catch_up.collect_needs(context) {
+                let frame = build_history_response(&self.history, 0, request, MAX_FRAME_BYTES);
+                let body = Some(frame.slice(RESPONSE_PREFIX_BYTES..)).filter(|body| !body.is_empty());
+                for peer in spec.holders.iter() {
+                    let Some(body) = edit_body(peer.to_index(), request, body.clone()) else { continue };
+                    match self.catch_up.handle_response(context, peer, request, body) {
+                        Outcome::Delivered => break,
+                        Outcome::Missing => {}
+                        Outcome::Invalid => _ = self.blamed.insert(peer),
+                    }
+                }
+            }
+            while let Some(event) = self.catch_up.poll_event() {
+                match event {
+                    SyncEvent::Service(ServiceOutput::PrependBlock(block)) => self.prepended.push(block),
+                    SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
+                    _ => {}
+                }
+            }
+        }
+    }
+
+    #[track_caller]
+    fn assert_history_is_restored(&self) {
+        assert!(self.catch_up.has_retained_history());
+        assert_eq!(self.prepended.len(), self.history.blocks.len());
+        let mut proof_length = 0;
+        for (actual, (expected, batches)) in self.prepended.iter().zip(self.history.blocks.iter().rev()) {
+            let certificate = actual.block.certificate.as_ref().and(expected.certificate.clone());
+            assert_eq!(*actual.block, FinalBlock { certificate, ..FinalBlock::clone(expected) });
+            assert!(actual.batches.iter().map(|batch| &batch.encoding).eq(batches));
+            assert!(expected.next_epoch.is_none() || actual.block.certificate.is_some());
+            proof_length = if actual.block.certificate.is_some() { 0 } else { proof_length + 1 };
+            assert!(proof_length < 2 * BLOCKS_PER_CERTIFICATE);
+        }
+    }
+}
+
+/// Several digest ranges, an epoch change, and a block that is larger than a frame.
+fn create_history() -> History {
+    let mut history = History::new(7);
+    history.append_blocks(20, 2, 100, 3);
+    history.close_epoch();
+    history.append_block(vec![history.seal_chain(history.lane_tips[0], 70, 50_000)], true, None);
+    history.append_blocks(260, 0, 0, 5);
+    history.append_blocks(5, 2, 100, 1);
+    history
+}
+
+/// Peers 1 and 2 are hostile, and are asked first.
+fn fetch_with_hostile_peers(edit_body: impl Fn(SyncRequest, Bytes) -> Option<Bytes>) -> MemberSet {
+    let mut fixture = Fixture::from_snapshot(create_history(), &[1; 6]);
+    fixture.run_steps(1, |_, _, _| None);
+    assert!(!fixture.catch_up.has_retained_history());
+    fixture.run_steps(12, |peer, request, body| if peer <= 2 { edit_body(request, body?) } else { body });
+    fixture.assert_history_is_restored();
+    fixture.blamed
+}
+
+fn edit_digests(request: SyncRequest, body: Bytes, edit: impl Fn(&mut RecordDigests)) -> Option<Bytes> {
+    let SyncRequest::RecordDigests { .. } = request else { return Some(body) };
+    let mut response = RecordDigests::decode(&body)?;
+    edit(&mut response);
+    Some(encode(&response).into())
+}
+
+#[test]
+fn fetches_the_retained_blocks_whatever_f_holders_say_about_digests() {
+    let edits: [fn(&mut RecordDigests); 4] = [
+        |response| response.digests.fill(Digest::ZERO),
+        |response| response.digests.truncate(1),
+        |response| response.certificates.clear(),
+        |response| {
+            response
+                .certificates
+                .iter_mut()
+                .for_each(|certificate| Arc::make_mut(certificate).summary = Digest::ZERO)
+        },
+    ];
+    for edit in edits {
+        assert!(fetch_with_hostile_peers(|request, body| edit_digests(request, body, edit)).is_empty());
+    }
+}
+
+#[test]
+fn blames_only_the_holders_that_corrupt_retained_blocks() {
+    assert!(fetch_with_hostile_peers(|_, _| None).is_empty());
+    let blamed = fetch_with_hostile_peers(|_, body| {
+        let mut body = body.to_vec();
+        *body.last_mut()? ^= 1;
+        Some(body.into())
+    });
+    assert_eq!(blamed, (1..=2).map(ReplicaId::from_index).collect());
+}
+
+#[test]
+fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
+    let is_ready_after = |first_heights: &[u64], step_count| {
+        let mut history = History::new(7);
+        history.append_blocks(1, 0, 0, 1);
+        let mut fixture = Fixture::from_snapshot(history, first_heights);
+        fixture.run_steps(step_count, |_, _, _| None);
+        fixture.catch_up.has_retained_history()
+    };
+    assert!(!is_ready_after(&[], 100));
+    assert!(!is_ready_after(&[2, 1, 1, 1, 1, 1], 100));
+    assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 10));
+    assert!(
+        is_ready_after(&[2, 2, 1, 1, 1, 1], 100),
+        "false holders cannot keep the replica from being ready"
+    );
+    assert!(is_ready_after(&[2, 2, 2, 2], 1));
+}
+
+#[test]
+fn learns_newer_epochs_from_a_single_peer_that_has_pruned_its_history() {
+    let mut source = History::new(7);
+    (0..3).for_each(|_| source.close_epoch());
+    let (mut fixture, peer) = (Fixture::new(History::new(7)), ReplicaId::from_index(1));
+    fixture.catch_up.reset_link(fixture.now, peer, true);
+    fixture.catch_up.record_claim(peer, 1_000, 3);
+    fixture.run_steps(20, |_, request, _| match request {
+        SyncRequest::EpochProof { epoch } => {
+            Some(encode(&source.group.epochs.get_proofs()[epoch as usize - 1]).into())
+        }
+        _ => None,
+    });
+    assert_eq!(fixture.epochs.get_newest().epoch.number, 3);
+}
