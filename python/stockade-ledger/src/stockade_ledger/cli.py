@@ -1,0 +1,117 @@
+"""A replicated ledger with signed transfers on a Stockade group."""
+
+import argparse
+import json
+import os
+import sqlite3
+import sys
+from pathlib import Path
+
+from nacl.signing import SigningKey
+from stockade_client import Client, ClientOptions, StockadeError, TlsOptions
+from stockade_service import REJECTION_PREFIX, run_service
+
+from .ledger import ACCOUNT_BYTES, SUPPLY, Ledger, sign_transfer
+
+KEY_PREFIX = "stockade-ledger-key:"
+
+
+def parse_account(text: str) -> bytes:
+    if len(text) != 2 * ACCOUNT_BYTES or text.lower().strip("0123456789abcdef"):
+        raise argparse.ArgumentTypeError(f"an account is {2 * ACCOUNT_BYTES} hexadecimal digits, as keygen prints")
+    return bytes.fromhex(text)
+
+
+def parse_count(text: str) -> int:
+    if not (text.isdecimal() and int(text) < 2**64):
+        raise argparse.ArgumentTypeError(f"{text!r} is not an integer from 0 to 2^64 - 1")
+    return int(text)
+
+
+def read_key(path: Path) -> SigningKey:
+    text = path.read_text("utf-8-sig").strip()
+    if not text.startswith(KEY_PREFIX):
+        raise ValueError(f"--key-file {path} was not written by keygen")
+    return SigningKey(bytes.fromhex(text.removeprefix(KEY_PREFIX)))
+
+
+def create_client(arguments: argparse.Namespace) -> Client:
+    tls = TlsOptions(
+        ca_file=arguments.tls_ca_file, certificate_file=arguments.tls_certificate_file, key_file=arguments.tls_key_file
+    )
+    return Client(arguments.group, ClientOptions(tls=None if tls == TlsOptions() else tls))
+
+
+def generate_key(arguments: argparse.Namespace) -> None:
+    key = SigningKey.generate()
+    with open(os.open(arguments.key_file, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
+        print(KEY_PREFIX + bytes(key).hex(), file=file)
+    print(bytes(key.verify_key).hex())
+
+
+def serve_ledger(arguments: argparse.Namespace) -> None:
+    run_service(Ledger(arguments.issuer), arguments.socket, arguments.database)
+
+
+def print_balance(arguments: argparse.Namespace) -> None:
+    with create_client(arguments) as client:
+        print(client.query_service(arguments.account).result.decode())
+
+
+def submit_transfer(arguments: argparse.Namespace) -> None:
+    key, sequence = read_key(arguments.key_file), arguments.sequence
+    with create_client(arguments) as client:
+        if sequence is None:
+            sequence = json.loads(client.query_service(bytes(key.verify_key)).result)["next_sequence"]
+        receipt = client.submit_message(
+            sign_transfer(client.group.group_id, key, arguments.to, arguments.amount, sequence)
+        )
+        result = client.wait_for_result(receipt)
+    print(f"sequence {sequence} at index {receipt.index}: {result.decode()}")
+    sys.exit(result.startswith(REJECTION_PREFIX))
+
+
+def create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=__doc__)
+    commands = parser.add_subparsers(required=True)
+    client = argparse.ArgumentParser(add_help=False)
+    client.add_argument("--group", type=Path, required=True, help="the group file")
+    for name in ("ca", "certificate", "key"):
+        client.add_argument(f"--tls-{name}-file", type=Path, help="as for the stockade command")
+
+    keygen = commands.add_parser("keygen", help="write a new key and print its account")
+    keygen.add_argument("--key-file", type=Path, required=True)
+    keygen.set_defaults(run=generate_key)
+
+    serve = commands.add_parser("serve", help="run the service beside one replica")
+    serve.add_argument("--socket", type=Path, required=True, help="the replica's service.socket_path")
+    serve.add_argument("--database", type=Path, required=True, help="created if it does not exist")
+    serve.add_argument(
+        "--issuer", type=parse_account, required=True, help=f"starts with {SUPPLY}; the same on every replica"
+    )
+    serve.set_defaults(run=serve_ledger)
+
+    balance = commands.add_parser("balance", parents=[client], help="print an account's balance and next sequence")
+    balance.add_argument("--account", type=parse_account, required=True)
+    balance.set_defaults(run=print_balance)
+
+    transfer = commands.add_parser("transfer", parents=[client], help="transfer an amount; exits with 1 if rejected")
+    transfer.add_argument("--key-file", type=Path, required=True, help="the sender's")
+    transfer.add_argument("--to", type=parse_account, required=True)
+    transfer.add_argument("--amount", type=parse_count, required=True)
+    transfer.add_argument("--sequence", type=parse_count, help="default: the sender's next one")
+    transfer.set_defaults(run=submit_transfer)
+    return parser
+
+
+def main() -> None:
+    arguments = create_parser().parse_args()
+    try:
+        arguments.run(arguments)
+    except (OSError, ValueError, StockadeError, sqlite3.Error) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2)
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,84 @@
+"""The ledger's rules. An account is an Ed25519 public key, and numbers its transfers from 0, so each is spent once."""
+
+import json
+import sqlite3
+import struct
+from typing import NamedTuple
+
+from nacl.exceptions import BadSignatureError
+from nacl.signing import SigningKey, VerifyKey
+from stockade_service import Message, RejectionError, Service
+
+SIGNATURE_DOMAIN = b"stockade-ledger/transfer/1"
+TRANSFER_FORMAT = struct.Struct("<32s32sQQ")
+ACCOUNT_BYTES = 32
+SIGNATURE_BYTES = 64
+SUPPLY = 1_000_000_000
+
+
+class Transfer(NamedTuple):
+    sender: bytes
+    recipient: bytes
+    amount: int
+    sequence: int
+
+
+def sign_transfer(group_id: bytes, key: SigningKey, recipient: bytes, amount: int, sequence: int) -> bytes:
+    """The signature covers the group, so another group's ledger rejects the payload."""
+    body = TRANSFER_FORMAT.pack(bytes(key.verify_key), recipient, amount, sequence)
+    return body + key.sign(SIGNATURE_DOMAIN + group_id + body).signature
+
+
+def verify_transfer(group_id: bytes, payload: bytes) -> Transfer:
+    if len(payload) != (expected_bytes := TRANSFER_FORMAT.size + SIGNATURE_BYTES):
+        raise RejectionError(f"a transfer has {expected_bytes} bytes, but the payload has {len(payload)}")
+    body, signature = payload[: TRANSFER_FORMAT.size], payload[TRANSFER_FORMAT.size :]
+    transfer = Transfer(*TRANSFER_FORMAT.unpack(body))
+    try:
+        VerifyKey(transfer.sender).verify(SIGNATURE_DOMAIN + group_id + body, signature)
+    except BadSignatureError:
+        raise RejectionError("the signature is not the sender's") from None
+    return transfer
+
+
+def read_account(database: sqlite3.Connection, account: bytes) -> tuple[int, int]:
+    """Return the balance and the sequence of the account's next transfer."""
+    row = database.execute("SELECT balance, next_sequence FROM accounts WHERE account = ?", (account,)).fetchone()
+    return row or (0, 0)
+
+
+class Ledger(Service):
+    schema = "CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID"
+
+    def __init__(self, issuer: bytes) -> None:
+        self._issuer = issuer
+
+    def initialize_state(self, database: sqlite3.Connection) -> None:
+        database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
+
+    def admit_payload(self, group_id: bytes, payload: bytes) -> None:
+        # Balances are not checked here, because only the order of the log decides between two transfers.
+        verify_transfer(group_id, payload)
+
+    def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
+        # A hostile member bypasses admission.
+        sender, recipient, amount, sequence = verify_transfer(message.group_id, message.payload)
+        balance, next_sequence = read_account(database, sender)
+        if sequence < next_sequence:
+            raise RejectionError(f"sequence {sequence} is already spent")
+        if sequence > next_sequence:
+            raise RejectionError(f"sequence {sequence} is above the account's next sequence {next_sequence}")
+        if not 1 <= amount <= balance:
+            raise RejectionError(f"amount {amount} is not from 1 to the balance {balance}")
+        database.execute("REPLACE INTO accounts VALUES (?, ?, ?)", (sender, balance - amount, sequence + 1))
+        database.execute(
+            "INSERT INTO accounts VALUES (?, ?, 0) ON CONFLICT DO UPDATE SET balance = balance + excluded.balance",
+            (recipient, amount),
+        )
+        return b"accepted"
+
+    def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
+        if len(query) != ACCOUNT_BYTES:
+            raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")
+        balance, next_sequence = read_account(database, query)
+        return json.dumps({"balance": balance, "next_sequence": next_sequence}).encode()

@@ -1,0 +1,125 @@
+"""Four replica processes, each with the ledger in a process of its own."""
+
+import contextlib
+import json
+import os
+import random
+import socket
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from stockade_client import Client, ClientOptions, InvalidMessageError, InvalidQueryError
+
+from stockade_ledger.cli import read_key
+from stockade_ledger.ledger import SUPPLY, sign_transfer
+
+STOCKADE = os.environ.get("STOCKADE_BINARY", Path(__file__).parents[3] / "target/debug/stockade")
+LEDGER = [sys.executable, "-m", "stockade_ledger.cli"]
+TIMEOUT_S = 90
+
+
+def find_base_port():
+    while True:
+        base_port = random.randrange(17_000, 17_980)
+        with contextlib.suppress(OSError):
+            for port in range(base_port, base_port + 16):
+                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                    with socket.socket(type=kind) as probe:
+                        probe.bind(("127.0.0.1", port))
+            return base_port
+
+
+class Group:
+    def __init__(self, directory):
+        self.directory, self.base_port, self.processes = directory, find_base_port(), {}
+        options = (
+            f"--replicas 4 --output-directory . --base-port {self.base_port} --set service.socket_path=service.sock"
+        )
+        subprocess.run([STOCKADE, "init", *options.split()], cwd=directory, check=True)
+
+    def run_ledger(self, arguments):
+        return subprocess.run([*LEDGER, *arguments.split()], cwd=self.directory, stdout=subprocess.PIPE, text=True)
+
+    def start_replica(self, replica):
+        command = [STOCKADE, "run", "--config", "config.toml"]
+        self.processes["replica", replica] = subprocess.Popen(command, cwd=self.directory / f"replica-{replica}")
+
+    def start_service(self, replica, issuer, database="ledger.db"):
+        command = [*LEDGER, "serve", "--socket", "service.sock", "--database", database, "--issuer", issuer]
+        self.processes["service", replica] = subprocess.Popen(command, cwd=self.directory / f"replica-{replica}")
+
+    def kill_process(self, role, replica):
+        process = self.processes.pop((role, replica))
+        process.kill()
+        process.wait()
+
+    def wait_for_status(self, replica, **expected):
+        opener, deadline = urllib.request.build_opener(urllib.request.ProxyHandler({})), time.monotonic() + TIMEOUT_S
+        status = {}
+        while not expected.items() <= status.items():
+            assert time.monotonic() < deadline, f"replica {replica} has {status} instead of {expected}"
+            time.sleep(0.05)
+            with (
+                contextlib.suppress(OSError),
+                opener.open(f"http://127.0.0.1:{self.base_port + replica}/v1/status") as reply,
+            ):
+                status = json.load(reply)
+
+
+@pytest.fixture
+def group():
+    # The path of a Unix socket has at most 107 bytes, so pytest's directory can be too long.
+    with tempfile.TemporaryDirectory() as directory:
+        group = Group(Path(directory))
+        yield group
+        for role, replica in list(group.processes):
+            group.kill_process(role, replica)
+
+
+def test_double_spend_is_rejected_while_one_service_has_diverged(group):
+    alice, bob = (group.run_ledger(f"keygen --key-file {name}.key").stdout.strip() for name in ("alice", "bob"))
+    for replica in range(4):
+        group.start_replica(replica)
+        group.start_service(replica, issuer=bob if replica == 3 else alice)
+    group.wait_for_status(3, service_state="diverged")
+    for replica in range(3):
+        group.wait_for_status(replica, is_ready=True)
+
+    transfer = f"transfer --group group.toml --key-file alice.key --to {bob} --amount 30"
+    accepted, repeated = group.run_ledger(transfer), group.run_ledger(f"{transfer} --sequence 0")
+    assert (accepted.returncode, accepted.stdout) == (0, "sequence 0 at index 0: accepted\n")
+    assert (repeated.returncode, repeated.stdout) == (
+        1,
+        "sequence 0 at index 1: rejected: sequence 0 is already spent\n",
+    )
+
+    with Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S)) as client:
+        group_id, key = client.group.group_id, read_key(group.directory / "bob.key")
+
+        def spend_balance(entry):
+            payload = sign_transfer(group_id, key, bytes([entry]) * 32, 30, 0)
+            return client.wait_for_result(client.submit_message(payload, entry=entry))
+
+        with ThreadPoolExecutor() as executor:
+            results = list(executor.map(spend_balance, range(3)))
+        assert sorted(results) == [b"accepted", *2 * [b"rejected: sequence 0 is already spent"]]
+        overdraft = client.submit_message(sign_transfer(group_id, key, bytes(32), 2**64 - 1, 1))
+        assert client.wait_for_result(overdraft).endswith(b"is not from 1 to the balance 0")
+        with pytest.raises(InvalidMessageError, match="signature"):
+            client.submit_message(sign_transfer(bytes(32), key, bytes(32), 1, 1))
+        with pytest.raises(InvalidQueryError, match="an account has 32 bytes"):
+            client.query_service(b"alice")
+
+    # Once it is reset, replica 3 is one of the two members whose answers are left.
+    for replica in (1, 2, 3):
+        group.kill_process("service", replica)
+    group.start_service(3, issuer=alice, database="new.db")
+    group.wait_for_status(3, service_state="current")
+    balance = group.run_ledger(f"balance --group group.toml --account {alice}")
+    assert json.loads(balance.stdout) == {"balance": SUPPLY - 30, "next_sequence": 1}

@@ -1,0 +1,106 @@
+"""The gRPC service `stockade.v1.Application`, which the replica calls."""
+
+import contextlib
+import itertools
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from operator import methodcaller
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+from . import service_pb2 as proto
+from .service import Message, RejectionError, Service
+from .state import State
+
+CHUNK_BYTES = 1 << 20
+# One each for the state, admission and a snapshot that is being read, and one for a replica that has restarted.
+THREAD_COUNT = 4
+
+
+class Application:
+    def __init__(self, service: Service, database_path: Path) -> None:
+        self._service = service
+        self._state = State(service, database_path)
+        # Snapshots are staged beside the database, because the default temporary directory may be in memory.
+        self._directory = database_path.parent
+        # Each connection starts with GetAppliedHeight, which sets it.
+        self._group_id = b""
+
+    def get_applied_height(self, request: proto.AppliedHeightRequest, _context: object) -> proto.AppliedHeightResponse:
+        height, self._group_id = self._state.bind_group(request.group_id)
+        return proto.AppliedHeightResponse(height=height, group_id=self._group_id)
+
+    def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
+        rejections = {}
+        for index, message in enumerate(request.messages):
+            try:
+                self._service.admit_payload(self._group_id, message.payload)
+            except RejectionError as error:
+                rejections[index] = str(error)
+        return proto.AdmitMessagesResponse(rejections=rejections)
+
+    def apply_block(self, block: proto.ServiceBlock, _context: object) -> proto.ApplyBlockResponse:
+        messages = [
+            Message(self._group_id, index, entry.message_id, entry.payload, block.timestamp_ms, entry.entry_replica)
+            for index, entry in enumerate(block.messages, block.first_index)
+        ]
+        results, state_digest = self._state.apply_block(block.height, messages)
+        return proto.ApplyBlockResponse(results=results, state_digest=state_digest)
+
+    def query_state(self, request: proto.QueryStateRequest, _context: object) -> proto.QueryStateResponse:
+        try:
+            return proto.QueryStateResponse(result=self._state.answer_query(request.query))
+        except RejectionError as error:
+            return proto.QueryStateResponse(rejection=str(error))
+
+    def create_snapshot(self, _request: proto.CreateSnapshotRequest, _context: object) -> Iterator[proto.SnapshotChunk]:
+        with tempfile.TemporaryFile(dir=self._directory) as snapshot:
+            self._state.write_snapshot(snapshot)
+            snapshot.seek(0)
+            while chunk := snapshot.read(CHUNK_BYTES):
+                yield proto.SnapshotChunk(data=chunk)
+
+    def restore_snapshot(
+        self, requests: Iterator[proto.RestoreSnapshotRequest], _context: object
+    ) -> proto.RestoreSnapshotResponse:
+        first = next(requests)
+        with tempfile.TemporaryFile(dir=self._directory) as snapshot:
+            snapshot.writelines(request.data for request in itertools.chain([first], requests))
+            if snapshot.tell() != first.size_bytes:
+                raise ValueError(f"received {snapshot.tell()} bytes instead of size_bytes {first.size_bytes}")
+            snapshot.seek(0)
+            self._state.restore_snapshot(first.height, snapshot)
+        return proto.RestoreSnapshotResponse()
+
+
+def run_service(service: Service, socket_path: Path, database_path: Path) -> None:
+    """Serve the replica whose `service.socket_path` is `socket_path`, until the process is interrupted or ended.
+
+    The database is created if it does not exist. Deleting it resets the service, which the replica then refills.
+    """
+    application, encode = Application(service, database_path), methodcaller("SerializeToString")
+    unary = grpc.unary_unary_rpc_method_handler
+    handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
+        "GetAppliedHeight": unary(application.get_applied_height, proto.AppliedHeightRequest.FromString, encode),
+        "AdmitMessages": unary(application.admit_messages, proto.AdmitMessagesRequest.FromString, encode),
+        "ApplyBlock": unary(application.apply_block, proto.ServiceBlock.FromString, encode),
+        "CreateSnapshot": grpc.unary_stream_rpc_method_handler(
+            application.create_snapshot, proto.CreateSnapshotRequest.FromString, encode
+        ),
+        "RestoreSnapshot": grpc.stream_unary_rpc_method_handler(
+            application.restore_snapshot, proto.RestoreSnapshotRequest.FromString, encode
+        ),
+    }
+    if type(service).answer_query is not Service.answer_query:
+        handlers["QueryState"] = unary(application.query_state, proto.QueryStateRequest.FromString, encode)
+    # A block is one request, and can exceed the default limit of 4 MiB.
+    server = grpc.server(ThreadPoolExecutor(THREAD_COUNT), options=[("grpc.max_receive_message_length", -1)])
+    server.add_generic_rpc_handlers([grpc.method_handlers_generic_handler("stockade.v1.Application", handlers)])
+    server.add_insecure_port(f"unix:{socket_path}")
+    server.start()
+    with contextlib.suppress(KeyboardInterrupt):
+        server.wait_for_termination()
+    server.stop(grace=None)

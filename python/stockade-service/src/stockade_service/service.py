@@ -1,0 +1,48 @@
+"""The class that a service extends."""
+
+import sqlite3
+from abc import ABC, abstractmethod
+from dataclasses import dataclass
+
+REJECTION_PREFIX = b"rejected: "
+
+
+class RejectionError(Exception):
+    """Refuses a message or a query. The client receives the text."""
+
+
+@dataclass(frozen=True, slots=True)
+class Message:
+    group_id: bytes
+    index: int
+    message_id: bytes
+    payload: bytes
+    # The agreed Unix time of the message's block, which never decreases.
+    timestamp_ms: int
+    # The member whose lane ordered the message.
+    entry_replica: int
+
+
+class Service(ABC):
+    """A deterministic state machine. It keeps all state in the database, and reads no clock, file or random number."""
+
+    schema: str
+    """The statements that create an empty database. Tables are `WITHOUT ROWID`, since snapshots omit row ids."""
+
+    def initialize_state(self, database: sqlite3.Connection) -> None:  # noqa: B027
+        """Insert the rows that exist before the first block."""
+
+    @abstractmethod
+    def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
+        """Apply one message without committing, and return its result of at most 64 KiB.
+
+        A hostile member can order any payload. `RejectionError` undoes the message's writes and makes its result
+        `REJECTION_PREFIX` and the text. Any other exception fails the block, which the replica then retries.
+        """
+
+    def admit_payload(self, group_id: bytes, payload: bytes) -> None:  # noqa: B027
+        """Raise `RejectionError` to refuse a client's message before it is ordered. It runs beside other methods."""
+
+    def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
+        """Return at most 1 MiB, or raise `RejectionError`. Writes are undone."""
+        raise NotImplementedError
