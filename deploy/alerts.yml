@@ -13,7 +13,7 @@ groups:
           group:targets:third unless count by (group) (group by (group, replica) (
             changes(stockade_height[1m]) > 0
           )) > on (group) group_left group:targets:third
-        for: 30s
+        for: 1m
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} finalizes no blocks, or its replicas are down. Run `stockade doctor`."
