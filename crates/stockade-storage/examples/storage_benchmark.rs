@@ -18,8 +18,9 @@ use stockade_storage::{BACK_PRESSURE_BYTES, IdLookup, Storage, StorageConfig, St
 use stockade_types::{testing::TestGroup, *};
 
 const PAYLOAD_BYTES: usize = 512;
-const SYNC_COUNT: u32 = 1300;
-const SYNC_INTERVAL: Duration = Duration::from_micros(7700);
+const BLOCK_COUNT: u32 = 250;
+/// A quarter of the block interval.
+const STEP_INTERVAL: Duration = Duration::from_millis(10);
 const READ_COUNT: usize = 5000;
 
 /// Generates the records of a group of 40 members.
@@ -154,31 +155,35 @@ fn print_latencies(name: &str, mut latencies: Vec<Duration>) {
     println!("{name}: p50 {p50:.1?}, p99 {p99:.1?}, max {:.1?}", latencies[latencies.len() - 1]);
 }
 
-/// Runs 130 syncs, 1,040 batches and 43 blocks per second on each writer.
+/// Runs 25 blocks per second of 160 messages on each writer. A block has three syncs: for an own batch, for the
+/// proposal, and for the body. Its final record follows without one.
 fn measure_syncs(directory: &Path, writer_count: u32) {
     let mut generator = Generator::new();
-    let create_step = |step_index| {
-        let mut records: Vec<_> = (0..8).map(|_| generator.create_batch(4)).collect();
-        records.extend((step_index % 3 == 2).then(|| generator.create_block()).into_iter().flatten());
-        records
+    let create_steps = |_| {
+        let own_batch = generator.create_batch(4);
+        let body = (1..40).map(|_| generator.create_batch(4)).collect();
+        let [proposal, block] = generator.create_block();
+        [vec![own_batch], vec![proposal], body, vec![block]]
     };
-    let steps: Vec<Vec<LogRecord>> = (0..SYNC_COUNT).map(create_step).collect();
+    let steps: Vec<Vec<LogRecord>> = (0..BLOCK_COUNT).flat_map(create_steps).collect();
     let barrier = Barrier::new(writer_count as usize);
     let run_writer = |writer_index: u32| {
         let directory = tempfile::tempdir_in(directory).unwrap();
         let (storage, sync_state) = open_storage(&generator.create_config(directory.path()));
         barrier.wait();
-        let first_time = Instant::now() + SYNC_INTERVAL * writer_index / writer_count;
+        let first_time = Instant::now() + STEP_INTERVAL * writer_index / writer_count;
         let run_step = |(step_index, records): (u32, &Vec<LogRecord>)| {
             thread::sleep(
-                (first_time + SYNC_INTERVAL * step_index).saturating_duration_since(Instant::now()),
+                (first_time + STEP_INTERVAL * step_index).saturating_duration_since(Instant::now()),
             );
             let start_time = Instant::now();
             records.iter().for_each(|record| storage.writer.append(record.clone()));
-            sync_state(&storage, generator.create_state());
-            start_time.elapsed()
+            (!matches!(records[0], LogRecord::Final(_))).then(|| {
+                sync_state(&storage, generator.create_state());
+                start_time.elapsed()
+            })
         };
-        let latencies: Vec<_> = (0..).zip(&steps).map(run_step).collect();
+        let latencies: Vec<_> = (0..).zip(&steps).filter_map(run_step).collect();
         if barrier.wait().is_leader() {
             let cores =
                 read_cpu_seconds("storage-") / first_time.elapsed().as_secs_f64() / f64::from(writer_count);
@@ -282,7 +287,7 @@ fn main() {
         let status = fs::read_to_string("/proc/self/status").unwrap();
         println!("peak RSS: {}", status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap().trim());
     }
-    for writer_count in [1, 40] {
+    for writer_count in [2, 40] {
         measure_syncs(directory.path(), writer_count);
     }
 }
