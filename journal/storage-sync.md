@@ -80,3 +80,33 @@ That sync had not been reported, so no receipt depended on it, but the signing s
 **Change.** Blank means entirely zero, and the previous marker is looked for only in the first sector, whose written content always
 starts with a record header. A test now loses each sector of such a payload in turn, and fails without the change. The unchanged
 power-loss test then passed 19,200 seed runs on contended cores.
+
+## Three syncs per block on one core
+
+The coded path syncs for an own batch, a proposal and a 90 KB body, 25 times per second. `storage_benchmark` now has that pattern.
+Each variant ran two writers pinned to one core, all variants at the same time on random cores, seven times, at load 30 to 38.
+Figures are cores per replica in the storage threads: the median and the range.
+
+| Variant | Cores | Change |
+|---|---|---|
+| Unchanged | 0.056 (0.044 to 0.062) | |
+| Check the link count instead of the path | 0.055 (0.044 to 0.059) | -2% |
+| No completion marker | 0.052 (0.042 to 0.059) | -6% |
+| A final record waits for the next sync | 0.053 (0.042 to 0.058) | -6% |
+| No slot and no marker (a bound; not durable) | 0.051 (0.041 to 0.059) | -9% |
+| No zeros ahead | 0.061 (0.047 to 0.065) | +9% |
+| The same with `fallocate` | 0.057 (0.046 to 0.064) | +3% |
+| Zeros in pieces of 16 KiB | 0.056 (0.045 to 0.062) | +1% |
+
+A second series varied only the number of syncs per block, with the same bytes:
+
+| Syncs per block | Cores | Context switches per second, with the caller's |
+|---|---|---|
+| 3 | 0.048 (0.039 to 0.055) | 507 |
+| 2 | 0.035 (0.030 to 0.039) | 392 |
+| 1 | 0.023 (0.021 to 0.024) | 283 |
+
+Half of the writer's time is in `fdatasync`, which on this file system sleeps for the data, the inode and the flush; a fifth is in
+`pwrite`. The index and merge threads together take 4%, so merging them gains nothing. No change inside storage was adopted: the
+two that save 0.003 core each cost the distinction between a torn sync and damage, or up to one sync interval for every reader.
+Each sync per block costs 0.012 core, so the caller should let an own batch and a prepare vote share a sync where it can.
