@@ -40,11 +40,15 @@ const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
 const MAX_READS_PER_TURN: usize = 32;
 /// A socket's turn also ends after this much input.
 const MAX_TURN_BYTES: usize = 96 * 1024;
+/// The block interval for which the packet and datagram quotas are stated.
+const QUOTA_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
 /// The links of one replica to all other members.
 pub struct Transport {
     context: Context,
+    /// `peer_packets_per_s` and `peer_datagrams_per_s` as configured.
+    configured_rates: [u64; 2],
     identity: Identity,
     local_address: SocketAddr,
     peers: Vec<Peer>,
@@ -62,6 +66,8 @@ pub struct Transport {
     last_pass_bytes: usize,
     /// Since when every read pass has ended at its limit.
     backlog_since: Option<Instant>,
+    /// When a read pass last left no input in the sockets.
+    drained_at: Instant,
     ready_tokens: Vec<usize>,
     receive_buffer: Box<[u8]>,
 }
@@ -86,6 +92,7 @@ impl Transport {
         poller.register_socket(&listen_socket, LISTEN_TOKEN)?;
         let handshakes_per_s = limits.peer_handshakes_per_s.saturating_mul(UNADVERTISED_HANDSHAKE_FACTOR);
         Ok(Self {
+            configured_rates: [limits.peer_packets_per_s, limits.peer_datagrams_per_s],
             identity,
             local_address: listen_socket.get_local_address()?,
             peers: Vec::new(),
@@ -100,6 +107,7 @@ impl Transport {
             iteration_due_at: now,
             last_pass_bytes: 0,
             backlog_since: None,
+            drained_at: now,
             ready_tokens: Vec::new(),
             receive_buffer: vec![0; 1 << 16].into(),
             context: Context {
@@ -170,6 +178,18 @@ impl Transport {
         self.context.limits.max_frame_bytes = self.context.limits.max_frame_bytes.max(max_frame_bytes);
     }
 
+    /// Raises the packet and datagram quotas in proportion if blocks are more frequent than 25 per second.
+    pub fn set_block_interval(&mut self, block_interval: Duration) {
+        let factor = QUOTA_BLOCK_INTERVAL.div_duration_f64(block_interval).max(1.0);
+        let limits = &mut self.context.limits;
+        [limits.peer_packets_per_s, limits.peer_datagrams_per_s] =
+            self.configured_rates.map(|rate| (rate as f64 * factor) as u64);
+        for Peer { account, .. } in &mut self.peers {
+            account.read_quota.apply_limits(limits);
+            account.send_quota.apply_limits(limits);
+        }
+    }
+
     /// Queues a frame until the next [`flush`](Self::flush). Never blocks.
     ///
     /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
@@ -179,14 +199,13 @@ impl Transport {
         let limits = &self.context.limits;
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
-                && link.get_queued_bytes(channel) < limits.get_queue_bytes(channel)
+                && link.has_room_for(channel, frame.len(), limits)
         });
         account.stats.queue_drops += u64::from(link.is_none());
         link.map(|link| link.queue_frame(peer, channel, frame, &mut self.encoder)).is_some()
     }
 
-    /// Returns the bytes that wait in one queue. It accepts frames while this is below
-    /// [`Limits::get_queue_bytes`](crate::Limits::get_queue_bytes).
+    /// Returns the bytes of `channel` that have not left yet. `Datagram` and `Protected` share one queue.
     pub fn get_queued_bytes(&self, peer: ReplicaId, channel: Channel) -> usize {
         let link = self.get_peer_index(peer).and_then(|index| self.peers[index].link.as_ref());
         link.map_or(0, |link| link.get_queued_bytes(channel))
@@ -257,6 +276,9 @@ impl Transport {
             now = Instant::now();
         }
         self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| !ready_tokens.is_empty());
+        if ready_tokens.is_empty() {
+            self.drained_at = now;
+        }
         self.ready_tokens = ready_tokens;
     }
 
@@ -290,7 +312,9 @@ impl Transport {
             stats.read_pauses += 1;
             return None;
         }
-        let received = socket.receive(&mut self.receive_buffer)?;
+        let mut received = socket.receive(&mut self.receive_buffer)?;
+        // The kernel's timestamp follows the wall clock, so this limits the effect of a step.
+        received.arrived_at = received.arrived_at.max(self.drained_at);
         let packet_count = received.size_bytes.div_ceil(received.segment_bytes).max(1);
         quota.charge_packets(packet_count, received.size_bytes);
         stats.received_bytes += received.size_bytes as u64;
