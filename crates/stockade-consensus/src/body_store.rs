@@ -3,9 +3,9 @@
 //! Invariants:
 //! - Whether a body is valid depends on the header chain alone: digests, lane, incarnation, offsets, message
 //!   boundaries and charges. Signatures inside a body decide nothing.
-//! - A body that the caller pins, and every batch from before the start, stays until a final block passes it.
+//! - A complete body that is in use, and every batch from before the start, stays until a final block passes it.
 //!
-//! Memory: the caller's limit for bodies that are not final or pinned, [`RETAINED_FINAL_BYTES`] of final bodies, twice
+//! Memory: the caller's limit for bodies that are not final, [`RETAINED_FINAL_BYTES`] of final bodies, twice
 //! [`MAX_ADVANCE_BYTES`] of fragments, and what storage recovered.
 
 use std::{
@@ -95,7 +95,7 @@ impl BodyStore {
     }
 
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {
-        self.bodies.get(&block).is_some_and(|body| body.has_decoded_copy || body.is_complete)
+        self.bodies.get(&block).is_some_and(|body| body.has_decoded_copy)
     }
 
     /// Stores the batches that travelled with the block whose tips are `cut`.
@@ -106,7 +106,9 @@ impl BodyStore {
             let lane = batch.header.lane;
             let tip = cut.binary_search_by_key(&lane, |tip| tip.lane).ok().map(|index| cut[index]);
             if tip.is_some_and(|tip| batch.header.sequence <= tip.sequence) {
-                body.batches.insert_batch(batch);
+                if !body.is_complete {
+                    body.batches.insert_batch(batch);
+                }
             } else if lane.is_bulk() && !self.advance.batches.contains_key(&to_key(&batch)) {
                 self.advance_order.push_back(to_key(&batch));
                 self.advance.insert_batch(batch);
@@ -196,15 +198,21 @@ impl BodyStore {
         Ok(batches)
     }
 
-    /// Drops the highest bodies above `final_height` that are not complete and pinned, down to `limit_bytes`.
-    pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_pinned: impl Fn(BlockId) -> bool) {
+    /// Drops bodies above `final_height` down to `limit_bytes`: first those that are not in use, then the highest
+    /// incomplete ones.
+    pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_in_use: impl Fn(BlockId) -> bool) {
         // An entry costs memory even without batches.
         let get_bytes = |body: &Body| body.batches.charged_bytes + (32 << 10);
         let unfinalized = || self.bodies.iter().rev().take_while(|(block, _)| block.height > final_height);
         let mut total_bytes: u64 = unfinalized().map(|(_, body)| get_bytes(body)).sum();
+        if total_bytes <= limit_bytes {
+            return;
+        }
+        let (used, unused): (Vec<_>, Vec<_>) = unfinalized().partition(|(block, _)| is_in_use(**block));
         let mut evicted = Vec::new();
-        for (&block, body) in unfinalized() {
-            if total_bytes > limit_bytes && !(body.is_complete && is_pinned(block)) {
+        for (&block, body) in unused.into_iter().chain(used.into_iter().filter(|(_, body)| !body.is_complete))
+        {
+            if total_bytes > limit_bytes {
                 total_bytes -= get_bytes(body);
                 evicted.push(block);
             }

@@ -10,7 +10,7 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
-use stockade_types::{Batch, LaneTip, MAX_LANES, MAX_MEMBERS, Membership};
+use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, Membership, ReplicaId};
 
 use crate::{get_hard_backlog_limit, select_largest, tuning::*};
 
@@ -93,6 +93,11 @@ pub(crate) fn compute_budget(queues: &[LaneQueue], capacity_bytes: u64, member_c
 }
 
 impl CutScheduler {
+    /// Records that the last choices for `owner`'s lanes did not travel.
+    pub fn discard_choices(&mut self, owner: ReplicaId) {
+        LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);
+    }
+
     /// Returns one choice per queue. `backlog_bytes` is the level of the capacity's leaky bucket before the block.
     pub fn choose_batches(
         &mut self,

@@ -83,6 +83,10 @@ impl OwnLanes {
         self.writer.as_ref().map(LaneWriter::get_tips)
     }
 
+    pub fn has_unsealed_messages(&self) -> bool {
+        self.writer.as_ref().is_some_and(LaneWriter::has_pending_messages)
+    }
+
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.is_space_low = is_space_low;
     }

@@ -140,6 +140,12 @@ pub trait Protocol {
     /// Returns when [`Self::make_progress`] is next due if no input arrives.
     fn get_deadline(&self) -> Instant;
 
+    /// Returns whether admitted messages wait for their seal, which the deadline covers. Further submissions then need
+    /// not wake the driver.
+    fn has_unsealed_messages(&self) -> bool {
+        false
+    }
+
     /// Returns the tallies and sanctions of the delivered log.
     fn get_governance(&self) -> &Arc<Governance>;
 

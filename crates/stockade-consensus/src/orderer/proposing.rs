@@ -104,6 +104,7 @@ impl Orderer {
             lanes().filter_map(|(queue, choice)| queue.batches[..choice.ordered_count].last()).collect();
         // A correct owner sends only batches that it signed with the key of their incarnation.
         let forgers = find_forgers(context, &tips);
+        forgers.iter().for_each(|forger| self.proposer.scheduler.discard_choices(forger));
         self.events.extend(forgers.iter().map(|forger| OrderEvent::Blame(forger, Reason::InvalidSignature)));
         let (mut cut, mut tip_signatures, mut ordered, mut carried) =
             (Vec::new(), Vec::new(), Vec::new(), Vec::new());

@@ -54,6 +54,12 @@ impl ViewState {
         started.chain(collected).flatten().map(BlockId::from)
     }
 
+    /// Returns the lowest block with which the leader could start its view, which ranks no higher than an honest report
+    /// once all of those have arrived.
+    pub fn get_lowest_anchor(&self, context: &Context) -> Option<BlockId> {
+        self.collector.list_anchors(context.membership.thresholds.quorum).pop()?.map(BlockId::from)
+    }
+
     pub fn is_reported(&self, block: BlockId) -> bool {
         self.list_reported_blocks().any(|reported| reported == block)
     }

@@ -11,12 +11,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use stockade_types::{
-    Batch, BatchStatement, LogRecord, PrepareStatement, Proof, Proposal, Reason, ReplicaId, Statement,
+    Batch, BatchStatement, LogRecord, MAX_BATCH_BODY_BYTES, PrepareStatement, Proof, Proposal, Reason,
+    ReplicaId, Statement,
 };
 
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE};
 use crate::{
-    BlockId, Context, PathError, Phase, Vote, VoteTable, get_max_held_bytes, get_voter_pipeline_limit,
+    BlockId, Context, PathError, Phase, Vote, VoteTable, get_max_held_bytes, get_max_payload_bytes,
+    get_voter_pipeline_limit,
     pipeline::{Pipeline, PipelineBlock},
     select_largest,
     tuning::*,
@@ -79,9 +81,14 @@ impl Orderer {
         {
             return;
         }
-        // A copy keeps a stored batch from holding the whole body in memory.
+        // Tiny messages are charged several times their size, so the length of the body does not bound its memory.
+        let mut room_bytes =
+            get_max_payload_bytes(context.get_parameters()) + 2 * MAX_BATCH_BODY_BYTES as u64;
         let decode_batch = |encoding: &Bytes| {
-            Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok().map(Arc::new)
+            // A copy keeps a stored batch from holding the whole body in memory.
+            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
+            room_bytes = room_bytes.checked_sub(batch.charge_bytes)?;
+            Some(Arc::new(batch))
         };
         self.bodies.insert_decoded_copy(
             block,
@@ -234,22 +241,18 @@ impl Orderer {
         self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
 
         let final_block = self.get_final_block();
-        let is_pinned = |block: BlockId| {
-            let is_prepared = |prepared: BlockId| {
-                prepared == block
-                    || (prepared.height > block.height && self.blocks.resolve_path(block, prepared).is_ok())
+        let lowest_anchor = self.views.get_lowest_anchor(context).filter(|_| !self.has_anchor());
+        let targets = [self.get_prepared_block(), lowest_anchor];
+        let is_in_use = |block: BlockId| {
+            let is_on_chain = |&target: &BlockId| {
+                target == block
+                    || (target.height > block.height && self.blocks.resolve_path(block, target).is_ok())
             };
-            self.pipeline.find_index(block).is_some()
-                || self
-                    .voter
-                    .get_state()
-                    .prepared
-                    .as_ref()
-                    .is_some_and(|certificate| is_prepared(certificate.block.into()))
+            self.pipeline.find_index(block).is_some() || targets.iter().flatten().any(is_on_chain)
         };
         let limit_bytes =
             get_max_held_bytes(context.get_parameters()) - RETAINED_FINAL_BYTES - 2 * MAX_ADVANCE_BYTES;
-        self.bodies.evict_bodies(final_block.height, limit_bytes, is_pinned);
+        self.bodies.evict_bodies(final_block.height, limit_bytes, is_in_use);
     }
 
     /// Returns the number of blocks of `pipeline` that a commit certificate or `f + 1` reports cover.

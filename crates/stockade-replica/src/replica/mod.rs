@@ -580,6 +580,10 @@ impl Protocol for Replica {
         self.group.deadline.get()
     }
 
+    fn has_unsealed_messages(&self) -> bool {
+        self.own_lanes.has_unsealed_messages()
+    }
+
     fn get_governance(&self) -> &Arc<Governance> {
         &self.group.governance
     }
