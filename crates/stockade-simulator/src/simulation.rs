@@ -12,7 +12,10 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{Input, Protocol, ReplicaStatus};
-use stockade_types::{EpochChain, FinalBlock, Instant, LogRecord, MemberSet, ReplicaId, SecretKey, SigningState, testing::TestGroup};
+use stockade_types::{
+    EpochChain, FinalBlock, Instant, LogRecord, MemberSet, ReplicaId, SecretKey, SigningState,
+    testing::TestGroup,
+};
 
 use crate::{
     Config, Disk, Envelope, Fault, HostId, Invariant, Violation,

@@ -55,7 +55,8 @@ impl SigningChecker {
         let frame = Frame::decode(frame.clone()).map_err(|_| {
             Violation::new(Invariant::Contract, format!("host {host_id} sent a malformed frame"))
         })?;
-        let mut check = FrameCheck { host, epochs, signer, synced, is_response: matches!(frame, Frame::Response { .. }) };
+        let mut check =
+            FrameCheck { host, epochs, signer, synced, is_response: matches!(frame, Frame::Response { .. }) };
         check.check_frame(frame).map_err(|violation| Violation {
             message: format!("host {host_id} {}; its synced state is {synced:?}", violation.message),
             ..violation

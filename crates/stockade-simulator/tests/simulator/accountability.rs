@@ -3,8 +3,13 @@
 use std::time::Duration;
 
 use stockade_replica::{Role, wire::Frame};
-use stockade_simulator::{Config, Fault, MembershipChange, Simulation, Violation, adversaries::{LeaderBlock, create_slice_frames, find_strategy}};
-use stockade_types::{Batch, BatchKind, BatchStatement, Class, Digest, LaneId, LaneTip, MemberSet, Proof, Record};
+use stockade_simulator::{
+    Config, Fault, MembershipChange, Simulation, Violation,
+    adversaries::{LeaderBlock, create_slice_frames, find_strategy},
+};
+use stockade_types::{
+    Batch, BatchKind, BatchStatement, Class, Digest, LaneId, LaneTip, MemberSet, Proof, Record,
+};
 
 use crate::script::*;
 
@@ -76,7 +81,8 @@ fn spaces_records_by_the_round_trip_and_at_least_100_ms() -> TestResult {
             let is_match = |sender, frame: &Frame| match frame {
                 Frame::Batch(encoding) => {
                     let header = Batch::decode_header(encoding).unwrap();
-                    (sender, header.kind, header.sequence) == (1, BatchKind::Record, first_sequence + sequence)
+                    (sender, header.kind, header.sequence)
+                        == (1, BatchKind::Record, first_sequence + sequence)
                 }
                 _ => false,
             };
@@ -98,7 +104,12 @@ fn keeps_the_successor_of_a_member_that_left_incomplete_bodies() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(7))?;
     let members = to_member_set(0..7);
     let batches = seal_chain(&mut simulation, 6, LaneTip::empty(LaneId::bulk_of(to_replica(6))), [8_000]);
-    let block = LeaderBlock::new(simulation.get_key(6), 6, create_child(&get_final_header(&simulation), 6, &[]), &[&batches[0]]);
+    let block = LeaderBlock::new(
+        simulation.get_key(6),
+        6,
+        create_child(&get_final_header(&simulation), 6, &[]),
+        &[&batches[0]],
+    );
     let body = block.encode_non_codeword(to_replica(6), members);
     simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Replace(to_replica(6))))?;
     while get_epoch_number(&simulation) == 0 {
@@ -121,23 +132,31 @@ fn keeps_the_successor_of_a_member_that_left_incomplete_bodies() -> TestResult {
 fn convicts_nobody_for_batches_of_different_incarnations() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     simulation.mark_hostile(0);
-    let (group_id, is_batch) = (simulation.get_epochs().get_group_id(), |frame: &Frame| matches!(frame, Frame::Batch(_)));
+    let (group_id, is_batch) =
+        (simulation.get_epochs().get_group_id(), |frame: &Frame| matches!(frame, Frame::Batch(_)));
     let frames = FrameLog::install(&mut simulation, move |_, _, frame| !is_batch(frame));
     submit_payload(&mut simulation, 1, 16);
     simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| is_batch(frame)))?;
-    let Some(Frame::Batch(encoding)) = frames.list_frames().into_iter().find(is_batch) else { unreachable!() };
+    let Some(Frame::Batch(encoding)) = frames.list_frames().into_iter().find(is_batch) else {
+        unreachable!()
+    };
     let old_batch = Batch::decode(group_id, encoding).unwrap();
     simulation.apply_fault(Fault::EraseDisk(1))?;
     simulation.apply_fault(Fault::Restart(1))?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role == Role::Observer)?;
     FrameLog::install(&mut simulation, move |sender, _, frame| sender != 1 || !is_batch(frame));
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role == Role::Voter)?;
-    let frames = FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
+    let frames =
+        FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
     simulation.run_for(Duration::from_millis(200))?;
     assert!(frames.has_status(|sender, status| {
-        sender == 1 && status.batch.is_some_and(|(batch, _)| (batch.incarnation, batch.sequence) == (1, old_batch.header.sequence))
+        sender == 1
+            && status.batch.is_some_and(|(batch, _)| {
+                (batch.incarnation, batch.sequence) == (1, old_batch.header.sequence)
+            })
     }));
-    let header = create_child(&get_final_header(&simulation), 0, &[(old_batch.to_tip(), old_batch.charge_bytes)]);
+    let header =
+        create_child(&get_final_header(&simulation), 0, &[(old_batch.to_tip(), old_batch.charge_bytes)]);
     broadcast_block(&mut simulation, 0, &header, &[&old_batch]);
     simulation.verify_recovery()?;
     assert!(!frames.is_committed(0, &header));
@@ -163,11 +182,16 @@ fn keeps_a_member_that_signs_a_sequence_again_while_its_only_holder_is_cut_off()
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().is_ready)?;
     let first_tip = frames.find_frame(|_, frame| get_proposal(frame)?.header.cut.first().copied()).unwrap();
     let mut tips = simulation.get_blocks().iter().flat_map(|block| &block.batches);
-    assert!(tips.any(|tip| (tip.lane, tip.sequence) == (first_tip.lane, first_tip.sequence) && *tip != first_tip));
+    assert!(
+        tips.any(|tip| (tip.lane, tip.sequence) == (first_tip.lane, first_tip.sequence) && *tip != first_tip)
+    );
     simulation.verify_recovery()?;
     simulation.run_for(Duration::from_secs(3))?;
     for host in simulation.get_honest_members() {
-        assert!(simulation.get_status(host).unwrap().peers.iter().all(|peer| !peer.has_violated_protocol), "host {host}");
+        assert!(
+            simulation.get_status(host).unwrap().peers.iter().all(|peer| !peer.has_violated_protocol),
+            "host {host}"
+        );
     }
     assert!(!is_disconnected(&simulation, 2, 1));
     Ok(())

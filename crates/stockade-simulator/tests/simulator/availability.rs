@@ -9,7 +9,8 @@ use stockade_simulator::{
     adversaries::{LeaderBlock, sign_proposal, sign_vote},
 };
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, BlockRef, LaneId, LaneTip, LogRecord, Message, PrepareCertificate, PrepareStatement,
+    Batch, BatchContent, BlockHeader, BlockRef, LaneId, LaneTip, LogRecord, Message, PrepareCertificate,
+    PrepareStatement,
 };
 
 use crate::script::*;
@@ -19,15 +20,31 @@ fn to_block_ref(header: &BlockHeader) -> BlockRef {
 }
 
 /// Returns the certificate that the prepare votes of `signers` for `header` form.
-fn create_certificate(simulation: &Simulation, header: &BlockHeader, signers: [HostId; 3]) -> Arc<PrepareCertificate> {
+fn create_certificate(
+    simulation: &Simulation,
+    header: &BlockHeader,
+    signers: [HostId; 3],
+) -> Arc<PrepareCertificate> {
     let block = to_block_ref(header);
-    let sign_prepare = |host| (to_replica(host), simulation.get_key(host).sign_statement(header.group_id, &PrepareStatement { block }));
+    let sign_prepare = |host| {
+        (
+            to_replica(host),
+            simulation.get_key(host).sign_statement(header.group_id, &PrepareStatement { block }),
+        )
+    };
     Arc::new(PrepareCertificate { block, signatures: signers.map(sign_prepare).into() })
 }
 
-fn create_report(simulation: &Simulation, host: HostId, view: u64, prepared: Option<Arc<PrepareCertificate>>) -> Report {
-    let statement = ReportStatement { epoch: 0, view, prepared: prepared.as_ref().map(|certificate| certificate.block) };
-    let signature = simulation.get_key(host).sign_statement(simulation.get_epochs().get_group_id(), &statement);
+fn create_report(
+    simulation: &Simulation,
+    host: HostId,
+    view: u64,
+    prepared: Option<Arc<PrepareCertificate>>,
+) -> Report {
+    let statement =
+        ReportStatement { epoch: 0, view, prepared: prepared.as_ref().map(|certificate| certificate.block) };
+    let signature =
+        simulation.get_key(host).sign_statement(simulation.get_epochs().get_group_id(), &statement);
     Report { epoch: 0, view, prepared, signature }
 }
 
@@ -64,7 +81,12 @@ fn starts_a_view_without_the_chain_of_the_highest_report() -> TestResult {
     let block = create_block(&mut simulation, &head, tip);
     broadcast_proposal(&mut simulation, &block);
     simulation.run_until(TIMEOUT, |_| frames.is_prepared(0, block.get_header()))?;
-    let report = create_report(&simulation, 0, 1, Some(create_certificate(&simulation, block.get_header(), [0, 1, 2])));
+    let report = create_report(
+        &simulation,
+        0,
+        1,
+        Some(create_certificate(&simulation, block.get_header(), [0, 1, 2])),
+    );
     simulation.inject_frame(0, 1, create_control_frame(Control::Report(report)).encode());
     simulation.apply_fault(Fault::Destroy(0))?;
     save_message(&mut simulation, 2)?;
@@ -82,9 +104,15 @@ fn starts_a_view_with_a_report_that_a_final_block_supersedes() -> TestResult {
     let mut header = first.get_header().clone();
     // Host 3 forwards and answers nothing, and gets no vote of a later view.
     FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
-        Frame::Symbol(_) | Frame::Response { .. } | Frame::Control { body: Control::Report(_), .. } if sender == 3 => false,
+        Frame::Symbol(_) | Frame::Response { .. } | Frame::Control { body: Control::Report(_), .. }
+            if sender == 3 =>
+        {
+            false
+        }
         Frame::Response { .. } if sender == 0 => false,
-        _ if receiver == 3 => !matches!(get_status_mut(&mut frame.clone()), Some(status) if status.position.view > 0 && !status.votes.is_empty()),
+        _ if receiver == 3 => {
+            !matches!(get_status_mut(&mut frame.clone()), Some(status) if status.position.view > 0 && !status.votes.is_empty())
+        }
         _ => true,
     });
     simulation.apply_fault(Fault::Pause(0))?;
@@ -130,7 +158,9 @@ fn commits_an_anchor_that_fills_the_pipeline() -> TestResult {
     simulation.run_until(TIMEOUT, |simulation| is_final(simulation, &header))?;
     let certificate = simulation.get_blocks()[header.height as usize - 1].certificate.clone();
     assert!(certificate.unwrap().block.view > 0);
-    assert!(frames.has_frame(|_, frame| get_proposal(frame).is_some_and(|proposal| proposal.header == header && proposal.view > 0)));
+    assert!(frames.has_frame(|_, frame| {
+        get_proposal(frame).is_some_and(|proposal| proposal.header == header && proposal.view > 0)
+    }));
     save_message(&mut simulation, 2).map(drop)
 }
 
@@ -173,10 +203,15 @@ fn skips_an_unavailable_anchor_of_a_hostile_leader() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     simulation.mark_hostile(1);
     let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
-        !matches!(frame, Frame::Symbol(_) | Frame::Response { .. }) && (sender != 1 || is_passive_frame(frame))
+        !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
+            && (sender != 1 || is_passive_frame(frame))
     });
     submit_payload(&mut simulation, 0, 16);
-    let find_header = || frames.find_frame(|_, frame| Some(get_proposal(frame)?.header.clone()).filter(|header| !header.cut.is_empty()));
+    let find_header = || {
+        frames.find_frame(|_, frame| {
+            Some(get_proposal(frame)?.header.clone()).filter(|header| !header.cut.is_empty())
+        })
+    };
     simulation.run_until(TIMEOUT, |_| find_header().is_some_and(|header| frames.is_prepared(0, &header)))?;
     simulation.apply_fault(Fault::Pause(0))?;
     let find_report = |host| {
@@ -188,19 +223,29 @@ fn skips_an_unavailable_anchor_of_a_hostile_leader() -> TestResult {
     simulation.run_until(TIMEOUT, |_| find_report(2).and(find_report(3)).is_some())?;
     let header = find_header().unwrap();
     let reports = [create_report(&simulation, 1, 1, None), find_report(2).unwrap(), find_report(3).unwrap()];
-    let reports = (1..).zip(reports).map(|(host, report)| (to_replica(host), report.to_statement().prepared, report.signature));
+    let reports = (1..)
+        .zip(reports)
+        .map(|(host, report)| (to_replica(host), report.to_statement().prepared, report.signature));
     let prepared = Some(create_certificate(&simulation, &header, [0, 2, 3]));
     let new_view = NewView { view: 1, epoch: 0, reports: reports.collect(), prepared };
     broadcast_frame(&mut simulation, 1, &create_control_frame(Control::NewView(new_view.into())));
     let block = LeaderBlock::new(simulation.get_key(1), 1, header.clone(), &[]);
     broadcast_frame(&mut simulation, 1, &create_control_frame(Control::Proposal(block.signed)));
-    let vote = sign_vote(simulation.get_key(1), header.group_id, Phase::Commit, BlockRef { view: 1, ..to_block_ref(&header) }, None);
+    let vote = sign_vote(
+        simulation.get_key(1),
+        header.group_id,
+        Phase::Commit,
+        BlockRef { view: 1, ..to_block_ref(&header) },
+        None,
+    );
     let mut status = Status { votes: vec![vote], ..Status::default() };
     status.position.view = 1;
     broadcast_frame(&mut simulation, 1, &create_control_frame(Control::Status(status)));
     simulation.run_for(Duration::from_millis(100))?;
     let has_voted = |phase| {
-        frames.has_status(|sender, status| sender > 1 && status.position.view == 1 && status.votes.iter().any(|vote| vote.phase == phase))
+        frames.has_status(|sender, status| {
+            sender > 1 && status.position.view == 1 && status.votes.iter().any(|vote| vote.phase == phase)
+        })
     };
     assert!(has_voted(Phase::Prepare) && !has_voted(Phase::Commit));
     simulation.apply_fault(Fault::Destroy(1))?;
@@ -219,14 +264,17 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
     wait_for_honest_members(&mut simulation, |status| status.height > height)?;
     simulation.mark_hostile(0);
     let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
-        Frame::Symbol(symbol) if symbol.body.source == to_replica(0) && symbol.body.body_bytes > 400_000 => receiver == 3,
+        Frame::Symbol(symbol) if symbol.body.source == to_replica(0) && symbol.body.body_bytes > 400_000 => {
+            receiver == 3
+        }
         Frame::Response { .. } if sender == 0 => false,
         _ => sender != 0 || is_passive_frame(frame),
     });
     let (head, group_id) = (get_final_header(&simulation), simulation.get_epochs().get_group_id());
     let tips = LaneId::both_of(to_replica(0)).map(|lane| get_final_tip(&simulation, lane));
     let chains = tips.map(|tip| seal_chain(&mut simulation, 0, tip, [30_000; 8]));
-    let cut = [0, 1].map(|index| (chains[index][7].to_tip(), chains[index][7].header.offset - tips[index].offset));
+    let cut =
+        [0, 1].map(|index| (chains[index][7].to_tip(), chains[index][7].header.offset - tips[index].offset));
     let parent = create_child(&head, 0, &[]);
     let anchor = create_child(&parent, 0, &cut);
     broadcast_block(&mut simulation, 0, &parent, &[]);
@@ -237,10 +285,17 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
         let batches: Vec<_> = (0..5)
             .map(|offset| {
                 let parent = LaneTip { offset: 8 * index + offset, ..tips[0] };
-                Batch::seal(group_id, simulation.get_key(0), 0, parent, BatchContent::Messages(messages.clone()))
+                Batch::seal(
+                    group_id,
+                    simulation.get_key(0),
+                    0,
+                    parent,
+                    BatchContent::Messages(messages.clone()),
+                )
             })
             .collect();
-        let header = BlockHeader { timestamp_ms: index, ..create_child(&parent, 0, &[(batches[0].to_tip(), 0)]) };
+        let header =
+            BlockHeader { timestamp_ms: index, ..create_child(&parent, 0, &[(batches[0].to_tip(), 0)]) };
         broadcast_block(&mut simulation, 0, &header, &Vec::from_iter(&batches));
     }
     simulation.run_until(TIMEOUT, |_| frames.is_committed(0, &anchor))?;
@@ -264,12 +319,22 @@ fn finalizes_a_prepared_block_of_release_0_1_whose_body_no_member_holds() -> Tes
         Arc::new(seal_chain(&mut simulation, signer, tip, [16]).remove(0))
     };
     let batches = [(0, 1), (1, 1), (2, 2), (3, 3)].map(seal_batch);
-    let header = create_child(&get_final_header(&simulation), 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
-    let (proposal, prepared) = (sign_proposal(simulation.get_key(0), 0, header.clone()), create_certificate(&simulation, &header, [1, 2, 3]));
+    let header = create_child(
+        &get_final_header(&simulation),
+        0,
+        &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)),
+    );
+    let (proposal, prepared) = (
+        sign_proposal(simulation.get_key(0), 0, header.clone()),
+        create_certificate(&simulation, &header, [1, 2, 3]),
+    );
     for host in 1..4 {
         let mut state = simulation.get_disk(host).signing_state.clone().unwrap();
-        (state.last_prepare, state.prepared, state.lane_tips[0]) = (Some(prepared.block), Some(prepared.clone()), batches[host].to_tip());
-        let held = (0..4).filter(|&owner| owner != host % 3 + 1).map(|owner| LogRecord::Batch(batches[owner].clone()));
+        (state.last_prepare, state.prepared, state.lane_tips[0]) =
+            (Some(prepared.block), Some(prepared.clone()), batches[host].to_tip());
+        let held = (0..4)
+            .filter(|&owner| owner != host % 3 + 1)
+            .map(|owner| LogRecord::Batch(batches[owner].clone()));
         simulation.write_disk(host, held.chain([LogRecord::Proposal(proposal.clone())]).collect(), state);
     }
     simulation.verify_recovery()?;

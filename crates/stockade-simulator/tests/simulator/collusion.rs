@@ -4,7 +4,10 @@ use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::wire::{Control, Frame, SuspicionKind};
-use stockade_simulator::{Simulation, Violation, adversaries::{Context, Outgoing, Strategy}};
+use stockade_simulator::{
+    Simulation, Violation,
+    adversaries::{Context, Outgoing, Strategy},
+};
 use stockade_types::{Batch, ReplicaId};
 
 use crate::script::*;
@@ -76,7 +79,8 @@ impl Strategy for SpendDisputeAndCensor {
         let mut frame = Frame::decode(outgoing.frame).unwrap();
         if let Some(status) = get_status_mut(&mut frame) {
             let position = &mut status.position;
-            (position.suspected_until, position.suspicion_kind) = (u64::from(position.view == 0), SuspicionKind::Accusation);
+            (position.suspected_until, position.suspicion_kind) =
+                (u64::from(position.view == 0), SuspicionKind::Accusation);
         }
         outgoing.frame = frame.encode();
         context.send_frame(outgoing);

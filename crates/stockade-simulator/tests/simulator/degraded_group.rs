@@ -105,7 +105,9 @@ fn restarted_members_are_ready_only_with_a_message_that_one_member_acknowledged(
         simulation.apply_fault(Fault::Restart(host))?;
     }
     // The durability checker compares each host's height with the receipt's when the host becomes ready.
-    simulation.run_until(TIMEOUT, |simulation| [0, 2, 3].iter().all(|&host| simulation.get_status(host).unwrap().is_ready))?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        [0, 2, 3].iter().all(|&host| simulation.get_status(host).unwrap().is_ready)
+    })?;
     assert_eq!(simulation.get_status(0).unwrap().message_count, 1);
     Ok(())
 }

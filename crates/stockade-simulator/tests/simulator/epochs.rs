@@ -23,7 +23,8 @@ fn prepares_no_child_of_a_closing_block_in_its_epoch() -> TestResult {
     let mut config = Config::new(4, 0);
     let proposed_child = child.clone();
     let extend_closing_block = create_editor(move |context, _, frame| {
-        let Some(closing) = get_proposal(&frame).filter(|proposal| proposal.header.next_epoch.is_some()) else {
+        let Some(closing) = get_proposal(&frame).filter(|proposal| proposal.header.next_epoch.is_some())
+        else {
             return vec![frame];
         };
         let header = create_child(&closing.header, closing.view, &[]);
@@ -141,7 +142,9 @@ fn remove_member_across_view_change(seed: u64) -> Result<bool, stockade_simulato
     simulation.apply_fault(Fault::Crash(2))?;
     let closing_digest = RefCell::new(None);
     FrameLog::install(&mut simulation, move |_, receiver, frame| match frame {
-        _ if let Some(proposal) = get_proposal(frame).filter(|proposal| proposal.header.next_epoch.is_some()) => {
+        _ if let Some(proposal) =
+            get_proposal(frame).filter(|proposal| proposal.header.next_epoch.is_some()) =>
+        {
             closing_digest.replace((proposal.view == 0).then_some(proposal.digest));
             true
         }

@@ -42,7 +42,11 @@ impl Owner {
     /// Tells the other voters that the leader omits `batch`.
     fn offer_overdue_batch(&mut self, batch: &Batch) {
         for receiver in 1..OWNER {
-            self.simulation.inject_frame(OWNER, receiver, Frame::OverdueBatch(batch.encoding.clone()).encode());
+            self.simulation.inject_frame(
+                OWNER,
+                receiver,
+                Frame::OverdueBatch(batch.encoding.clone()).encode(),
+            );
         }
     }
 
@@ -129,7 +133,9 @@ fn orders_a_lane_whose_window_is_full_of_unreachable_batches() -> TestResult {
         let content = BatchContent::Messages(vec![Message::new(group_id, b"", 0, b"").unwrap(); 2_000]);
         let parent = LaneTip { sequence: (1 << 40) + 2 * index, ..tip };
         let batch = Batch::seal(group_id, owner.simulation.get_key(OWNER), 0, parent, content);
-        (0..OWNER).for_each(|receiver| inject_batches(&mut owner.simulation, OWNER, receiver, std::slice::from_ref(&batch)));
+        (0..OWNER).for_each(|receiver| {
+            inject_batches(&mut owner.simulation, OWNER, receiver, std::slice::from_ref(&batch))
+        });
     }
     let chain = owner.seal_chain(OWNER, tip, 1);
     owner.send_batches(&chain);
@@ -142,13 +148,20 @@ fn orders_a_lane_whose_window_is_full_of_unreachable_batches() -> TestResult {
 fn keeps_a_leader_that_omits_overdue_batches_which_it_cannot_propose() -> TestResult {
     let mut owner = Owner::take_over()?;
     let [main_tip, bulk_tip] = owner.get_tips();
-    let (group_id, key) = (owner.simulation.get_epochs().get_group_id(), owner.simulation.get_key(OWNER).clone());
+    let (group_id, key) =
+        (owner.simulation.get_epochs().get_group_id(), owner.simulation.get_key(OWNER).clone());
     let parents = [
         LaneTip { sequence: main_tip.sequence + 1, ..main_tip },
         LaneTip { digest: group_id, ..main_tip },
         LaneTip { offset: main_tip.offset + (1 << 30), ..main_tip },
     ];
-    let fragment = Batch::seal(group_id, &key, 0, bulk_tip, BatchContent::Fragment { bytes: vec![0; 100].into(), is_last: false });
+    let fragment = Batch::seal(
+        group_id,
+        &key,
+        0,
+        bulk_tip,
+        BatchContent::Fragment { bytes: vec![0; 100].into(), is_last: false },
+    );
     let offers = parents.map(|parent| owner.seal_chain(OWNER, parent, 1).remove(0));
     for offer in offers.iter().chain([&fragment]) {
         owner.offer_overdue_batch(offer);
@@ -175,7 +188,11 @@ fn blames_no_owner_for_an_overdue_batch_with_an_altered_signature() -> TestResul
     let mut owner = Owner::take_over()?;
     let frames = FrameLog::install(&mut owner.simulation, |_, _, frame| !matches!(frame, Frame::Batch(_)));
     let request_index = submit_payload(&mut owner.simulation, 1, 16);
-    let find_batch = || frames.find_frame(|_, frame| if let Frame::Batch(encoding) = frame { Some(encoding.to_vec()) } else { None });
+    let find_batch = || {
+        frames.find_frame(
+            |_, frame| if let Frame::Batch(encoding) = frame { Some(encoding.to_vec()) } else { None },
+        )
+    };
     owner.simulation.run_until(TIMEOUT, |_| find_batch().is_some())?;
     let mut encoding = find_batch().unwrap();
     encoding[BATCH_PREFIX_BYTES - 64] ^= 1;

@@ -11,7 +11,8 @@ use stockade_simulator::{
     adversaries::{Context, LeaderBlock, Outgoing, Strategy, create_slice_frames, edit_frame},
 };
 use stockade_types::{
-    BATCH_PREFIX_BYTES, Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet, Message, ReplicaId, Signature,
+    BATCH_PREFIX_BYTES, Batch, BatchContent, BlockHeader, Digest, Instant, LaneId, LaneTip, MemberSet,
+    Message, ReplicaId, Signature,
 };
 
 use crate::script::*;
@@ -33,7 +34,12 @@ impl Leader {
         let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
             sender != 0 || (is_passive_frame(frame) && !matches!(frame, Frame::Response { .. }))
         });
-        Ok(Self { head: get_final_header(&simulation), tip: get_main_tip(&simulation, 0), simulation, frames })
+        Ok(Self {
+            head: get_final_header(&simulation),
+            tip: get_main_tip(&simulation, 0),
+            simulation,
+            frames,
+        })
     }
 
     fn seal_batch(&self, parent: LaneTip, content: BatchContent) -> Batch {
@@ -111,7 +117,10 @@ fn delivers_the_fork_that_the_header_names_from_a_body_with_two_forks() -> TestR
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let (named, fork) = (leader.seal_chain([16]).remove(0), leader.seal_chain([16]).remove(0));
     leader.propose_chain(&[(&leader.create_block(&leader.head, &named), &[&fork, &named, &fork])])?;
-    assert_eq!(leader.simulation.get_blocks()[leader.head.height as usize].messages[0].id, named.messages[0].get_id());
+    assert_eq!(
+        leader.simulation.get_blocks()[leader.head.height as usize].messages[0].id,
+        named.messages[0].get_id()
+    );
     leader.simulation.verify_recovery().map(drop)
 }
 
@@ -154,16 +163,20 @@ fn bounds_deduplication_state_under_messages_with_the_maximum_expiry() -> TestRe
     assert!(leader.propose_chain(&[(&leader.create_block(&leader.head, &batch), &[&batch])])?);
     let status = leader.simulation.get_status(1).unwrap();
     assert_eq!((status.message_count, status.live_message_count), (1, 1));
-    leader.simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
+    leader
+        .simulation
+        .run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().live_message_count == 0)
 }
 
 /// An owner that finds an unknown final batch in its lane concludes that its disk is stale, and stops voting.
 #[test]
 fn rejects_batches_that_the_leader_invents_in_honest_lanes() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
-    let batches = [1, 2, 3]
-        .map(|owner| leader.seal_batch(get_main_tip(&leader.simulation, owner), BatchContent::Messages(Vec::new())));
-    let header = create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
+    let batches = [1, 2, 3].map(|owner| {
+        leader.seal_batch(get_main_tip(&leader.simulation, owner), BatchContent::Messages(Vec::new()))
+    });
+    let header =
+        create_child(&leader.head, 0, &batches.each_ref().map(|batch| (batch.to_tip(), batch.charge_bytes)));
     let child = create_child(&header, 0, &[]);
     assert!(!leader.propose_chain(&[(&header, &batches.each_ref()), (&child, &[])])?);
     leader.simulation.verify_recovery()?;
@@ -191,7 +204,13 @@ fn rejects_a_fork_whose_range_exceeds_the_window() -> TestResult {
 fn rejects_a_batch_that_understates_its_offset() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let first = leader.seal_chain([30_000]).remove(0);
-    let second = seal_chain(&mut leader.simulation, 0, LaneTip { offset: leader.tip.offset, ..first.to_tip() }, [31_000]).remove(0);
+    let second = seal_chain(
+        &mut leader.simulation,
+        0,
+        LaneTip { offset: leader.tip.offset, ..first.to_tip() },
+        [31_000],
+    )
+    .remove(0);
     let parent = leader.create_block(&leader.head, &first);
     let child = create_child(&parent, 0, &[(second.to_tip(), second.header.offset - first.header.offset)]);
     leader.propose_chain(&[(&parent, &[&first]), (&child, &[&second])])?;
@@ -218,8 +237,10 @@ fn convicts_a_leader_that_hides_its_equivocation_behind_an_invalid_vote() -> Tes
 fn signatures_inside_a_body_do_not_split_the_verdict() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let chain = leader.seal_chain([16, 16]);
-    let header = create_child(&leader.head, 0, &[(chain[1].to_tip(), chain[1].header.offset - leader.tip.offset)]);
-    let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&chain));
+    let header =
+        create_child(&leader.head, 0, &[(chain[1].to_tip(), chain[1].header.offset - leader.tip.offset)]);
+    let mut block =
+        LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &Vec::from_iter(&chain));
     inject_block(&mut leader.simulation, 0, &block, to_member_set([1]));
     for encoding in &mut block.batches {
         let mut bytes = encoding.to_vec();
@@ -243,8 +264,13 @@ fn blames_no_relay_for_different_commitments_or_a_non_codeword() -> TestResult {
         let mut block = LeaderBlock::new(leader.simulation.get_key(0), 0, header.clone(), &[&batch]);
         for host in 1..7 {
             block.batches.extend(is_codeword.then(|| Bytes::from_static(&[0; 64])));
-            let encode_body = if is_codeword { LeaderBlock::encode_body } else { LeaderBlock::encode_non_codeword };
-            let mut frames = create_slice_frames(&encode_body(&block, to_replica(0), members), members, to_member_set([host]));
+            let encode_body =
+                if is_codeword { LeaderBlock::encode_body } else { LeaderBlock::encode_non_codeword };
+            let mut frames = create_slice_frames(
+                &encode_body(&block, to_replica(0), members),
+                members,
+                to_member_set([host]),
+            );
             frames.push(block.create_proposal_frame(to_replica(host)));
             inject_frames(&mut leader.simulation, 0, frames);
         }
@@ -271,7 +297,9 @@ fn voters_bound_the_blocks_above_an_unavailable_one() -> TestResult {
         leader.simulation.run_for(Duration::from_millis(2))?;
     }
     let has_prepared = |depth: u64| {
-        leader.frames.has_status(|sender, status| sender != 0 && status.votes.iter().any(|vote| vote.height >= leader.head.height + depth))
+        leader.frames.has_status(|sender, status| {
+            sender != 0 && status.votes.iter().any(|vote| vote.height >= leader.head.height + depth)
+        })
     };
     assert!(has_prepared(32) && !has_prepared(65));
     assert!(leader.simulation.verify_recovery()? < Duration::from_secs(3));
@@ -306,9 +334,7 @@ struct DelaySlices {
 impl Strategy for DelaySlices {
     fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
         Some(edit_frame(frame, |frame| {
-            get_status_mut(frame).into_iter().for_each(|status| {
-                status.position.suspected_until = 0
-            });
+            get_status_mut(frame).into_iter().for_each(|status| status.position.suspected_until = 0);
         }))
     }
 

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use stockade_replica::wire::SuspicionKind;
-use stockade_simulator::{
-    Config, Fault, HostId, MembershipChange, Simulation, Violation,
-};
+use stockade_simulator::{Config, Fault, HostId, MembershipChange, Simulation, Violation};
 use stockade_types::BlockHeader;
 
 use crate::script::*;

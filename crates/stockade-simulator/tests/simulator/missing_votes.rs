@@ -31,7 +31,9 @@ fn issues_a_receipt_from_a_commit_vote_that_arrives_after_the_view_change() -> T
     let request_index = submit_payload(&mut simulation, 2, 16);
     let find_late_vote = || {
         let expected_digest = frames.find_frame(|_, frame| {
-            get_proposal(frame).filter(|proposal| !proposal.header.cut.is_empty()).map(|proposal| proposal.digest)
+            get_proposal(frame)
+                .filter(|proposal| !proposal.header.cut.is_empty())
+                .map(|proposal| proposal.digest)
         })?;
         frames.find_frame(|sender, frame| {
             let is_match =
@@ -57,11 +59,16 @@ fn voter_that_the_leader_skips_gets_each_block_from_the_slices_without_a_request
     config.adversaries.insert(3, create_status_editor(|_, status| status.votes.clear()));
     let mut simulation = start_steady_group(config)?;
     let direct_latency = measure_save_latency(&mut simulation, 0)?;
-    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| (sender, receiver) != (0, 2) || !is_block_frame(frame));
+    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        (sender, receiver) != (0, 2) || !is_block_frame(frame)
+    });
     simulation.run_for(Duration::from_secs(3))?;
     let skipped_latency = measure_save_latency(&mut simulation, 0)?;
     // The block takes one more hop to host 2.
-    assert!(skipped_latency < direct_latency + Duration::from_millis(75), "{skipped_latency:?} against {direct_latency:?}");
+    assert!(
+        skipped_latency < direct_latency + Duration::from_millis(75),
+        "{skipped_latency:?} against {direct_latency:?}"
+    );
     assert!(!frames.has_frame(|_, frame| is_repair_request(frame)));
     Ok(())
 }

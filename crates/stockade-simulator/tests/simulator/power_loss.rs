@@ -186,9 +186,15 @@ fn restarted_replica_is_ready_only_with_the_messages_saved_before_its_start() ->
 #[test]
 fn leader_serves_its_proposed_body_after_a_restart_of_the_whole_group() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
-    let frames = FrameLog::install(&mut simulation, |_, _, frame| !matches!(frame, Frame::Symbol(_) | Frame::Response { .. }));
+    let frames = FrameLog::install(&mut simulation, |_, _, frame| {
+        !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
+    });
     let request_index = submit_payload(&mut simulation, 1, 16);
-    let find_header = || frames.find_frame(|_, frame| Some(get_proposal(frame)?.header.clone()).filter(|header| !header.cut.is_empty()));
+    let find_header = || {
+        frames.find_frame(|_, frame| {
+            Some(get_proposal(frame)?.header.clone()).filter(|header| !header.cut.is_empty())
+        })
+    };
     simulation.run_until(TIMEOUT, |_| find_header().is_some_and(|header| frames.is_prepared(0, &header)))?;
     cycle_power(&mut simulation, 0..4)?;
     simulation.set_frame_filter(|_| true);
@@ -203,7 +209,9 @@ fn leader_serves_its_proposed_body_after_a_restart_of_the_whole_group() -> TestR
 fn backup_is_exposed_by_a_batch_that_only_a_hostile_leader_received() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     simulation.mark_hostile(0);
-    let frames = FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || (is_passive_frame(frame) && !is_answer(frame)));
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender != 0 || (is_passive_frame(frame) && !is_answer(frame))
+    });
     simulation.run_for(Duration::from_millis(100))?;
     simulation.apply_fault(Fault::BackUpDisk(1))?;
     submit_payload(&mut simulation, 1, 16);

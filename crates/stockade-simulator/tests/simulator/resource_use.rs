@@ -6,7 +6,7 @@ use std::{
 };
 
 use stockade_replica::{
-    Inventory, SyncFrame, SnapshotId, SnapshotOffer,
+    Inventory, SnapshotId, SnapshotOffer, SyncFrame,
     wire::{Control, Frame},
 };
 use stockade_simulator::Fault;

@@ -12,7 +12,9 @@ use stockade_simulator::{
     Config, HostId, Simulation, Violation,
     adversaries::{Context, LeaderBlock, Outgoing, Strategy, StrategyFactory},
 };
-use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, MemberSet, Proposal, ReplicaId};
+use stockade_types::{
+    Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, MemberSet, Proposal, ReplicaId,
+};
 
 pub type TestResult = Result<(), Violation>;
 
@@ -129,13 +131,20 @@ pub fn inject_block(simulation: &mut Simulation, leader: HostId, block: &LeaderB
 }
 
 /// Signs `header` in its own view, and gives it to every member, with `batches` as its body.
-pub fn broadcast_block(simulation: &mut Simulation, leader: HostId, header: &BlockHeader, batches: &[&Batch]) {
+pub fn broadcast_block(
+    simulation: &mut Simulation,
+    leader: HostId,
+    header: &BlockHeader,
+    batches: &[&Batch],
+) {
     let block = LeaderBlock::new(simulation.get_key(leader), header.view, header.clone(), batches);
     inject_block(simulation, leader, &block, simulation.get_epochs().get_newest().members);
 }
 
 pub fn inject_frames(simulation: &mut Simulation, sender: HostId, frames: Vec<Outgoing>) {
-    frames.into_iter().for_each(|outgoing| simulation.inject_frame(sender, outgoing.peer.to_index(), outgoing.frame));
+    frames
+        .into_iter()
+        .for_each(|outgoing| simulation.inject_frame(sender, outgoing.peer.to_index(), outgoing.frame));
 }
 
 pub fn inject_batches(simulation: &mut Simulation, sender: HostId, receiver: HostId, batches: &[Batch]) {
@@ -162,7 +171,8 @@ pub fn seal_chain(
             true => BatchContent::Fragment { bytes: message.get_encoding().clone(), is_last: true },
             false => BatchContent::Messages(vec![message]),
         };
-        let batch = Batch::seal(simulation.get_epochs().get_group_id(), simulation.get_key(signer), 0, tip, content);
+        let batch =
+            Batch::seal(simulation.get_epochs().get_group_id(), simulation.get_key(signer), 0, tip, content);
         tip = batch.to_tip();
         batch
     };
@@ -185,7 +195,13 @@ pub fn get_highest_view(simulation: &Simulation) -> u64 {
 
 pub fn is_disconnected(simulation: &Simulation, observer: HostId, member: HostId) -> bool {
     let is_removed = !simulation.get_epochs().get_newest().members.contains(to_replica(member));
-    is_removed || simulation.get_protocol(observer).unwrap().get_governance().get_disconnected().contains(to_replica(member))
+    is_removed
+        || simulation
+            .get_protocol(observer)
+            .unwrap()
+            .get_governance()
+            .get_disconnected()
+            .contains(to_replica(member))
 }
 
 pub fn get_proposal(frame: &Frame) -> Option<&Arc<Proposal>> {
@@ -247,10 +263,6 @@ impl FrameLog {
         self.0.borrow().iter().any(|(sender, frame)| is_match(*sender, frame))
     }
 
-    pub fn count_frames(&self, is_match: impl Fn(HostId, &Frame) -> bool) -> usize {
-        self.0.borrow().iter().filter(|(sender, frame)| is_match(*sender, frame)).count()
-    }
-
     pub fn has_status(&self, is_match: impl Fn(HostId, &Status) -> bool) -> bool {
         self.has_frame(|sender, frame| {
             matches!(frame, Frame::Control { body: Control::Status(status), .. } if is_match(sender, status))
@@ -303,6 +315,9 @@ pub fn create_status_editor(edit: impl Fn(HostId, &mut Status) + Clone + 'static
 /// Returns `false` for the frames with which a replica leads or votes, so that a script can take its place.
 pub fn is_passive_frame(frame: &Frame) -> bool {
     !is_block_frame(frame)
-        && !matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_) | Frame::Control { body: Control::NewView(_), .. })
+        && !matches!(
+            frame,
+            Frame::Batch(_) | Frame::OverdueBatch(_) | Frame::Control { body: Control::NewView(_), .. }
+        )
         && !has_vote(frame, |_, _| true)
 }

@@ -3,7 +3,10 @@
 use std::{cell::RefCell, rc::Rc, time::Duration};
 
 use stockade_replica::wire::Frame;
-use stockade_simulator::{Config, Fault, FrameKind, HostId, Simulation, Violation, adversaries::{StrategyFactory, find_strategy}};
+use stockade_simulator::{
+    Config, Fault, FrameKind, HostId, Simulation, Violation,
+    adversaries::{StrategyFactory, find_strategy},
+};
 use stockade_types::{MemberSet, Reason, Record};
 
 use crate::script::*;
@@ -27,7 +30,8 @@ fn record_traffic(simulation: &mut Simulation) -> Rc<RefCell<Traffic>> {
             let mut traffic = shared.borrow_mut();
             traffic.frame_count += 1;
             traffic.size_bytes += envelope.frame.len();
-            traffic.request_count += usize::from(matches!(Frame::decode(envelope.frame.clone()), Ok(Frame::Request { .. })));
+            traffic.request_count +=
+                usize::from(matches!(Frame::decode(envelope.frame.clone()), Ok(Frame::Request { .. })));
         }
         true
     });
@@ -36,12 +40,18 @@ fn record_traffic(simulation: &mut Simulation) -> Rc<RefCell<Traffic>> {
 
 fn create_config(strategy: Option<StrategyFactory>, colluders: [HostId; 2]) -> Config {
     let mut config = create_wide_area_config(MEMBER_COUNT);
-    config.adversaries.extend(strategy.iter().flat_map(|strategy| colluders.map(|host| (host, strategy.clone()))));
+    config
+        .adversaries
+        .extend(strategy.iter().flat_map(|strategy| colluders.map(|host| (host, strategy.clone()))));
     config
 }
 
 /// Submits a message of 4 kB to each of `entries` once per block interval, and returns the highest latency.
-fn run_load(simulation: &mut Simulation, entries: &[HostId], block_count: usize) -> Result<Duration, Violation> {
+fn run_load(
+    simulation: &mut Simulation,
+    entries: &[HostId],
+    block_count: usize,
+) -> Result<Duration, Violation> {
     let mut request_indexes = Vec::new();
     for _ in 0..block_count {
         request_indexes.extend(entries.iter().map(|&entry| submit_payload(simulation, entry, 4_000)));
@@ -62,7 +72,8 @@ fn measure_traffic(strategy: Option<StrategyFactory>) -> Result<(Traffic, Durati
 }
 
 #[test]
-fn withholding_corrupting_or_selectively_forwarding_slices_causes_no_repair_and_no_extra_send() -> TestResult {
+fn withholding_corrupting_or_selectively_forwarding_slices_causes_no_repair_and_no_extra_send() -> TestResult
+{
     let (expected, expected_latency) = measure_traffic(None)?;
     let forward_selectively = create_editor(|_, peer, frame| match frame {
         Frame::Symbol(_) if peer.to_index() > 4 => Vec::new(),
@@ -98,7 +109,9 @@ fn large_message_costs_each_member_under_three_copies_although_relays_withhold_o
     wait_for_index(&mut simulation, request_index)?;
     let (traffic, latency) = (traffic.take(), simulation.get_completion(request_index).unwrap().latency);
     assert!(
-        traffic.request_count == 0 && traffic.size_bytes < 5 * 3 * PAYLOAD_BYTES && latency < Duration::from_millis(900),
+        traffic.request_count == 0
+            && traffic.size_bytes < 5 * 3 * PAYLOAD_BYTES
+            && latency < Duration::from_millis(900),
         "{traffic:?} in {latency:?}"
     );
     Ok(())
@@ -111,7 +124,8 @@ fn get_reported_members(simulation: &Simulation, colluders: [HostId; 2], reason:
         Ok(Record::Complaint(complaint)) => Some(complaint.statement),
         _ => None,
     });
-    let statements = statements.filter(|statement| statement.reason == reason && !colluders.contains(&statement.accuser.to_index()));
+    let statements = statements
+        .filter(|statement| statement.reason == reason && !colluders.contains(&statement.accuser.to_index()));
     statements.map(|statement| statement.accused).collect()
 }
 

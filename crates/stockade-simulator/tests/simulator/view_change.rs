@@ -182,9 +182,7 @@ fn keeps_the_leader_while_lanes_wait_for_capacity() -> TestResult {
 fn rejects_the_timestamp_of_a_leader_with_a_wrong_clock_that_attackers_endorse() -> TestResult {
     let mut simulation = start_group(create_idle_config(4))?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
-    let find_proposal = || {
-        frames.find_frame(|_, frame| get_proposal(frame).cloned())
-    };
+    let find_proposal = || frames.find_frame(|_, frame| get_proposal(frame).cloned());
     simulation.apply_fault(Fault::SetClockOffset { host: 0, offset_ms: 365 * 24 * 3_600_000 })?;
     simulation.run_until(TIMEOUT, |_| find_proposal().is_some())?;
     let proposal = find_proposal().unwrap();
