@@ -23,6 +23,9 @@ pub(crate) const RETAINED_FINAL_BYTES: u64 = 6 << 20;
 /// A request names, and a response ends with, the range that reaches this size.
 pub(crate) const MAX_RESPONSE_BYTES: u64 = 240 << 10;
 
+/// After this many bodies in a row that it could not decode, a replica requests the next ones without waiting.
+pub(crate) const STARVED_BLOCK_COUNT: usize = 2;
+
 // Proposing.
 
 /// An idle leader proposes an empty block this often, so that block time advances and messages expire.

@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_consensus::{Context, Orderer};
 use stockade_gossip::CheckPurpose;
-use stockade_types::{Batch, Channel, Instant, LaneTip, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Batch, Channel, Instant, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, ReplicaId};
 
 use crate::{tuning::OVERDUE_INTERVAL, wire::Gossip};
 
@@ -72,8 +72,10 @@ impl OverdueBatches {
             let rank =
                 membership.members.iter().filter(|&member| member < context.id).count() + owner.to_index();
             let member_count = membership.thresholds.member_count;
-            let relay_at = now + OVERDUE_INTERVAL * (rank % member_count) as u32 / member_count as u32;
-            self.next_batch_at[owner.to_index()] = now + OVERDUE_INTERVAL / 2;
+            let share = (rank % member_count * batch.encoding.len()) as f64
+                / (member_count * MAX_BATCH_BODY_BYTES) as f64;
+            let relay_at = now + OVERDUE_INTERVAL.mul_f64(share);
+            self.next_batch_at[owner.to_index()] = now + OVERDUE_INTERVAL * 3 / 4;
             self.batches.insert(owner, OverdueBatch { batch: Arc::new(batch), relay_at, relayed_at: None });
         }
     }
@@ -100,7 +102,7 @@ impl OverdueBatches {
             .filter(|overdue| overdue.relayed_at.is_none() && now >= overdue.relay_at)
         {
             overdue.relayed_at =
-                gossip.send_batch(leader, Channel::Batch, &overdue.batch.encoding, true).then_some(now);
+                gossip.send_batch(leader, Channel::Protected, &overdue.batch.encoding, true).then_some(now);
         }
         self.batches.values().filter_map(|overdue| overdue.relayed_at).min()
     }

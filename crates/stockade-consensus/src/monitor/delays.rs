@@ -7,10 +7,14 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_types::{Instant, LaneId};
+use stockade_types::{Instant, LaneId, Parameters};
 
 use super::LaneFacts;
 use crate::{Context, Orderer, timing::get_transfer_time, tuning::*};
+
+fn get_min_budget(parameters: &Parameters) -> u64 {
+    parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000 / BUDGET_FACTOR
+}
 
 /// The delays of one stage of the own main lane's batches.
 #[derive(Debug)]
@@ -115,6 +119,12 @@ impl LeaderDelays {
         }
     }
 
+    /// Returns whether blocks are so large or slow that lanes may have to wait for their share of the budget.
+    pub fn is_contended(&self, context: &Context, orderer: &Orderer) -> bool {
+        self.largest_block.0 >= get_min_budget(context.get_parameters()) / 2
+            || orderer.get_paced_interval(context) > context.get_block_interval()
+    }
+
     /// Returns the allowed turnaround and time to delivery, or `None` while the own lane has to wait by the rules.
     fn get_allowed_delays(
         &self,
@@ -125,13 +135,13 @@ impl LeaderDelays {
     ) -> Option<(Duration, Duration)> {
         let (parameters, timing, interval) =
             (context.get_parameters(), context.timing, context.get_block_interval());
-        let min_budget_bytes =
-            parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000 / BUDGET_FACTOR;
-        // While blocks are large the budget may be contended, and then only a lane within an equal share never waits.
-        let is_contended =
-            self.largest_block.0 >= min_budget_bytes / 2 || orderer.get_paced_interval(context) > interval;
-        let share_bytes = min_budget_bytes
-            / if is_contended { context.membership.thresholds.member_count as u64 } else { 2 };
+        // While the budget is contended, only a lane within an equal share never waits.
+        let lane_count = if self.is_contended(context, orderer) {
+            context.membership.thresholds.member_count as u64
+        } else {
+            2
+        };
+        let share_bytes = get_min_budget(parameters) / lane_count;
         if facts.largest_block_demand > share_bytes || orderer.is_pipeline_full(context) {
             return None;
         }

@@ -10,7 +10,7 @@ mod succession;
 
 use std::{fmt, time::Duration};
 
-use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use self::{
     delays::LeaderDelays,
@@ -310,9 +310,17 @@ impl LeaderMonitor {
         let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
             + 2 * orderer.get_paced_interval(context);
         // In one round of fair queueing, each lane sends a batch within the least budget.
-        let round_bytes =
-            2 * (context.membership.thresholds.member_count * stockade_types::MAX_BATCH_BODY_BYTES) as u64;
-        let omission_timeout = progress_timeout + get_transfer_time(BUDGET_FACTOR * round_bytes, parameters);
+        let round_bytes = 2 * (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
+        let omission_timeout =
+            if self.delays.is_contended(context, orderer) || orderer.is_pipeline_full(context) {
+                progress_timeout + get_transfer_time(BUDGET_FACTOR * round_bytes, parameters)
+            } else {
+                self.scale_timeout(
+                    context,
+                    context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
+                        + 3 * context.get_block_interval(),
+                )
+            };
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
                 && !orderer.is_anchor(proposal)

@@ -1,7 +1,7 @@
 //! Derives which proposals and batches to request, verifies the responses, and answers such requests from memory.
 //!
 //! Invariant: a body of the current view is requested only when no more honest slices can be on their way. So `f`
-//! members that withhold, corrupt or delay their slices or votes cause no request.
+//! members that withhold, corrupt or delay their slices or votes cause no request under an honest leader.
 
 use std::{sync::Arc, time::Duration};
 
@@ -80,7 +80,11 @@ impl Orderer {
         }
         let (now, leader) = (context.now.instant, self.get_leader(context.membership));
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
-        let (slice_timeout, has_anchor) = (get_slice_timeout(context), self.has_anchor());
+        // A leader and its colluders can keep this replica from decoding. A request that leaves with the prepare vote
+        // reaches the holders just after their slices, and its response arrives with their commit votes.
+        let is_starved = self.undecoded_count >= STARVED_BLOCK_COUNT;
+        let slice_timeout = if is_starved { Duration::ZERO } else { get_slice_timeout(context) };
+        let has_anchor = self.has_anchor();
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
             let preparers = self.votes.get_preparers(height, digest);

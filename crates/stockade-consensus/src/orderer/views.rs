@@ -159,7 +159,7 @@ impl Orderer {
             ..ViewState::default()
         };
         self.views.collector.discard_verified();
-        self.proposer = Default::default();
+        (self.proposer, self.undecoded_count) = Default::default();
         (self.anchored_height, self.has_new_data) = (0, true);
     }
 
