@@ -1,6 +1,7 @@
 //! Runs real replica processes behind a link emulator and checks the promises from outside.
 
 pub mod adversary;
+pub mod artifact_service;
 pub mod clock;
 pub mod commands;
 pub mod emulator;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use stockade_testbed::{adversary, commands, emulator, simulation};
+use stockade_testbed::{adversary, artifact_service, commands, emulator, simulation};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -22,6 +22,9 @@ enum Command {
     /// A hostile member, which `run` starts
     #[command(hide = true)]
     Adversary(adversary::AdversaryArguments),
+    /// An honest member with the embedded service of `[artifacts]`, which `run` starts
+    #[command(hide = true)]
+    Member(artifact_service::ServiceArguments),
     /// The link emulator, which `run` starts and controls through standard input
     #[command(hide = true)]
     Emulate,
@@ -34,6 +37,7 @@ fn main() -> ExitCode {
         Command::Placement(arguments) => commands::print_placement(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Simulate(arguments) => simulation::simulate_scenario(&arguments),
         Command::Adversary(arguments) => adversary::run_adversary(&arguments).map(|()| ExitCode::SUCCESS),
+        Command::Member(arguments) => artifact_service::run_member(&arguments).map(|()| ExitCode::SUCCESS),
         Command::Emulate => emulator::serve_standard_streams().map(|()| ExitCode::SUCCESS),
     };
     result.unwrap_or_else(|error| {

@@ -114,6 +114,8 @@ pub struct GroupMeasurements {
     pub leaders: Vec<ObservedLeader>,
     /// Each (epoch, view) that an honest replica reported. View changes skip numbers.
     pub views: BTreeSet<(u64, u64)>,
+    /// From the publication of an artifact at an honest member to its arrival at another.
+    pub artifact_latency: DurationHistogram,
     pub adversaries: Vec<AdversaryResult>,
     /// Violations that the host could establish by itself.
     pub violations: Vec<(Promise, String)>,
@@ -291,6 +293,7 @@ impl GroupMeasurements {
             .for_each(|(replica, second)| self.record_sanction_second(replica, second));
         other.leaders.into_iter().for_each(|observed| self.record_leader(observed));
         self.views.extend(other.views);
+        self.artifact_latency.add_histogram(&other.artifact_latency);
         self.adversaries.extend(other.adversaries);
         self.violations.extend(other.violations);
         self.invalid_causes.extend(other.invalid_causes);

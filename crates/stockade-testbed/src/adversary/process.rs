@@ -3,9 +3,10 @@
 use std::{fs, path::PathBuf};
 
 use anyhow::Context;
-use stockade_node::{NodeConfig, run_node};
+use stockade_node::{NodeConfig, run_wrapped_service};
 
 use super::{Adversary, SharedResult, plan::AdversaryPlan, validate_strategy};
+use crate::artifact_service::start_service;
 
 #[derive(clap::Args)]
 pub struct AdversaryArguments {
@@ -40,7 +41,7 @@ pub fn run_adversary(arguments: &AdversaryArguments) -> anyhow::Result<()> {
     let mut config = NodeConfig::read_from(&arguments.config)?;
     remove_rate_limits(&mut config);
     let result = SharedResult::default();
-    run_node(&config, |replica, config| {
+    run_wrapped_service(&config, start_service(&arguments.config, config.replica)?, |replica, config| {
         Adversary::new(replica, config, &plan, result.clone()).expect("the strategies are validated")
     })?;
     fs::write(&arguments.result, serde_json::to_vec(&result.take())?)

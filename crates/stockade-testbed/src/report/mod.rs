@@ -106,6 +106,9 @@ pub struct GroupReport {
     #[serde(flatten)]
     pub figures: Figures,
     pub longest_receipt_gap_ms: u64,
+    /// 0 without `[artifacts]`.
+    pub artifact_p50_ms: f64,
+    pub artifact_p99_ms: f64,
     pub peak_disk_bytes: u64,
     pub peak_log_bytes: u64,
     /// Views are sampled once a second, so shorter ones may be missing.
@@ -248,6 +251,8 @@ fn create_group_report(scenario: &Scenario, group: usize, run_set: RunSet<'_>) -
         member_count: scenario.get_member_count(group),
         figures: Figures::of_all_entries(std::slice::from_ref(run), &[measured]),
         longest_receipt_gap_ms: run.get_longest_gap_ms(measured),
+        artifact_p50_ms: measurements.artifact_latency.get_quantile_ms(0.5),
+        artifact_p99_ms: measurements.artifact_latency.get_quantile_ms(0.99),
         peak_disk_bytes: replicas().map(|replica| replica.disk_bytes).max().unwrap_or(0),
         peak_log_bytes: replicas().map(|replica| replica.log_bytes).max().unwrap_or(0),
         view_change_count: measurements.views.iter().filter(|&&(_, view)| view > 0).count() as u64,

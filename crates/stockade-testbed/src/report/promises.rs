@@ -170,6 +170,7 @@ fn check_expectations(scenario: &Scenario, run_set: RunSet<'_>, report: &GroupRe
             comparisons.filter_map(get_ratio).fold(0.0, f64::max)
         };
         for (name, value, limit) in [
+            ("max_artifact_p99_ms", report.artifact_p99_ms, expect.max_artifact_p99_ms),
             ("max_p99_ms", p99_ms, expect.max_p99_ms),
             ("max_cpu_cores_per_replica", cpu_cores, expect.max_cpu_cores_per_replica),
             (

@@ -192,12 +192,15 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
         let sanctions: Vec<_> = group.sanctions.iter().map(|(id, state)| format!("{id} {state}")).collect();
         let counters: Vec<_> =
             group.adversary_counters.iter().map(|(name, value)| format!("{name} {value:.0}")).collect();
+        let artifacts = report.scenario.artifacts.as_ref().map_or(String::new(), |_| {
+            format!("artifacts: p50 {:.0} ms, p99 {:.0} ms", group.artifact_p50_ms, group.artifact_p99_ms)
+        });
         let mut leaders = group.leaders.clone();
         leaders.dedup_by_key(|observed| observed.leader);
         let leaders: Vec<_> = (leaders.iter().take(MAX_LIST_ROWS))
             .map(|observed| format!("leader {} from {} s", observed.leader, observed.second))
             .collect();
-        let lines = [summary, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
+        let lines = [summary, artifacts, leaders.join(", "), sanctions.join(", "), counters.join(", ")]
             .into_iter()
             .filter(|line| !line.is_empty());
         details.rows.extend(lines.map(|line| vec![label.clone(), line]));

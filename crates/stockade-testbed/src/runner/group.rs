@@ -19,10 +19,13 @@ use super::{
     placement::GroupPlacement, process::ReplicaProcess, records, resume,
 };
 use crate::{
+    artifact_service::read_arrivals,
     emulator::MAX_UDP_PAYLOAD_BYTES,
     measurements::{GroupMeasurements, MemberState, Promise, ReplicaMeasurements, ResourceBin, RunKind},
-    scenario::Scenario,
+    scenario::{Interval, Scenario},
 };
+
+const ARTIFACT_TRANSIT_S: u64 = 3;
 
 pub(super) struct Group {
     pub run: Arc<Run>,
@@ -127,6 +130,17 @@ impl Group {
                 directory.join(format!("replica-{id}")),
                 run.options.stockade_binary.clone().into(),
             );
+            if let Some(artifacts) = &scenario.artifacts {
+                fs::create_dir_all(&replica.directory)?;
+                artifacts.write_settings(&replica.directory)?;
+                let binary = run.options.testbed_binary.clone();
+                replica.set_command_line(vec![
+                    binary.into(),
+                    "member".into(),
+                    "--config".into(),
+                    replica.get_config_path().into(),
+                ]);
+            }
             if !replica.get_config_path().exists() {
                 write_key_file(
                     &replica.directory.join(&config.key_file),
@@ -257,7 +271,34 @@ impl Group {
                 (measured.disk_bytes, measured.log_bytes) = (disk_bytes, log_bytes)
             });
         }
+        self.measure_artifacts(timeline)?;
         records::finish_records(self, timeline)
+    }
+
+    /// Covers the attack's interval in every run, apart from its end, whose artifacts may still be in transit.
+    fn measure_artifacts(&self, timeline: Timeline) -> anyhow::Result<()> {
+        let (scenario, honest) = (&self.run.scenario, self.placement.layout.get_honest());
+        let Some(artifacts) = &scenario.artifacts else { return Ok(()) };
+        let Interval { start_s, end_s } =
+            scenario.get_attack_interval().unwrap_or(scenario.get_measured_interval());
+        let interval_count =
+            (end_s.saturating_sub(start_s + ARTIFACT_TRANSIT_S)) * 1000 / artifacts.interval_ms;
+        let start_ms = timeline.start_unix_ms + 1000 * start_s;
+        let published_ms = start_ms..start_ms + interval_count * artifacts.interval_ms;
+        let mut measurements = lock(&self.measurements);
+        for replica in self.replicas.values().filter(|replica| honest.contains(replica.id)) {
+            let mut arrivals = read_arrivals(&replica.directory)?;
+            arrivals.retain(|arrival| {
+                honest.contains(arrival.origin) && published_ms.contains(&arrival.published_unix_ms)
+            });
+            arrivals
+                .iter()
+                .for_each(|arrival| measurements.artifact_latency.record_us(1000 * arrival.latency_ms));
+            // An origin's first publication may fall just outside the interval.
+            let expected_count = interval_count.saturating_sub(1) as usize * (honest.len() - 1);
+            (arrivals.len()..expected_count).for_each(|_| measurements.artifact_latency.record_infinite());
+        }
+        Ok(())
     }
 
     pub fn copy_logs(&self) -> anyhow::Result<()> {

@@ -25,6 +25,7 @@ pub use timeline::Interval;
 
 use crate::{
     adversary::{plan::SILENT_STRATEGY, validate_strategy},
+    artifact_service::ArtifactLoad,
     emulator::Network,
 };
 
@@ -57,6 +58,7 @@ pub struct Scenario {
     /// Merged into every replica's `config.toml`.
     pub config: toml::Table,
     pub load: Load,
+    pub artifacts: Option<ArtifactLoad>,
     pub hostile: Option<Hostile>,
     pub faults: Vec<Fault>,
     pub windows: Vec<Window>,
@@ -82,6 +84,7 @@ impl Default for Scenario {
             parameters: Parameters::for_new_group(),
             config: toml::Table::new(),
             load: Load::default(),
+            artifacts: None,
             hostile: None,
             faults: Vec::new(),
             windows: Vec::new(),
@@ -267,6 +270,7 @@ impl Scenario {
         check_range("expect.recovery_s", self.expect.recovery_s, 0.0, MAX_DURATION_S)?;
         self.network.validate()?;
         self.load.validate()?;
+        self.artifacts.iter().try_for_each(ArtifactLoad::validate)?;
         for (index, phase) in self.load.phases.iter().enumerate() {
             self.check_times(&format!("load.phases.{index}"), phase.start_s, Some(phase.end_s))?;
         }

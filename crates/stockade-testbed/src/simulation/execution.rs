@@ -4,7 +4,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
-use anyhow::{anyhow, bail};
+use anyhow::{anyhow, bail, ensure};
 use serde::Serialize;
 use stockade_replica::wire::{Artifact, Frame};
 use stockade_simulator::{Config, Fault, HostId, NetworkConfig, Simulation, Violation, WrapperFactory};
@@ -308,6 +308,7 @@ impl Group<'_> {
 pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcome> {
     let group =
         Group { scenario, layout: GroupLayout::new(scenario, 0, None)?, windows: list_windows(scenario) };
+    ensure!(scenario.artifacts.is_none(), "[artifacts] needs real processes; use `run`");
     let (result, mut outcome) = (SharedResult::default(), Outcome::default());
     let mut simulation = group.start_simulation(kind, &result)?;
     let traffic = Rc::new(RefCell::new(vec![Traffic::default(); group.layout.members.len()]));

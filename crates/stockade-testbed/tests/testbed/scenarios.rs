@@ -97,3 +97,22 @@ fn hosts_run_their_shares_and_merge_notices_a_missing_host() {
     fs::remove_dir_all(directory.path().join("output/c")).unwrap();
     assert!(expect_exit_code(merge(""), 3).contains("the measurements of 1 members are missing"));
 }
+
+#[test]
+fn service_artifacts_arrive_while_a_member_withholds_them() {
+    let directory = create_directory();
+    let scenario = "duration_s = 6\nwarmup_s = 0\nstartup_s = 6\nload.rate_per_s = 20\nexpect.check_performance = false\n\
+        artifacts = { bytes = 2000, interval_ms = 500 }\n\
+        hostile.strategies = [{ name = 'withholding', parameters = { min_artifact_fetches = 2 } }]";
+    fs::write(directory.path().join("artifacts.toml"), scenario).unwrap();
+    let arguments = "run artifacts.toml --runs attack --json --work-directory work";
+    let output = create_command(directory.path(), arguments).output().unwrap();
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap_or_else(|_| panic!("{output:?}"));
+    let group = &report["runs"]["attack"]["groups"][0];
+    assert_eq!(report["violations"], Value::Array(Vec::new()));
+    assert!(group["artifact_p50_ms"].as_f64().is_some(), "{group}");
+    assert!(
+        group["adversary_counters"]["0.withholding.withheld_artifact_fetch_count"].as_f64() > Some(0.0),
+        "{group}"
+    );
+}
