@@ -56,7 +56,7 @@ impl ArtifactLoad {
         Ok(fs::write(directory.join(SETTINGS_FILE_NAME), serde_json::to_vec(self)?)?)
     }
 
-    /// Returns only with an error.
+    /// Returns when the replica has stopped.
     async fn exchange_artifacts(
         &self,
         handle: &ServiceHandle,
@@ -81,7 +81,7 @@ impl ArtifactLoad {
                     handle.publish_artifact(KIND_ID, slot, body.into())?;
                 }
                 event = subscription.receive_event() => {
-                    let ArtifactEvent { slot, body } = event.context("the subscription has ended")?;
+                    let Some(ArtifactEvent { slot, body }) = event else { return Ok(()) };
                     if let Some(&timestamp) = body.as_deref().and_then(<[u8]>::first_chunk::<TIMESTAMP_BYTES>).filter(|_| slot.origin != id) {
                         let line = format!("{} {} {}\n", slot.origin, u64::from_le_bytes(timestamp), get_unix_ms());
                         log.write_all(line.as_bytes())?;

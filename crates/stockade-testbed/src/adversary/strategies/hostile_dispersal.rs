@@ -72,7 +72,7 @@ impl Strategy for HostileDispersal {
         for _ in 0..self.pacer.take_due_count(context.now.instant, self.runs_per_s.unwrap_or(30).into()) {
             self.run_count += 1;
             // Receivers keep the symbols that name the leader as their source, and those of their own source.
-            let source = if self.run_count % 4 == 0 { context.id } else { leader };
+            let source = if self.run_count.is_multiple_of(4) { context.id } else { leader };
             let body_bytes = self.run_bytes.unwrap_or(128) as usize;
             let Some(body) = create_junk_body(source, members.len() - 1, body_bytes, self.run_count) else {
                 return;
