@@ -18,4 +18,10 @@ clients had seen. The rules were corrected before the data path was replaced, so
 | One withheld item made a withholding run valid | In a loss-free run of `small_hosts.toml` the old path's withholders met no request at all | One item per second, or a stated number of history fetches | |
 | Records were written on the client's task | Outcomes were capped near 33,000/s, which delayed `busy` by seconds | A writer thread | |
 
+Two limits of the new rules showed at once, and both are physics. In `rolling_drain.toml` 6% of the messages enter at a
+replica that is stopped on purpose, so any failover charge fails it; that scenario sets `charges_failover = false`, which
+leaves it as strict as it was. After a leader's fault, its own entry goes from three one-way delays to four (1.29), so a
+recovery exempts that one entry from the comparison with itself. An attack does not: colluders that depose an honest
+leader are charged for it.
+
 The checker stays independent: it follows the same rules in its own code, from the records.

@@ -75,6 +75,8 @@ struct Comparer<'a> {
     control: Option<Sample<'a>>,
     max_p99_ratio: Option<f64>,
     has_attack_limits: bool,
+    /// It counts toward the group, but is not compared with itself.
+    exempt_entry: Option<ReplicaId>,
 }
 
 /// A reference that did not save its own load justifies nothing.
@@ -116,7 +118,11 @@ impl Comparer<'_> {
     fn compare_all(&self) -> Vec<Comparison> {
         let mut comparisons = Vec::from_iter(self.compare_entry(None));
         let [GroupRun { measurements, .. }] = self.actual.runs else { return comparisons };
-        let ids = measurements.load.entries.keys().filter(|id| !measurements.hostile.contains(id));
+        let ids = measurements
+            .load
+            .entries
+            .keys()
+            .filter(|&&id| !measurements.hostile.contains(&id) && Some(id) != self.exempt_entry);
         let entries: Vec<_> = ids.filter_map(|&id| self.compare_entry(Some(id))).collect();
         let criteria: [fn(&Comparison) -> Option<f64>; 4] = [
             |entry| Some(entry.p99_ratio),
@@ -200,6 +206,7 @@ impl<'a> RunSet<'a> {
                 max_p99_ratio: is_asserted
                     .then(|| window.max_p99_ratio.unwrap_or(scenario.expect.max_p99_ratio)),
                 has_attack_limits: is_asserted && window.max_p99_ratio.is_none(),
+                exempt_entry: None,
             };
             comparer.compare_all()
         };
@@ -221,6 +228,8 @@ impl<'a> RunSet<'a> {
             control: None,
             max_p99_ratio: Some(scenario.expect.max_p99_ratio),
             has_attack_limits: false,
+            // A leader's own messages skip the hop to the leader, which no recovery from its fault can give back.
+            exempt_entry: reference.runs[0].measurements.leaders.first().map(|first| first.leader),
         };
         let compare_interval = |name, start_s, end_s| create_comparer(name, start_s, end_s).compare_all();
         let affected: Vec<_> = disturbances.iter().map(Disturbance::to_interval).collect();

@@ -288,3 +288,20 @@ fn control_is_silent_exactly_during_the_strategies() {
     assert_eq!(scenario.get_silent_ranges_s(RunKind::Attack), vec![8.0..12.0; 1]);
     assert_eq!(scenario.get_silent_ranges_s(RunKind::Baseline), []);
 }
+
+#[test]
+fn recovery_covers_each_entry_replica_except_the_first_leader() {
+    let scenario = Scenario::from_toml(SCENARIO, &[]).unwrap();
+    for (slow_entry, expected) in [(0, false), (1, true)] {
+        let get_latency_ms = |entry, second| if entry == slow_entry && second < 20 { 150 } else { 200 };
+        let mut run = create_run(&scenario, RunKind::Baseline, get_latency_ms);
+        let first = ObservedLeader { epoch: 0, view: 0, second: 0, leader: ReplicaId::from_index(0) };
+        run.groups.get_mut(&0).unwrap().record_leader(first);
+        let report = Report::create(&scenario, vec![run]).unwrap();
+        assert_eq!(
+            has_violation(&report, Promise::Performance, "after partition"),
+            expected,
+            "slow_entry={slow_entry}"
+        );
+    }
+}

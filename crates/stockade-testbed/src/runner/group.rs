@@ -170,7 +170,7 @@ impl Group {
             leader: Mutex::new(((0, 0), layout.leader_order[0])),
             load: Mutex::new(LoadRecorder::new(
                 run.bin_edges_s.clone(),
-                run.network.is_some().then(|| scenario.network.clone()),
+                (run.network.is_some() && scenario.load.charges_failover).then(|| scenario.network.clone()),
             )),
             measurements: Mutex::new(measurements),
             samples: Mutex::default(),

@@ -42,7 +42,7 @@ const PRELOAD_WINDOW_MESSAGES: usize = 512;
 #[derive(Default)]
 pub(super) struct LoadRecorder {
     bin_edges_s: Vec<u64>,
-    /// `None` where the clients use the real network.
+    /// `None` where failover is not charged, or the clients use the real network.
     emulated_network: Option<Network>,
     progress_filter: ProgressFilter,
     pub measurements: LoadMeasurements,

@@ -22,6 +22,8 @@ pub struct Load {
     pub client_skew: f64,
     /// Share of the messages that are also sent to a second replica.
     pub duplicate_percent: f64,
+    /// Whether an answer from another replica than the entry replica costs the round trip between the two.
+    pub charges_failover: bool,
     /// A client gives a message up after this time. The message expires after three quarters of it.
     pub timeout_s: f64,
     /// Payload that is saved before the run starts.
@@ -39,6 +41,7 @@ impl Default for Load {
             client_count: 1,
             client_skew: 1.0,
             duplicate_percent: 0.0,
+            charges_failover: true,
             timeout_s: 30.0,
             preload_bytes: 0,
         }

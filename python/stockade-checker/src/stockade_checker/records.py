@@ -56,6 +56,7 @@ class Run(Struct):
     limits: Limits
     # Also in the baseline run, whose `hostile` is empty.
     scenario_hostile: set[int] = msgspec.field(default_factory=set)
+    first_leader: int | None = None
     overloads: list[Overload] = msgspec.field(default_factory=list)
 
 
