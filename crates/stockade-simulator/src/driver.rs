@@ -315,8 +315,8 @@ impl Simulation {
         let counters = &mut self.hosts[sender].counters;
         counters.sent_frames[channel as usize] += 1;
         counters.sent_bytes[channel as usize] += size_bytes as u64;
-        let envelope = Envelope { sender, receiver, channel, frame };
-        if self.frame_filter.as_mut().is_none_or(|is_forwarded| is_forwarded(&envelope)) {
+        let mut envelope = Envelope { sender, receiver, channel, frame };
+        if self.frame_filter.as_mut().is_none_or(|is_forwarded| is_forwarded(&mut envelope)) {
             self.network.send_frame(&mut self.events, envelope);
         }
         Ok(())

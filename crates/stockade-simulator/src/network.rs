@@ -26,6 +26,9 @@ pub const CHANNELS: [Channel; 8] = [
 ];
 /// Frame bytes in a packet at an MTU of 1500.
 const PACKET_PAYLOAD_BYTES: usize = 1400;
+/// The transport's coding of a protected frame: two parity shards, and one more above each of these shard counts.
+const PROTECTED_SHARD_BYTES: usize = 1086;
+const PARITY_STEPS: [usize; 4] = [3, 11, 25, 44];
 /// A stream drops new frames while this much is queued or in flight.
 const STREAM_QUEUE_BYTES: usize = 4 << 20;
 /// Largest frame on [`Channel::Control`] and [`Channel::Batch`].
@@ -152,7 +155,10 @@ impl Network {
             let parity_count = match channel {
                 Channel::Datagram => 0,
                 Channel::Duplicated => 2,
-                _ => 1 + packet_count / 8,
+                _ => {
+                    packet_count = frame.len().div_ceil(PROTECTED_SHARD_BYTES).max(1);
+                    2 + PARITY_STEPS.partition_point(|&step| step < packet_count)
+                }
             };
             if !is_blocked && self.draw_loss_count(packet_count + parity_count) <= parity_count {
                 events.schedule_event(arrival, Event::Datagram { sender, receiver, link, frame });

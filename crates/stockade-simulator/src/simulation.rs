@@ -31,7 +31,7 @@ use crate::{
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 const INSPECTION_INTERVAL: Duration = Duration::from_millis(500);
 
-type FrameFilter = Box<dyn FnMut(&Envelope) -> bool>;
+type FrameFilter = Box<dyn FnMut(&mut Envelope) -> bool>;
 
 pub struct Simulation {
     pub(crate) config: Config,
@@ -179,8 +179,8 @@ impl Simulation {
         self.network.paths[second][first].round_trip = round_trip;
     }
 
-    /// Shows every frame to `filter` as it is sent, and drops those for which it returns `false`.
-    pub fn set_frame_filter(&mut self, filter: impl FnMut(&Envelope) -> bool + 'static) {
+    /// Shows every frame to `filter` as it is sent, which may edit it, and drops those for which it returns `false`.
+    pub fn set_frame_filter(&mut self, filter: impl FnMut(&mut Envelope) -> bool + 'static) {
         self.frame_filter = Some(Box::new(filter));
     }
 

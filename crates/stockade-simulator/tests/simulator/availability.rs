@@ -110,8 +110,9 @@ fn starts_a_view_with_a_report_that_a_final_block_supersedes() -> TestResult {
             false
         }
         Frame::Response { .. } if sender == 0 => false,
-        _ if receiver == 3 => {
-            !matches!(get_status_mut(&mut frame.clone()), Some(status) if status.position.view > 0 && !status.votes.is_empty())
+        Frame::Control { body: Control::Status(status), .. } if receiver == 3 && status.position.view > 0 => {
+            status.votes.clear();
+            true
         }
         _ => true,
     });
@@ -146,9 +147,10 @@ fn commits_an_anchor_that_fills_the_pipeline() -> TestResult {
     let mut simulation = start_group(config)?;
     simulation.mark_hostile(0);
     let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
-        let is_old_commit = has_vote(frame, |phase, _| phase == Phase::Commit)
-            && get_status_mut(&mut frame.clone()).is_some_and(|status| status.position.view == 0);
-        sender != 0 && !is_old_commit
+        if let Some(status) = get_status_mut(frame).filter(|status| status.position.view == 0) {
+            status.votes.retain(|vote| vote.phase == Phase::Prepare);
+        }
+        sender != 0
     });
     let mut header = get_final_header(&simulation);
     for _ in 0..40 {
@@ -263,12 +265,14 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
     let height = simulation.get_blocks().len() as u64;
     wait_for_honest_members(&mut simulation, |status| status.height > height)?;
     simulation.mark_hostile(0);
-    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| match frame {
-        Frame::Symbol(symbol) if symbol.body.source == to_replica(0) && symbol.body.body_bytes > 400_000 => {
-            receiver == 3
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| match frame {
+        _ if sender == 0 => false,
+        Frame::Symbol(_) | Frame::Response { .. } => false,
+        Frame::Control { body: Control::Status(status), .. } => {
+            status.votes.retain(|vote| vote.phase == Phase::Prepare);
+            true
         }
-        Frame::Response { .. } if sender == 0 => false,
-        _ => sender != 0 || is_passive_frame(frame),
+        _ => true,
     });
     let (head, group_id) = (get_final_header(&simulation), simulation.get_epochs().get_group_id());
     let tips = LaneId::both_of(to_replica(0)).map(|lane| get_final_tip(&simulation, lane));
@@ -278,7 +282,11 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
     let parent = create_child(&head, 0, &[]);
     let anchor = create_child(&parent, 0, &cut);
     broadcast_block(&mut simulation, 0, &parent, &[]);
-    broadcast_block(&mut simulation, 0, &anchor, &Vec::from_iter(chains.iter().flatten()));
+    let block =
+        LeaderBlock::new(simulation.get_key(0), 0, anchor.clone(), &Vec::from_iter(chains.iter().flatten()));
+    broadcast_proposal(&mut simulation, &block);
+    inject_block(&mut simulation, 0, &block, to_member_set([3]));
+    simulation.run_until(TIMEOUT, |_| frames.is_committed(0, &anchor))?;
     // Each of these bodies is charged 6 MB for 300 kB.
     let messages = vec![Message::new(group_id, b"", 0, b"").unwrap(); 4_500];
     for index in 0..6 {
@@ -295,11 +303,12 @@ fn fetches_an_anchor_although_abandoned_bodies_fill_the_store() -> TestResult {
             })
             .collect();
         let header =
-            BlockHeader { timestamp_ms: index, ..create_child(&parent, 0, &[(batches[0].to_tip(), 0)]) };
+            BlockHeader { timestamp_ms: index, ..create_child(&head, 0, &[(batches[0].to_tip(), 0)]) };
         broadcast_block(&mut simulation, 0, &header, &Vec::from_iter(&batches));
     }
-    simulation.run_until(TIMEOUT, |_| frames.is_committed(0, &anchor))?;
+    simulation.run_for(Duration::from_millis(10))?;
     simulation.apply_fault(Fault::Destroy(0))?;
+    simulation.set_frame_filter(|_| true);
     simulation.verify_recovery()?;
     assert!(is_final(&simulation, &anchor));
     Ok(())

@@ -86,7 +86,7 @@ fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
         let Frame::Request { request_id, artifact, .. } = frame else {
             return true;
         };
-        if (sender, receiver, artifact)
+        if (sender, receiver, &*artifact)
             == (new_host, 3, &Artifact::Sync(HistoryRequest::Headers { first_height: 1 }.into()))
         {
             seen_request_id.replace(Some(*request_id));

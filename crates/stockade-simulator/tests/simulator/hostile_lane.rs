@@ -17,12 +17,16 @@ struct Owner {
 }
 
 impl Owner {
-    /// The owner's replica stops voting and answering, so every quorum needs all but one of the honest members.
+    /// The owner's replica sends only statuses, without votes or suspicions.
     fn take_over() -> Result<Self, Violation> {
         let mut simulation = start_steady_group(create_wide_area_config(7))?;
         simulation.mark_hostile(OWNER);
         let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
-            sender != OWNER || (is_passive_frame(frame) && matches!(frame, Frame::Control { .. }))
+            let Some(status) = get_status_mut(frame).filter(|_| sender == OWNER) else {
+                return sender != OWNER;
+            };
+            (status.votes, status.position.suspected_until) = Default::default();
+            true
         });
         Ok(Self { simulation, frames })
     }
@@ -216,5 +220,6 @@ fn orders_a_backlog_beyond_a_window_that_operators_have_reduced() -> TestResult 
     wait_for_honest_members(&mut owner.simulation, |status| status.epoch == 1)?;
     owner.send_batches(&chain[..1]);
     owner.simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, OWNER) != tip)?;
+    owner.simulation.run_for(Duration::from_millis(500))?;
     owner.assert_no_harm()
 }

@@ -51,10 +51,14 @@ fn orders_messages_in_the_closing_block() -> TestResult {
 /// The last status takes one delay. After the timeout come the leave votes, the reports and the block's three delays.
 #[test]
 fn replaces_a_silent_leader_five_delays_after_the_timeout() -> TestResult {
-    let mut simulation = start_group(add_delay(create_idle_config(4)))?;
-    simulation.run_for(Duration::from_secs(2))?;
-    let (duration, timeout) = (fail_leader(&mut simulation)?, Duration::from_millis(185));
-    assert!(duration < timeout + 6 * ONE_WAY_DELAY, "the view change took {duration:?}");
+    // The duration depends on the time since the leader's last status, so the pauses cover one heartbeat interval.
+    let (mut total_duration, timeout) = (Duration::ZERO, Duration::from_millis(185));
+    for phase_index in 0..5 {
+        let mut simulation = start_group(add_delay(create_idle_config(4)))?;
+        simulation.run_for(Duration::from_millis(2_000 + 10 * phase_index))?;
+        total_duration += fail_leader(&mut simulation)?;
+    }
+    assert!(total_duration / 5 < timeout + 6 * ONE_WAY_DELAY, "five view changes took {total_duration:?}");
     Ok(())
 }
 

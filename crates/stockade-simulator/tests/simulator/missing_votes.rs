@@ -69,6 +69,6 @@ fn voter_that_the_leader_skips_gets_each_block_from_the_slices_without_a_request
         skipped_latency < direct_latency + Duration::from_millis(75),
         "{skipped_latency:?} against {direct_latency:?}"
     );
-    assert!(!frames.has_frame(|_, frame| is_repair_request(frame)));
+    assert_eq!(frames.list_frames().into_iter().find(is_repair_request), None);
     Ok(())
 }

@@ -84,7 +84,8 @@ fn logs_one_line_per_offender_under_a_flood_of_malformed_frames() -> TestResult 
         (0..=u8::MAX).for_each(|tag| simulation.inject_frame(3, 1, vec![tag; 2].into()));
         simulation.run_for(Duration::from_millis(100))?;
     }
-    assert_eq!(simulation.get_status(1).unwrap().peers[2].rejected_frame_count, 20 * 256);
+    // Two of the tags are those of batches, which a member that does not lead drops unread.
+    assert_eq!(simulation.get_status(1).unwrap().peers[2].rejected_frame_count, 20 * 254);
     assert_eq!(LINE_COUNT.load(Relaxed), 1);
     Ok(())
 }

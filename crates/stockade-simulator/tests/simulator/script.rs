@@ -42,6 +42,14 @@ pub fn create_wide_area_config(member_count: usize) -> Config {
 
 /// Starts a simulation and runs until every host is ready and has delivered the same second block or a later one.
 pub fn start_group(config: Config) -> Result<Simulation, Violation> {
+    if std::env::var_os("SIMULATOR_TRACE").is_some() {
+        tracing_subscriber::fmt()
+            .with_max_level(tracing::Level::DEBUG)
+            .without_time()
+            .with_test_writer()
+            .try_init()
+            .ok();
+    }
     let member_count = config.member_count;
     let mut simulation = Simulation::start(config)?;
     simulation.run_until(TIMEOUT, |simulation| {
@@ -236,17 +244,19 @@ pub fn has_vote(frame: &Frame, is_match: impl Fn(Phase, Digest) -> bool) -> bool
 pub struct FrameLog(Rc<RefCell<Vec<(HostId, Frame)>>>);
 
 impl FrameLog {
-    /// Replaces the frame filter with `is_forwarded`, which gets the sender, the receiver and the frame.
+    /// Replaces the frame filter with `is_forwarded`, which gets the sender, the receiver and the frame, and may edit it.
     pub fn install(
         simulation: &mut Simulation,
-        mut is_forwarded: impl FnMut(HostId, HostId, &Frame) -> bool + 'static,
+        mut is_forwarded: impl FnMut(HostId, HostId, &mut Frame) -> bool + 'static,
     ) -> Self {
         let frames = Rc::<RefCell<Vec<_>>>::default();
         let log = Self(frames.clone());
         simulation.set_frame_filter(move |envelope| {
-            let frame = Frame::decode(envelope.frame.clone()).unwrap();
+            let mut frame = Frame::decode(envelope.frame.clone()).unwrap();
             frames.borrow_mut().push((envelope.sender, frame.clone()));
-            is_forwarded(envelope.sender, envelope.receiver, &frame)
+            let is_kept = is_forwarded(envelope.sender, envelope.receiver, &mut frame);
+            envelope.frame = frame.encode();
+            is_kept
         });
         log
     }

@@ -150,14 +150,15 @@ fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
     Ok(())
 }
 
-/// The leader withholds the slices of hosts 5 and 6, and its colluder relays only to the others. Those certify on time,
-/// while the victims must fetch every body before they can issue receipts.
+/// The leader withholds the slices of hosts 4 to 6, and its colluder relays only to the hosts up to 4. Those certify
+/// on time, while hosts 5 and 6 must fetch every body before they can issue receipts.
 #[test]
 fn replaces_a_leader_that_chooses_who_can_decode() -> TestResult {
-    let starve_victims = create_editor(|_, peer, mut frame| {
+    let starve_victims = create_editor(|context, peer, mut frame| {
+        let first_victim = if context.identity.replica == context.status.leader { 4 } else { 5 };
         get_status_mut(&mut frame).into_iter().for_each(|status| status.position.suspected_until = 0);
         match frame {
-            Frame::Symbol(_) if peer.to_index() > 4 => Vec::new(),
+            Frame::Symbol(_) if peer.to_index() >= first_victim => Vec::new(),
             _ => vec![frame],
         }
     });
