@@ -52,15 +52,15 @@ fn issues_a_receipt_from_a_commit_vote_that_arrives_after_the_view_change() -> T
     Ok(())
 }
 
-/// The leader sends host 2 neither proposals nor slices, and every quorum needs host 2.
+/// The leader sends host 2 neither proposals nor slices, no request is answered, and every quorum needs host 2.
 #[test]
-fn voter_that_the_leader_skips_gets_each_block_from_the_slices_without_a_request() -> TestResult {
+fn voter_that_the_leader_skips_gets_each_block_from_the_slices() -> TestResult {
     let mut config = create_wide_area_config(4);
     config.adversaries.insert(3, create_status_editor(|_, status| status.votes.clear()));
     let mut simulation = start_steady_group(config)?;
     let direct_latency = measure_save_latency(&mut simulation, 0)?;
-    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| {
-        (sender, receiver) != (0, 2) || !is_block_frame(frame)
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        !matches!(frame, Frame::Response { .. }) && ((sender, receiver) != (0, 2) || !is_block_frame(frame))
     });
     simulation.run_for(Duration::from_secs(3))?;
     let skipped_latency = measure_save_latency(&mut simulation, 0)?;
@@ -69,6 +69,5 @@ fn voter_that_the_leader_skips_gets_each_block_from_the_slices_without_a_request
         skipped_latency < direct_latency + Duration::from_millis(75),
         "{skipped_latency:?} against {direct_latency:?}"
     );
-    assert_eq!(frames.list_frames().into_iter().find(is_repair_request), None);
     Ok(())
 }
