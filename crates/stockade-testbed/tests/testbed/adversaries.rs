@@ -169,7 +169,7 @@ fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
 }
 
 #[test]
-fn replaces_a_leader_that_chooses_who_can_decode() {
+fn leader_that_chooses_who_can_decode_is_replaced_and_delays_its_targets_only_briefly() {
     for mode in ["partial", "inconsistent", "invalid"] {
         let strategy = format!(
             "{{ name = 'hostile_dispersal', start_s = 0.5, targets = 'busiest:f', parameters = {{ mode = '{mode}' }} }}"
