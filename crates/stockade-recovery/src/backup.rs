@@ -9,8 +9,10 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_storage::{LogCopy, Reader, StorageConfig, StorageError, copy_log, open_copy};
-use stockade_types::{Digest, EpochChain, PrepareCertificate, RecoveredState};
+use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, StorageError, copy_log, open_copy};
+use stockade_types::{
+    Batch, Digest, EpochChain, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
+};
 
 use crate::{
     RecoveryError,
@@ -21,6 +23,9 @@ use crate::{
 
 const DESCRIPTION_FILE: &str = "backup";
 const DESCRIPTION_KIND: &str = "Stockade backup description";
+
+/// A final block with the batches that it orders.
+pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Description {
@@ -109,6 +114,14 @@ impl Backup {
     /// Returns the height of the newest block that has a certificate; 0 if none.
     pub fn get_certified_height(&self) -> u64 {
         self.reader.get_certified_height()
+    }
+
+    pub(crate) fn read_whole_block(&self, height: u64) -> Result<WholeBlock, ReadError> {
+        let block = self.reader.read_block(height)?;
+        let decode_batch = |encoding| Batch::decode(block.header.group_id, encoding).ok().map(Arc::new);
+        let batches = (self.reader.read_batches(height, 0..block.batches.len()))
+            .and_then(|encodings| encodings.into_iter().map(decode_batch).collect());
+        Ok((block, batches.ok_or(ReadError::Damaged { height })?))
     }
 
     /// Returns the state after the newest certified block.

@@ -10,8 +10,8 @@ use stockade_storage::{Storage, StorageConfig, StorageEvent};
 use stockade_types::{Digest, EpochChain, LogRecord, Member, ReplicaId, SecretKey, SigningState};
 
 use crate::{
-    Backup, Recovery, RecoveryError, plan::PlanSignature, recovery::RECOVERY_VIEW, restore_backup,
-    verification::read_batches,
+    Backup, Recovery, RecoveryError, backup::WholeBlock, plan::PlanSignature, recovery::RECOVERY_VIEW,
+    restore_backup, snapshots::copy_snapshots,
 };
 
 /// A member whose replica is stopped.
@@ -67,6 +67,36 @@ impl LockedDisk {
                 _ => {}
             }
         }
+    }
+
+    fn append_block(&self, (block, batches): WholeBlock) {
+        batches.into_iter().for_each(|batch| self.storage.writer.append(LogRecord::Batch(batch)));
+        self.storage.writer.append(LogRecord::Final(block));
+    }
+
+    /// Fills an empty log block by block, for a backup that also holds blocks which the recovery replaces: those
+    /// without a certificate, or above a damaged one. Earlier history is imported down to the next damaged block.
+    fn import_certified_blocks(&self, backup: &Backup) -> Result<(), RecoveryError> {
+        let (writer, base_height) = (&self.storage.writer, backup.get_certified_height());
+        copy_snapshots(&backup.directory, &self.directory)?;
+        let mut first_height = 1;
+        if let Some(checkpoint) = &backup.recovered.checkpoint {
+            first_height = checkpoint.replay_from_height.max(1);
+            let first_index = match first_height > base_height {
+                true => backup.reader.read_block(base_height)?.summary.get_end_index(),
+                false => backup.reader.read_block(first_height)?.summary.first_index,
+            };
+            writer.install_checkpoint(checkpoint.clone(), backup.epochs.get_proofs().to_vec(), first_index);
+        }
+        for height in first_height..=base_height {
+            self.append_block(backup.read_whole_block(height)?);
+        }
+        for (block, batches) in
+            (1..first_height).rev().map_while(|height| backup.read_whole_block(height).ok())
+        {
+            writer.prepend_block(block, batches);
+        }
+        self.sync_state(None)
     }
 
     /// Checks that the stored blocks up to `last_height` are a prefix of the backup and `later_digests`.
@@ -167,11 +197,16 @@ pub fn apply_plan(recovery: &Recovery, backup: &Backup, member: &LocalMember) ->
     member.rebind_directory(recovery.get_epochs())?;
     let mut disk = LockedDisk::open(&member.storage)?;
     if disk.storage.reader.get_stored_height() == 0 && backup.reader.get_stored_height() > 0 {
-        drop(disk);
-        restore_backup(backup, &member.storage)?;
+        if backup.reader.get_stored_height() == backup.get_certified_height() {
+            drop(disk);
+            restore_backup(backup, &member.storage)?;
+        } else {
+            disk.import_certified_blocks(backup)?;
+            drop(disk);
+        }
         disk = LockedDisk::open(&member.storage)?;
     }
-    let Storage { recovered, reader, writer, .. } = &disk.storage;
+    let Storage { recovered, reader, .. } = &disk.storage;
     let (base_height, height) = (backup.get_certified_height(), reader.get_final_height());
     let closing_height = base_height + recovery.get_blocks().len() as u64;
     let digests: Vec<_> = recovery.get_blocks().iter().map(|(block, _)| block.summary.block).collect();
@@ -189,17 +224,10 @@ pub fn apply_plan(recovery: &Recovery, backup: &Backup, member: &LocalMember) ->
         return Err(RecoveryError::LogGap { directory: disk.directory, height, first_height });
     }
 
-    let read_block = |height| {
-        let block = backup.reader.read_block(height)?;
-        let batches =
-            read_batches(&backup.reader, &block).ok_or(stockade_storage::ReadError::Damaged { height })?;
-        Ok::<_, RecoveryError>((block, batches))
-    };
     let later_blocks = recovery.get_blocks().iter().filter(|(block, _)| block.header.height > height);
-    for result in (height + 1..=base_height).map(read_block).chain(later_blocks.cloned().map(Ok)) {
-        let (block, batches) = result?;
-        batches.into_iter().for_each(|batch| writer.append(LogRecord::Batch(batch)));
-        writer.append(LogRecord::Final(block));
+    let backup_blocks = (height + 1..=base_height).map(|height| backup.read_whole_block(height));
+    for result in backup_blocks.chain(later_blocks.cloned().map(Ok)) {
+        disk.append_block(result?);
     }
     // A convicted member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch.number;

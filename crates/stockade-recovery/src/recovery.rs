@@ -14,12 +14,13 @@ use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
-    ChangeProposal, Class, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, FinalBlock, LaneId,
-    Member, MemberSet, Membership, Record, ReplicaId, SecretKey, Signature, encode,
+    ChangeProposal, Class, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, LaneId, Member,
+    MemberSet, Membership, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
     Backup, Plan, RecoveryError,
+    backup::WholeBlock,
     chain_state::ChainState,
     plan::PlanSignature,
     tail::{BlockContent, Candidates, Tail},
@@ -93,7 +94,7 @@ pub struct Recovery {
     /// The tail's blocks, for comparison with a signer's disk.
     tail: Vec<BlockContent>,
     unexecuted_blocks: VecDeque<BlockContent>,
-    blocks: Vec<(Arc<FinalBlock>, Vec<Arc<Batch>>)>,
+    blocks: Vec<WholeBlock>,
     step: Step,
     /// The index in the plan of the current round's first signature.
     round_start: usize,
@@ -157,7 +158,7 @@ impl Recovery {
         other.signatures.iter().try_for_each(|&signature| self.add_signature(signature).map(drop))
     }
 
-    pub(crate) fn get_blocks(&self) -> &[(Arc<FinalBlock>, Vec<Arc<Batch>>)] {
+    pub(crate) fn get_blocks(&self) -> &[WholeBlock] {
         &self.blocks
     }
 

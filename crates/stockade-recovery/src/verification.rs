@@ -7,8 +7,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use serde::Serialize;
-use stockade_storage::Reader;
-use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, HistoryReader, MerkleTree};
+use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree};
 
 use crate::{Backup, RecoveryError, snapshots::verify_snapshots};
 
@@ -33,12 +32,6 @@ pub struct BackupReport {
     pub snapshot_heights: Vec<u64>,
     /// The heights of the snapshots that do not match their manifests.
     pub damaged_snapshot_heights: Vec<u64>,
-}
-
-/// Returns the batches of `block`, or `None` if one is unreadable.
-pub fn read_batches(reader: &Reader, block: &FinalBlock) -> Option<Vec<Arc<Batch>>> {
-    let encodings = reader.read_batches(block.header.height, 0..block.batches.len())?.into_iter();
-    encodings.map(|encoding| Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)).collect()
 }
 
 /// Checks everything that the block's summary implies.
@@ -70,8 +63,7 @@ fn verify_content(block: &FinalBlock, batches: &[Arc<Batch>], group_id: Digest) 
 impl Backup {
     /// Returns the block at `height`, or `None` if part of it is unreadable.
     fn read_checked_block(&self, height: u64) -> Result<Option<Arc<FinalBlock>>, RecoveryError> {
-        let Ok(block) = self.reader.read_block(height) else { return Ok(None) };
-        let Some(batches) = read_batches(&self.reader, &block) else { return Ok(None) };
+        let Ok((block, batches)) = self.read_whole_block(height) else { return Ok(None) };
         verify_content(&block, &batches, self.epochs.get_group_id())
             .map_err(|cause| self.report_invalid(height, cause))?;
         let Ok(messages) = self.reader.read_messages(height, 0..usize::MAX, usize::MAX) else {

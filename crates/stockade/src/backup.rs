@@ -8,7 +8,7 @@ use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{Backup, BackupReport, LocalMember, create_backup, restore_backup};
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
-use crate::{options::GroupOption, output::OutputFormat};
+use crate::{files::create_all_or_none, options::GroupOption, output::OutputFormat};
 
 const CREATE_EXAMPLE: &str =
     "Example:\n  stockade backup create --config config.toml --output-directory backup-1";
@@ -128,7 +128,9 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             // A backup needs no key, and is bound to none.
             let (config, epochs) = read_config_and_epochs(&config)?;
             let source = config.to_storage_config(PublicKey([0; 32]));
-            create_backup(&source, &output_directory)?;
+            create_all_or_none(std::slice::from_ref(&output_directory), || {
+                Ok(create_backup(&source, &output_directory)?)
+            })?;
             verify_backup(&output_directory, &epochs, format)
         }
         BackupCommand::Verify { group, backup, format } => {
