@@ -3,7 +3,7 @@
 //! Invariant: a height that a peer merely claims starts a request for a certificate and nothing else.
 //! Memory: that of the parts, and a claim and two quotas per member.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
@@ -11,6 +11,11 @@ use stockade_types::{
     Channel, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS, MemberSet, ReplicaId, encode,
 };
 
+use crate::tuning::catch_up::{
+    BEHIND_MARGIN, EPOCH_PROOF_DELAY, EPOCH_PROOFS_PER_S, HISTORY_LINGER, MAX_CAUGHT_UP_LAG_BLOCKS,
+    MAX_LIVE_LAG_BLOCKS, MIN_SNAPSHOT_PERIOD_MS, NOMINAL_BLOCK_INTERVAL_MS, SIGNATURE_CHECK_BURST,
+    SIGNATURE_CHECKS_PER_S, SLOW_BLOCK_INTERVAL_MS,
+};
 use crate::{
     BlockRepair, DamagedBlock, HistorySync, ServiceInput, ServiceOutput, SyncBlocker, SyncContext, SyncEvent,
     SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
@@ -18,27 +23,6 @@ use crate::{
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
-
-/// A replica that is further behind `f + 1` members fetches whole blocks from their logs.
-const MAX_LIVE_LAG_BLOCKS: u64 = 16;
-/// A catch-up that has begun continues down to this lag. Requests by digest have a small quota, so under a heavy
-/// load they cannot close a larger one, and their refusals lower the rank of the holders of history.
-const MAX_CAUGHT_UP_LAG_BLOCKS: u64 = 2;
-/// History requests continue for this long after the last sign of lag.
-const HISTORY_LINGER: Duration = Duration::from_millis(300);
-/// Added to two round trips, the time for which a peer may be ahead before the next block is requested.
-const BEHIND_MARGIN: Duration = Duration::from_millis(100);
-/// A replica whose next block does not arrive within this time asks for the epochs that a peer claims.
-const EPOCH_PROOF_DELAY: Duration = Duration::from_secs(1);
-/// A group that makes few blocks, for example because its disks are full, takes snapshots as often as one that makes
-/// a block in this time, but at most once in [`MIN_SNAPSHOT_PERIOD_MS`].
-const NOMINAL_BLOCK_INTERVAL_MS: u64 = 20;
-const MIN_SNAPSHOT_PERIOD_MS: u64 = 5_000;
-/// A block that follows its parent sooner is one of a group that reaches the next multiple of the interval in time.
-const SLOW_BLOCK_INTERVAL_MS: u64 = 5 * NOMINAL_BLOCK_INTERVAL_MS;
-const SIGNATURE_CHECKS_PER_S: u64 = 100;
-const SIGNATURE_CHECK_BURST: u64 = 400;
-const EPOCH_PROOFS_PER_S: u64 = 100;
 
 #[derive(Debug)]
 struct Peer {

@@ -8,6 +8,7 @@ mod history;
 mod protocol;
 mod service;
 mod state_sync;
+mod tuning;
 
 pub use catch_up::CatchUp;
 pub use history::*;

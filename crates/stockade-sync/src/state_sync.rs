@@ -3,21 +3,15 @@
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica that keeps the complete history never does it.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
 
+use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT};
 use crate::{
     ServiceOutput, SyncBlocker, SyncContext,
     service::{Certifier, Download},
 };
-
-/// Peers that have not pruned get this long to supply the next block.
-const HISTORY_TIMEOUT: Duration = Duration::from_secs(1);
-/// A download without a delivery for this long gives way to a newer snapshot and to history requests.
-const DOWNLOAD_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Default)]
 pub(crate) struct StateSync {

@@ -8,7 +8,6 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
-    time::Duration,
 };
 
 use bytes::Bytes;
@@ -19,20 +18,11 @@ use super::encoding::{
     BLOCKS_PER_CERTIFICATE, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS, RETAINED_BLOCKS_PER_CHUNK, RecordDigests,
     RetainedItem, compute_record_digest, get_chunk_heights,
 };
+use crate::tuning::backfill::{
+    DIGEST_TIMEOUT, EXPECTED_DIGEST_BYTES, MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_UNSTORED_BYTES,
+    MIN_BLOCK_CHARGE_BYTES, PROGRESS_TIMEOUT,
+};
 use crate::{RepairedBlock, StoredHistory, SyncContext, SyncRequest};
-
-const MAX_CHUNKS: usize = 16;
-/// Beyond it only the newest missing chunk is requested.
-const MAX_BUFFERED_BYTES: u64 = 8 << 20;
-/// Bounds the blocks that were passed to the driver and are not stored yet.
-const MAX_UNSTORED_BYTES: u64 = 8 << 20;
-/// After this time, a shorter agreed prefix of the digests is accepted, so that a short response delays nobody.
-const DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// Without a stored block for this long, fetching starts again, and peers' claims to lack the block are believed.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
-const EXPECTED_DIGEST_BYTES: u64 = 24 << 10;
-/// Bounds the number of unstored blocks.
-const MIN_BLOCK_CHARGE_BYTES: u64 = 4 << 10;
 
 /// The linked peers that claim to store a block, and those that claim not to.
 #[derive(Clone, Copy, Debug, Default)]

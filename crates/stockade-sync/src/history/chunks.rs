@@ -19,17 +19,9 @@ use super::{
     encoding::{EntryId, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
     headers::HeaderWindow,
 };
-
-/// Bytes that are requested or buffered: 100 MB/s for a round trip of 100 ms, and for a second one after a stall.
-const WINDOW_BYTES: u64 = 24 << 20;
-pub(super) const MAX_BUFFERED_BYTES: u64 = WINDOW_BYTES + (4 << 20);
-/// A missing chunk becomes blocking when this many later bytes have overtaken it.
-const BLOCKING_BYTES: u64 = 4 << 20;
-/// A remainder up to this size is blocking as a whole: asking two holders costs little and avoids any stall.
-const SHORT_LAG_BYTES: u64 = 1 << 20;
-/// A prefix of a chunk that is smaller than this does not count as a delivery.
-const MIN_PREFIX_BYTES: u64 = MAX_CHUNK_BYTES / 4;
-const _: () = assert!(MAX_CHUNK_BYTES / BATCH_CHARGE_BYTES <= u16::MAX as u64);
+use crate::tuning::chunks::{
+    BLOCKING_BYTES, MAX_BUFFERED_BYTES, MIN_PREFIX_BYTES, SHORT_LAG_BYTES, WINDOW_BYTES,
+};
 
 type EntryBatches = Vec<Arc<Batch>>;
 

@@ -17,13 +17,13 @@ use bytes::{Buf, BufMut, Bytes};
 use stockade_types::{Certificate, Digest, FinalBlock, MAX_MEMBERS};
 
 /// A `Headers` response normally ends at the first certified block that makes it this long.
-pub(super) const HEADERS_PER_RANGE: u64 = 32;
+pub(crate) const HEADERS_PER_RANGE: u64 = 32;
 /// Bound on a `Headers` response, and so on the distance between certified blocks that can be synced.
 pub(super) const MAX_HEADERS_PER_RESPONSE: u64 = 1024;
 /// Bound on the blocks, empty ones included, that a `Batches` response spans.
 pub(super) const MAX_BLOCKS_PER_CHUNK: u64 = 128;
 /// A `Batches` response ends with the entry that reaches this size.
-pub(super) const MAX_CHUNK_BYTES: u64 = 512 << 10;
+pub(crate) const MAX_CHUNK_BYTES: u64 = 512 << 10;
 /// Bound on the blocks of a `RecordDigests` response.
 pub(super) const MAX_RECORD_DIGESTS: u64 = 256;
 /// A `RecordDigests` response has at most one certificate for each aligned run of this many heights.

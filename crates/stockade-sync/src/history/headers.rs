@@ -14,13 +14,7 @@ use super::{
     claims::HeightClaims,
     encoding::{HEADERS_PER_RANGE, MAX_HEADERS_PER_RESPONSE},
 };
-
-const WINDOW_BYTES: usize = 4 << 20;
-const MAX_WINDOW_LENGTH: usize = 2048;
-/// Blocks by which a correct peer's newest certificate commonly trails the vouched height.
-const HEAD_TOLERANCE_BLOCKS: u64 = 8;
-/// A missing range becomes blocking when this many later headers have overtaken it.
-const BLOCKING_HEADER_COUNT: usize = 8 * HEADERS_PER_RANGE as usize;
+use crate::tuning::headers::{BLOCKING_HEADER_COUNT, HEAD_TOLERANCE_BLOCKS, MAX_WINDOW_LENGTH, WINDOW_BYTES};
 
 type CertifiedHeader = (BlockHeader, Option<Arc<Certificate>>);
 

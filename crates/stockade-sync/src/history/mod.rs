@@ -15,7 +15,7 @@
 mod backfill;
 mod chunks;
 mod claims;
-mod encoding;
+pub(crate) mod encoding;
 mod headers;
 mod repair;
 mod serving;

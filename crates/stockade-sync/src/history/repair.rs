@@ -8,7 +8,7 @@
 //!
 //! Memory: [`MAX_JOBS`] final blocks, and [`MAX_FETCHED_BYTES`] of batches or those of one larger block.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
@@ -18,12 +18,7 @@ use stockade_types::{
 };
 
 use super::encoding::{compute_record_digest, split_batch, split_entry_prefix};
-
-const MAX_JOBS: usize = 16;
-const MAX_FETCHED_BYTES: u64 = 8 << 20;
-/// A job without progress for this long gives way to other heights, and is retried after them.
-const JOB_TIMEOUT: Duration = Duration::from_secs(5);
-const EXPECTED_RECORD_BYTES: u64 = 16 << 10;
+use crate::tuning::repair::{EXPECTED_RECORD_BYTES, JOB_TIMEOUT, MAX_FETCHED_BYTES, MAX_JOBS};
 
 /// A final height whose record or batches cannot be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -9,10 +9,7 @@
 //! Rationale: the older of the two lets a download finish while its successor appears.
 //! Memory: [`MAX_HELD_SNAPSHOTS`] offers per member, with at most one signature per member in each.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature};
@@ -21,8 +18,7 @@ use super::{ServiceOutput, SnapshotId};
 use crate::history::Availability;
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
-/// The inventory is repeated this often, because a full queue drops frames.
-const REPEAT_INTERVAL: Duration = Duration::from_secs(10);
+use crate::tuning::certifier::REPEAT_INTERVAL;
 
 /// A snapshot that the sender holds, with its own signature or with a whole certificate.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -5,12 +5,9 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
+use crate::tuning::divergence::{MAX_OWN_SAMPLES, MAX_SENT_SAMPLES};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Digest, MemberSet, ReplicaId, Thresholds};
-
-/// A driver takes one sample per second of block time, so these are the lags at which services are still compared.
-const MAX_OWN_SAMPLES: usize = 64;
-const MAX_SENT_SAMPLES: usize = 8;
 
 /// The digest of a service's state after the block at `height`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

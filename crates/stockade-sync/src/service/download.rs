@@ -13,11 +13,7 @@ use stockade_types::{HistoryRequest, Instant, MemberSet};
 use super::{
     SNAPSHOT_CHUNK_BYTES, ServiceOutput, SnapshotId, SnapshotManifest, manifest::compute_manifest_digest,
 };
-
-/// Bounds the chunks that are requested or wait for the disk: 32 MiB.
-const WINDOW_CHUNKS: usize = 64;
-/// Once this few chunks are missing, each is asked from two holders, so that no withholder delays the end.
-const BLOCKING_CHUNKS: usize = 4;
+use crate::tuning::download::{BLOCKING_CHUNKS, WINDOW_CHUNKS};
 
 #[derive(Debug)]
 pub(crate) struct Download {

@@ -12,7 +12,7 @@ use stockade_gossip::{Fetcher, Outcome};
 use stockade_types::{HistoryRequest, Instant, ReplicaId};
 
 use super::fixture::{Follower, History, MAX_FRAME_BYTES};
-use crate::history::chunks::MAX_BUFFERED_BYTES;
+use crate::tuning::chunks::MAX_BUFFERED_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Strategy {

@@ -5,7 +5,7 @@ use stockade_gossip::{Outcome, Urgency};
 use stockade_types::*;
 
 use super::fixture::{Follower, History, MAX_FRAME_BYTES};
-use crate::history::chunks::MAX_BUFFERED_BYTES;
+use crate::tuning::chunks::MAX_BUFFERED_BYTES;
 
 const FIRST_HEADERS: HistoryRequest = HistoryRequest::Headers { first_height: 1 };
 

@@ -3,29 +3,18 @@
 //! Invariant: a peer is sent the current advert of each changed slot, so nothing queues. Adverts of unknown kinds,
 //! beyond a kind's limits or beyond the peer's advert quota are dropped without blame.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use stockade_gossip::TokenBucket;
 use stockade_types::{Channel, Digest, Instant, MemberSet, ReplicaId};
 
 use super::{ArtifactContent, ArtifactPool, fetching::is_urgent};
+use crate::tuning::artifact_exchange::{
+    ADVERT_BURST, ADVERTS_PER_S, FRAME_INTERVAL, MAX_ADVERTS_PER_FRAME, RELAY_FRAME_INTERVAL,
+    RESTATE_INTERVAL, RESTATE_TIMEOUT, SERVING_FACTOR,
+};
 use crate::{MAX_ARTIFACT_KINDS, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncFrame};
-
-const MAX_ADVERTS_PER_FRAME: usize = 64;
-/// The shortest time between two frames to one peer.
-const FRAME_INTERVAL: Duration = Duration::from_millis(20);
-/// Adverts of other members' artifacts only add holders, so they wait longer and share a packet.
-const RELAY_FRAME_INTERVAL: Duration = Duration::from_millis(100);
-/// Above the rate of a correct sender; the burst covers a pause of several seconds.
-const ADVERTS_PER_S: u64 = 4_000;
-const ADVERT_BURST: u64 = 16_000;
-/// All adverts are restated this often, because a full queue or the quota may have dropped one.
-const RESTATE_INTERVAL: Duration = Duration::from_secs(60);
-/// An advert that is not restated within this time after a subscription or a new link is removed.
-const RESTATE_TIMEOUT: Duration = Duration::from_secs(15);
-/// A peer may request this many times a kind's quota: the replica's own artifacts and those that it relays.
-const SERVING_FACTOR: u64 = 4;
 
 #[derive(Debug)]
 pub(super) struct PeerState {

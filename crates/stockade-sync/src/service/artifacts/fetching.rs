@@ -3,23 +3,15 @@
 //! Invariant: an origin occupies at most [`MAX_FETCHES_PER_URGENCY`] needs of each urgency, and no artifact is
 //! fetched at the urgency of a vote.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
 use super::{ArtifactContent, ArtifactPool, Stage};
+use crate::tuning::artifact_fetching::{FETCH_TIMEOUT, MAX_FETCHES_PER_URGENCY, MAX_URGENT_BYTES};
 use crate::{ArtifactKind, ArtifactPriority, MIN_ARTIFACT_CHARGE_BYTES, SlotId, SyncRequest};
-
-const MAX_FETCHES_PER_URGENCY: usize = 8;
-/// Larger artifacts are background traffic, so that withheld ones cannot occupy the budget of batches.
-const MAX_URGENT_BYTES: u32 = 64 << 10;
-/// After this time a fetch returns to the end of its queue and is charged again.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub(super) fn is_urgent(kind: &ArtifactKind, content: &ArtifactContent) -> bool {
     kind.priority == ArtifactPriority::High && content.size_bytes <= MAX_URGENT_BYTES

@@ -12,10 +12,7 @@
 mod exchange;
 mod fetching;
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -23,8 +20,7 @@ use stockade_types::{Digest, Instant, MemberSet, ReplicaId};
 
 use self::{exchange::PeerState, fetching::OriginState};
 use super::{ArtifactKinds, ArtifactVerdict, ServiceOutput, SlotId};
-
-const DEFER_DELAY: Duration = Duration::from_millis(200);
+use crate::tuning::artifact_validation::DEFER_DELAY;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ArtifactContent {
