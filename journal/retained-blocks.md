@@ -59,3 +59,9 @@ In the new run one replica was killed with 976 blocks missing, and was ready 3.2
   and the replica now reached epoch 10 and was ready in 3.7 s.
 - **A lowered lane window.** A 12 MB entry exceeded the new frame limit, and 171778e stayed at height 2. The limit is now that of
   all epochs, and batches of an epoch are requested only once it is delivered, because only then is its limit in force.
+
+## A blame that stays
+
+A disaster recovery can abandon certified blocks. A member that was not given the backup still serves them, and is blamed.
+Excusing members that claim an older epoch was tried and withdrawn: it also excuses a branch that retired keys have signed,
+which looks the same, and the simulator's test of that case failed. Such a member needs the backup in any case.
