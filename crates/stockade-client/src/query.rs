@@ -1,7 +1,7 @@
 //! Asks members until an answer is established.
 //!
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
-//! only once that epoch is confirmed as current. A refusal such as `pruned` is believed only after every member was asked, because
+//! only once that epoch is confirmed as current. A refusal such as `pruned` is believed only if no member can still answer, because
 //! members can retain different histories.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
@@ -41,6 +41,8 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
 
     /// The refusals that a retry does not cure.
     const REFUSAL_CODES: &[ErrorCode] = &[ErrorCode::Pruned];
+    /// Whether one member can answer. If not, the members outside a refusing quorum are too few to wait for.
+    const HAS_PROOFS: bool = true;
 
     fn ask_replica(
         &self,
@@ -83,8 +85,8 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
     members
 }
 
-/// Returns the error for `code` if a quorum cannot answer and a correct member gives that code. Every member must
-/// have been asked.
+/// Returns the error for `code` if a quorum cannot answer and a correct member gives that code. No member that
+/// could still answer may be left.
 pub(crate) fn find_established_refusal(
     code: ErrorCode,
     failures: &Failures,
@@ -131,7 +133,13 @@ async fn run_round<Q: Query>(group: &Arc<Group>, membership: &Membership, query:
                 let detail = "too few members give the same answer";
                 failures.record_failure(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
             }
-            Ok(Some(Ok((_, Err(failure))))) => failures.record_failure(failure),
+            Ok(Some(Ok((_, Err(failure))))) => {
+                let code = failure.get_code();
+                failures.record_failure(failure);
+                if !Q::HAS_PROOFS && failures.count_refusals(code) >= thresholds.quorum {
+                    break;
+                }
+            }
             Ok(None) => break,
             Ok(Some(Err(_))) | Err(_) => {}
         }

@@ -37,6 +37,7 @@ impl Query for ServiceQuery {
     type Output = QueryResult;
     type Claim = QueryResult;
 
+    const HAS_PROOFS: bool = false;
     const REFUSAL_CODES: &[ErrorCode] =
         &[ErrorCode::Pruned, ErrorCode::NotFound, ErrorCode::Invalid, ErrorCode::TooLarge];
 

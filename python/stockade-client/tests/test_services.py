@@ -1,5 +1,7 @@
 """Results and queries, which have no proof. The shared group has no service, so mocks answer for it."""
 
+import time
+
 import pytest
 
 from stockade_client import NotFoundError, UnavailableError
@@ -37,6 +39,15 @@ def test_reads_changing_value_at_common_height(create_mocked_client):
     services = {replica: create_service(applied_height=replica) for replica in range(4)}
     answer = create_mocked_client(services, replicas=range(4)).query_service(b"key")
     assert answer.result == b"%d" % answer.height
+
+
+def test_does_not_wait_for_silent_member_after_refusal(create_mocked_client):
+    def stall_call(forward, request, context):
+        while context.is_active():
+            time.sleep(0.02)
+
+    with pytest.raises(NotFoundError):
+        create_mocked_client({"Query": stall_call}, stall_timeout_s=600).query_service(b"key")
 
 
 def test_names_missing_service(client):

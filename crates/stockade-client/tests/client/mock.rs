@@ -379,6 +379,9 @@ impl Stockade for MockReplica {
 
     async fn get_result(&self, request: Request<proto::ResultRequest>) -> Reply<proto::ResultResponse> {
         self.check_refusal()?;
+        if self.log.lock().unwrap().behaviors[self.index] == Behavior::Stall {
+            std::future::pending::<()>().await;
+        }
         let is_altered = self.log.lock().unwrap().behaviors[self.index] == Behavior::AlterPayload;
         let result =
             if is_altered { "altered".into() } else { format!("result {}", request.get_ref().index).into() };

@@ -50,3 +50,13 @@ async fn value_that_differs_at_every_height_is_read_at_a_common_height() {
     let answer = client.query_service("height", None).await.unwrap();
     assert_eq!(answer.result, answer.height.to_string());
 }
+
+#[tokio::test]
+async fn silent_member_does_not_delay_a_refusal() {
+    let refusal = Behavior::Refuse(ErrorCode::Pruned);
+    let group = MockGroup::start(&[Behavior::Stall, refusal, refusal, refusal]);
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(600), ..Default::default() });
+    let result = tokio::time::timeout(Duration::from_secs(60), client.wait_for_result(7)).await;
+    assert!(matches!(result, Ok(Err(ClientError::Pruned(_)))), "{result:?}");
+}

@@ -111,6 +111,7 @@ class Connections:
         self.newest_summary: Summary | None = None
         # Verified encodings by the digest of the summary that they attest, oldest first.
         self._certificates: dict[bytes, bytes] = {}
+        self._certificate_lock = threading.Lock()
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
         self.has_connected = False
@@ -263,12 +264,13 @@ class Connections:
         """Return the verified summaries and a valid proof of them. A block's signatures are checked only once."""
         summaries, certificate = decode_block_proof(block_proof)
         certificate_offset = 4 + SUMMARY_BYTES * len(summaries)
-        if known_encoding := self._certificates.get(certificate.summary):
-            return summaries, block_proof[:certificate_offset] + known_encoding
         if certificate.epoch > self.group.get_newest_epoch().number:
             self.fetch_epochs(replica, self.options.stall_timeout_s)
-        self.group.verify_certificate(certificate)
-        with self._lock:
+        # Threads that receive one block together wait for the first one's check.
+        with self._certificate_lock:
+            if known_encoding := self._certificates.get(certificate.summary):
+                return summaries, block_proof[:certificate_offset] + known_encoding
+            self.group.verify_certificate(certificate)
             self.has_connected = True
             self._certificates[certificate.summary] = block_proof[certificate_offset:]
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:

@@ -1,7 +1,7 @@
 """Asks members until an answer is established.
 
 Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
-once that epoch is confirmed as current. A refusal such as `pruned` is believed only after every member was asked,
+once that epoch is confirmed as current. A refusal such as `pruned` is believed only if no member can still answer,
 because members can retain different histories.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
@@ -41,6 +41,8 @@ class Query(ABC, Generic[T, Claim]):
     """A call that any member can answer."""
 
     REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {"pruned": PrunedError}
+    # Whether one member can answer. If not, the members outside a refusing quorum are too few to wait for.
+    HAS_PROOFS = True
     description: str
 
     @abstractmethod
@@ -60,7 +62,7 @@ class Query(ABC, Generic[T, Claim]):
 
 
 def is_refusal_established(failures: Failures, code: str, claim_count: int, epoch: Epoch) -> bool:
-    """Return whether a quorum cannot answer, and a correct member gives `code`. Every member must have been asked."""
+    """Return whether a quorum cannot answer, and a correct member gives `code`."""
     refusal_count = len(list_claimants(failures, code))
     return refusal_count > epoch.get_max_faulty() and refusal_count + claim_count >= epoch.get_quorum()
 
@@ -133,6 +135,8 @@ class QueryRun(Generic[T, Claim]):
             if isinstance(result, ReplicaError):
                 failures[replica] = self._failures[replica] = result
                 connections.record_failure(replica, result)
+                if not query.HAS_PROOFS and len(list_claimants(failures, result.code)) >= epoch.get_quorum():
+                    break
                 continue
             self._claims.append(result)
             self._failures[replica] = ReplicaError("unconfirmed", "too few members give the same answer")

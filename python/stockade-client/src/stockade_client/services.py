@@ -25,6 +25,7 @@ class QueryResult:
 
 
 class ServiceQuery(Query[QueryResult, QueryResult]):
+    HAS_PROOFS = False
     REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {
         "pruned": PrunedError,
         "not_found": NotFoundError,
