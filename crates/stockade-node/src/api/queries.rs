@@ -26,8 +26,8 @@ use crate::{NodeConfig, health::Health};
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(2);
-/// A caught-up replica delivers a block within a round trip of the other members.
-const EVIDENCE_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a request waits for a block that is due: one that other members have, or one that lacks a certificate.
+const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub(super) enum Lookup {
     Saved(Receipt),
@@ -96,17 +96,27 @@ impl Api {
             .map_or(Ok(()), |problem| Err(ApiError::from_problem(ErrorCode::Unavailable, problem)))
     }
 
-    /// Runs `read` on a blocking thread, within the client's limit on concurrent reads.
-    pub async fn read_history<T: Send + 'static>(
+    /// Returns the height that a negative answer needs, if the replica is caught up.
+    pub fn get_complete_height(&self) -> Result<u64, ApiError> {
+        let snapshot = self.node.get_snapshot();
+        snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))
+    }
+
+    /// Returns once `height` is delivered and certified, or after [`CERTIFICATE_TIMEOUT`].
+    pub async fn wait_for_head(&self, height: u64) {
+        let mut head = self.head.subscribe();
+        let _ = tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.height >= height)).await;
+    }
+
+    /// Runs `read` on a blocking thread, within the client's limit on concurrent reads. `complete_height` is from
+    /// [`Self::get_complete_height`], at or after the request's arrival.
+    pub async fn read_once<T: Send + 'static>(
         &self,
         client: &ClientQuota,
+        complete_height: Result<u64, ApiError>,
         read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let (history, delivered_height) = (self.history.clone(), self.get_delivered_height());
-        let snapshot = self.node.get_snapshot();
-        let complete_height =
-            snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot));
-        drop(snapshot);
         let permit = client.reads.clone().acquire_owned().await;
         let job = tokio::task::spawn_blocking(move || {
             // The permit lives as long as the read, even if the client disconnects.
@@ -119,16 +129,33 @@ impl Api {
                 )),
             };
             wait_for_height(delivered_height, STORAGE_TIMEOUT)?;
-            read(&history, complete_height.and_then(|height| wait_for_height(height, EVIDENCE_TIMEOUT)))
+            read(&history, complete_height.and_then(|height| wait_for_height(height, Duration::ZERO)))
         });
         job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
+    }
+
+    /// Like [`Self::read_once`], and reads again if a block that was about to arrive prevented the answer. A
+    /// positive answer therefore never waits for evidence.
+    async fn read_history<T: Send + 'static>(
+        &self,
+        client: &ClientQuota,
+        read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Clone + Send + 'static,
+    ) -> Result<T, ApiError> {
+        let (complete_height, head_height) = (self.get_complete_height(), self.head.borrow().height);
+        match (self.read_once(client, complete_height.clone(), read.clone()).await, complete_height) {
+            (Err(error), Ok(height)) if error.code == ErrorCode::Unavailable && head_height < height => {
+                self.wait_for_head(height).await;
+                self.read_once(client, Ok(height), read).await
+            }
+            (result, _) => result,
+        }
     }
 
     /// Like [`Self::read_history`], for a large response: it needs room in the client's unsent bytes.
     pub async fn read_large<T: Send + 'static>(
         &self,
         client: &Arc<ClientQuota>,
-        read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Send + 'static,
+        read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
         let unsent_bytes = client.unsent_bytes.clone();
         let read_within_limit = move |history: &History, evidence| {
@@ -252,11 +279,9 @@ impl Api {
     pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {
         // Each record costs signature checks on the event loop, so a client gets few at a time.
         let _permit = client.reads.acquire().await;
-        let snapshot = self.node.get_snapshot();
         // A record's validity depends on the epoch and the tallies, which may be outdated.
-        self.node.submit_record(record).await?.map_err(|rejection| match snapshot.get_complete_height() {
-            Some(_) => ApiError::invalid(rejection),
-            None => ApiError::from_unready_snapshot(&snapshot),
-        })
+        let complete_height = self.get_complete_height();
+        let verdict = self.node.submit_record(record).await?;
+        verdict.map_err(|rejection| complete_height.err().unwrap_or_else(|| ApiError::invalid(rejection)))
     }
 }

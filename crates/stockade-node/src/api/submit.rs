@@ -34,8 +34,6 @@ pub(super) const WAITER_PERCENT: usize = 75;
 const CONTENDED_WINDOW_PERCENT: usize = 75;
 /// Waiters per storage job, which bounds how long one client occupies a read thread.
 const MAX_HISTORY_JOB_WAITERS: usize = 256;
-/// How long a delivered block may lack a certificate before a retry of one of its messages is refused.
-const CERTIFICATE_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Api {
     /// Submits messages with their tags. Each gets one reply on `session`.
@@ -227,23 +225,19 @@ impl Api {
             })
             .take(MAX_HISTORY_JOB_WAITERS)
             .collect();
-            let (api, height) = (self.clone(), self.get_delivered_height());
+            let (api, complete_height) = (self.clone(), self.get_complete_height());
+            // The message's block may be delivered and still lack a certificate, and a rejection needs evidence.
+            let has_rejection = job.iter().any(|(waiter, _)| waiter.rejection.is_some());
+            let evidence_height = complete_height.clone().ok().filter(|_| has_rejection).unwrap_or(0);
+            let height = self.get_delivered_height().max(evidence_height);
             tokio::spawn(async move {
-                // The message's block may be delivered and still lack a certificate.
-                if api.history.reader.get_certified_height() < height {
-                    let mut head = api.head.subscribe();
-                    let _ = tokio::time::timeout(
-                        CERTIFICATE_TIMEOUT,
-                        head.wait_for(|head| head.height >= height),
-                    )
-                    .await;
-                }
+                api.wait_for_head(height).await;
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
                 let read = move |history: &History, evidence| {
                     answer_waiters(history, &evidence, &job);
                     Ok(())
                 };
-                if let Err(error) = api.read_history(&session.client, read).await {
+                if let Err(error) = api.read_once(&session.client, complete_height, read).await {
                     session.send_reply(Reply::Refused { tags, error: describe_history_failure(error) });
                 }
             });

@@ -39,6 +39,10 @@ async fn negative_answer_needs_the_height_that_other_members_report() {
     snapshot.status.group_height = 1;
     server.lock_replica().driver.set_snapshot(snapshot);
     assert_eq!(server.call_json("GET /v1/messages", "").await.0, 503);
+
+    server.lock_replica().deliver_block(true);
+    server.lock_replica().is_paused = false;
+    call_until_status(&server, "GET /v1/messages", "", 200).await;
 }
 
 #[tokio::test]
