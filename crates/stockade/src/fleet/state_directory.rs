@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    os::unix::fs::{DirBuilderExt, lchown},
+    os::unix::fs::{DirBuilderExt, PermissionsExt, lchown},
     path::{Path, PathBuf},
 };
 
@@ -61,10 +61,15 @@ impl StateDirectory {
             geteuid().is_root() || geteuid() == owner.uid,
             "run this command as root or as user {user:?}"
         );
-        let created = fs::DirBuilder::new().recursive(true).mode(0o755).create(&path);
-        let path = created
-            .and_then(|()| path.canonicalize())
-            .with_context(|| format!("state_directory {}", path.display()))?;
+        let create_directory = || {
+            if !path.exists() {
+                fs::create_dir_all(&path)?;
+                // It belongs to whoever runs this command, and the replicas must enter it whatever the umask is.
+                fs::set_permissions(&path, fs::Permissions::from_mode(0o755))?;
+            }
+            path.canonicalize()
+        };
+        let path = create_directory().with_context(|| format!("state_directory {}", path.display()))?;
         Ok(Self { path, owner })
     }
 
