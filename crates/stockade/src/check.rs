@@ -141,11 +141,13 @@ pub fn run_config_check(arguments: ConfigCheckArguments) -> anyhow::Result<()> {
     let (worst_case, worst_case_text) = describe_worst_case(&config, &membership);
     let (replica, group_id) = (config.replica, config.group_id);
     let disk = DiskEstimate::measure(&config, arguments.load, 1)?;
+    let warnings = Vec::from_iter(config.describe_bandwidth_shortfall(&membership.epoch));
+    let warning_lines: String = warnings.iter().map(|warning| format!("\nWarning: {warning}")).collect();
     let limits = check_host_limits(&config, &membership);
     let verdict = if limits.is_ok() { "passed" } else { "failed" };
     arguments.format.print_result(
-        &json!({"verdict": verdict, "replica": replica, "group_id": group_id, "worst_case": worst_case, "disk": disk}),
-        format_args!("Check {verdict} for replica {replica} of group {group_id}\n{worst_case_text}\n{disk}"),
+        &json!({"verdict": verdict, "replica": replica, "group_id": group_id, "worst_case": worst_case, "disk": disk, "warnings": warnings}),
+        format_args!("Check {verdict} for replica {replica} of group {group_id}\n{worst_case_text}\n{disk}{warning_lines}"),
     )?;
     limits
 }

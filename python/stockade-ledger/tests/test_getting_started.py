@@ -1,0 +1,38 @@
+"""Runs the commands of docs/getting-started.md, apart from the installation and Prometheus itself."""
+
+import contextlib
+import os
+import re
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+from test_ledger import STOCKADE, find_base_port
+
+TIMEOUT_S = 300
+
+
+def test_three_groups_come_up_and_reject_a_double_spend(tmp_path):
+    page = (Path(__file__).parents[3] / "docs/getting-started.md").read_text()
+    _installation, *blocks = re.findall(r"```sh\n(.*?)```", page, re.DOTALL)
+    script = "".join(blocks).replace("base_port = 7000", f"base_port = {find_base_port()}")
+    script = re.sub(r"^prometheus .*$", "", script, flags=re.MULTILINE)
+    search_path = os.pathsep.join([str(Path(STOCKADE).parent), str(Path(sys.executable).parent), os.environ["PATH"]])
+    output_path = tmp_path / "output"
+    with output_path.open("w") as output:
+        shell = subprocess.Popen(
+            ["bash", "-e", "-c", script],
+            cwd=tmp_path,
+            env={**os.environ, "PATH": search_path},
+            stdout=output,
+            start_new_session=True,
+        )
+    try:
+        assert shell.wait(TIMEOUT_S) == 0, output_path.read_text()
+    finally:
+        # The replicas and the services are background jobs in the shell's process group.
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(shell.pid, signal.SIGKILL)
+    for expected in ["already spent", '"balance": 30', "euros: DEGRADED, no_answer at 0", "block_interval_ms = 20"]:
+        assert expected in output_path.read_text()
