@@ -32,3 +32,10 @@ A batch that loses a packet arrives after about 163 ms, against a floor of 150 m
 **Not solved.** Rates start at the configured value and drift back to it when idle, so the first burst on a slower link
 queues: the trace showed up to 138 ms for about 0.4 s. Slow start would avoid that, but would add several round trips to
 every large message on a correctly configured link.
+
+## A paused host is not a queue
+
+Round trips used to come from QUIC's acknowledgements, so they included the time that the receiver waited for a processor. They now come from
+the feedback in datagram packets, with kernel receive timestamps on both sides (`transport-datagram-packets.md`). While streams are busy, feedback
+leaves every 12 ms. Four real replicas, each stopped for 70 ms of every 100, with 40 messages/s of 100 kB, one run each: `171778e` saved 16/s and left
+299 unsaved; the same replica code on the new transport saved all, at a p99 of 457 ms.
