@@ -14,3 +14,9 @@ A frame that fits one packet is sent twice. Parity leaves in a later packet than
 
 Through the link emulator at 1% loss and MTU 1,500, 3,000 frames each of 500 B, 4,000 B and 20,000 B lost 0, 0 and 2.
 The sizing assumes independent loss: a device that drops a whole segmented send defeats it.
+
+## One in 100,000
+
+A target of 0.1% was too weak for the coded data path. With `f` of 40 silent, all 26 other members need each proposal, so 2.6% of blocks waited at
+1% loss (simulated p99 ratio 1.12, and 1.36 at the worst entry replica). The counts are now 2 up to 3 data shards, 3 up to 11, 4 up to 25, 5 up to 44
+and 6 above. That is one or two more packets in the same send.

@@ -152,8 +152,8 @@ impl DatagramPath {
                     self.feedback.handle_record(record, arrived_at).map(Content::RoundTrip)
                 }
                 RecordKind::Shard => self.decoder.decode_shard(record).map(|frame| {
-                    // Twice the size also pays for the parity shards.
-                    quota.refund_payload(2 * frame.len());
+                    // Three times the size also pays for the parity shards.
+                    quota.refund_payload(3 * frame.len());
                     Content::Frame(Channel::Protected, frame)
                 }),
                 RecordKind::Duplicated if !packet.is_first_copy => None,

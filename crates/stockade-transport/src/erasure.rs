@@ -4,7 +4,7 @@
 //! Cost: `m` passes over the data to encode, and one pass per missing shard to decode.
 //! Rationale and alternatives: `journal/transport-parity.md`.
 
-pub(crate) const MAX_PARITY_SHARDS: usize = 4;
+pub(crate) const MAX_PARITY_SHARDS: usize = 6;
 pub(crate) const MAX_DATA_SHARDS: usize = 64;
 
 /// Multiplies modulo x^8 + x^4 + x^3 + x^2 + 1, without branches or tables so that loops vectorize.
@@ -47,13 +47,15 @@ fn add_multiple(target: &mut [u8], factor: u8, source: &[u8]) {
     }
 }
 
-/// Returns the fewest parity shards with which 1% packet loss loses under 0.1% of frames.
+/// Returns the fewest parity shards with which 1% packet loss loses under one frame in 100,000. With `f`
+/// members silent, every other member needs each proposal.
 pub(crate) fn get_parity_count(data_count: usize) -> usize {
     match data_count {
-        ..=3 => 1,
-        4..=16 => 2,
-        17..=38 => 3,
-        _ => 4,
+        ..=3 => 2,
+        4..=11 => 3,
+        12..=25 => 4,
+        26..=44 => 5,
+        _ => 6,
     }
 }
 
@@ -95,7 +97,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn parity_count_keeps_frame_loss_below_one_in_a_thousand() {
+    fn parity_count_keeps_frame_loss_below_one_in_a_hundred_thousand() {
         for data_count in 1..=MAX_DATA_SHARDS {
             let shard_count = data_count + get_parity_count(data_count);
             let mut probability = 0.99f64.powi(shard_count as i32);
@@ -104,7 +106,7 @@ mod tests {
                 probability *= (shard_count + 1 - loss_count) as f64 / loss_count as f64 / 99.0;
                 delivery_probability += probability;
             }
-            assert!(delivery_probability > 0.999, "data_count={data_count}: {delivery_probability}");
+            assert!(delivery_probability > 0.99999, "data_count={data_count}: {delivery_probability}");
         }
     }
 }

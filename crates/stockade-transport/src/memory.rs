@@ -1,7 +1,5 @@
 //! The heap memory that follows from the limits, whatever peers send. Kernel socket buffers are separate.
 
-use stockade_types::MAX_PROTECTED_FRAME_BYTES;
-
 use crate::{
     Limits, STREAM_RESERVE_BYTES,
     peer::HANDSHAKE_SLOT_COUNT,
@@ -32,8 +30,8 @@ impl MemoryBound {
     pub fn from_limits(limits: &Limits) -> Self {
         let reordered_bytes = get_max_held_bytes(limits) * 9 / 8 + READ_TABLE_BYTES;
         let entry_count = get_max_run_count(limits) / 2 + get_max_unacknowledged_packets(limits);
-        // Parity shards add at most half to the data shards of incomplete frames.
-        let shard_bytes = (MAX_PARTIAL_BYTES + MAX_PROTECTED_FRAME_BYTES) * 3 / 2;
+        // Parity shards add at most two thirds to the data shards of incomplete frames.
+        let shard_bytes = MAX_PARTIAL_BYTES * 5 / 3;
         Self {
             receive_bytes_per_peer: get_max_partial_bytes(limits)
                 + reordered_bytes

@@ -77,7 +77,7 @@ fn split_frame(sequence: u64, frame: &[u8]) -> Shards {
     };
     let data: Vec<Bytes> = (0..data_count).map(|index| create_shard(index).freeze()).collect();
     if data_count == 1 {
-        return Shards { parity: data.clone(), data };
+        return Shards { parity: vec![data[0].clone(); erasure::get_parity_count(1)], data };
     }
     let create_parity = |parity_index| {
         let mut record = create_shard(data_count + parity_index);
