@@ -66,7 +66,7 @@ pub struct Limits {
     pub throttled_bytes_per_s: u64,
     /// Replaces `peer_packets_per_s` and `peer_datagrams_per_s` for reads from a throttled member.
     pub throttled_packets_per_s: u64,
-    /// UDP payload to all members together.
+    /// Output to all members together, with the headers of UDP, IPv4 and Ethernet.
     pub uplink_bytes_per_s: u64,
     /// [`Channel::Repair`] and [`Channel::Sync`] data to all members together.
     pub sync_bytes_per_s: u64,

@@ -12,6 +12,9 @@ use crate::{
     token_bucket::TokenBucket,
 };
 
+/// What UDP, IPv4 and Ethernet add to a packet. The uplink pays for it, so its limit can be the line rate.
+const LINK_OVERHEAD_BYTES: usize = 66;
+
 pub(crate) struct Context {
     pub local_id: ReplicaId,
     pub wire_version: u32,
@@ -71,10 +74,10 @@ impl Account {
         let segment_bytes = segment_bytes.filter(|size_bytes| *size_bytes < packets.len());
         self.get_socket_for(route).unwrap_or(&context.listen_socket).send(route, packets, segment_bytes);
         self.stats.sent_bytes += packets.len() as u64;
-        self.stats.sent_packets +=
-            segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes)) as u64;
+        let packet_count = segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes));
+        self.stats.sent_packets += packet_count as u64;
         self.stats.send_count += 1;
         self.send_quota.charge_bytes(packets.len());
-        context.uplink.charge_tokens(packets.len() as f64);
+        context.uplink.charge_tokens((packets.len() + packet_count * LINK_OVERHEAD_BYTES) as f64);
     }
 }
