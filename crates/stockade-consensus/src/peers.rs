@@ -61,6 +61,8 @@ pub struct Peer {
     pub round_trip: Duration,
     /// The round trip without queueing.
     pub base_round_trip: Duration,
+    /// The round trip of the newest status, including both hosts' queues.
+    pub status_round_trip: Duration,
     pub position: Position,
     pub heard_at: Option<Instant>,
     /// The height of the newest commit vote that arrived.
@@ -75,6 +77,7 @@ impl Default for Peer {
             is_linked: false,
             round_trip: INITIAL_ROUND_TRIP,
             base_round_trip: MAX_ROUND_TRIP,
+            status_round_trip: Duration::ZERO,
             position: Position::default(),
             heard_at: None,
             commit_height: 0,

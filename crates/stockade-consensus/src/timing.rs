@@ -6,9 +6,9 @@
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-use stockade_types::{Instant, Parameters, Thresholds};
+use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
-use crate::{Peer, Peers, Position, select_largest, tuning::*};
+use crate::{Peer, Peers, Position, get_max_payload_bytes, select_largest, tuning::*};
 
 /// The highest recent value, which halves when none reaches it for [`PEAK_LIFETIME`].
 #[derive(Debug, Default)]
@@ -31,11 +31,11 @@ impl Peak {
 /// Each public value is the larger of this replica's own and that of the worst third of the group.
 #[derive(Debug, Default)]
 pub struct Timing {
-    /// The round trip within which a member reaches a quorum of responsive members.
+    /// The round trip, without queueing, within which a member reaches a quorum of responsive members.
     pub round_trip: Duration,
     /// The same for members whose votes arrive in time. It is higher when nearby members answer but do not vote.
     pub voter_round_trip: Duration,
-    /// The recent peak of a host's own delays: syncs, unread input, and wake-ups after their deadline.
+    /// The recent peak of a host's own delays: syncs, unread input, late wake-ups, and queues that all its links share.
     pub processing_delay: Duration,
     /// The time that frames queue on links.
     pub queue_delay: Duration,
@@ -65,7 +65,7 @@ impl Timing {
         let responsive = || peers.iter().filter(|peer| peer.is_responsive(now));
         let get_quorum_round_trip = |min_commit_height: u64| {
             let voters = responsive().filter(|peer| peer.commit_height >= min_commit_height);
-            select_largest(voters.map(|peer| Reverse(peer.round_trip)), thresholds.quorum - 1)
+            select_largest(voters.map(|peer| Reverse(peer.base_round_trip)), thresholds.quorum - 1)
                 .map(|nearest| nearest.0)
         };
         let get_group_value = |get_value: fn(&Peer) -> Duration| {
@@ -87,6 +87,13 @@ impl Timing {
         self.group_processing_delay =
             get_group_value(|peer| Duration::from_millis(peer.position.processing_delay_ms.into()));
         self.queue_delay = get_group_value(|peer| peer.round_trip.saturating_sub(peer.base_round_trip));
+        // A delay on nearly every link is this host's, wherever its queue is.
+        let link_delays =
+            responsive().map(|peer| Reverse(peer.status_round_trip.saturating_sub(peer.base_round_trip)));
+        self.record_delay(
+            now,
+            select_largest(link_delays, thresholds.one_honest).map_or(Duration::ZERO, |delay| delay.0),
+        );
     }
 
     /// Returns a position with this replica's own measurements.
@@ -94,7 +101,7 @@ impl Timing {
         Position {
             quorum_round_trip_ms: to_ms(self.own_round_trip),
             voter_round_trip_ms: to_ms(self.own_voter_round_trip.value),
-            processing_delay_ms: self.own_processing_delay.value.as_millis() as u8,
+            processing_delay_ms: self.own_processing_delay.value.as_millis().try_into().unwrap_or(u8::MAX),
             ..Position::default()
         }
     }
@@ -102,6 +109,8 @@ impl Timing {
 
 /// Returns the time that one hop of a body of `body_bytes` is allowed for its transfer and processing.
 pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Duration {
+    // The rest of a large message has travelled with earlier blocks.
+    let body_bytes = body_bytes.min(get_max_payload_bytes(parameters) + MAX_BATCH_BODY_BYTES as u64);
     Duration::from_secs_f64(
         body_bytes as f64 / parameters.capacity_bytes_per_s.min(MAX_PROCESSING_BYTES_PER_S) as f64,
     )

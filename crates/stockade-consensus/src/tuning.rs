@@ -24,7 +24,7 @@ pub(crate) const RETAINED_FINAL_BYTES: u64 = 6 << 20;
 pub(crate) const MAX_RESPONSE_BYTES: u64 = 240 << 10;
 
 /// After this many bodies in a row that it could not decode, a replica requests the next ones without waiting.
-pub(crate) const STARVED_BLOCK_COUNT: usize = 2;
+pub(crate) const STARVED_BLOCK_COUNT: u64 = 2;
 
 // Proposing.
 
@@ -33,7 +33,7 @@ pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
 /// Load at fewer than half of the members gets this fraction of the capacity, and broad load this multiple of itself.
 pub(crate) const BUDGET_FACTOR: u64 = 3;
 /// While commits are slow, a block still gets this fraction of its budget, so that light lanes do not wait.
-pub(crate) const MIN_BUDGET_DIVISOR: u64 = 8;
+pub(crate) const MIN_BUDGET_DIVISOR: u64 = 5;
 /// Time beyond the network delay and two block intervals in which a block normally becomes final.
 pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 /// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.
@@ -55,8 +55,8 @@ pub(crate) const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
 pub(crate) const ARRIVAL_MARGIN: Duration = from_ms(12);
 /// A peak of the host's own delays, or of the voters' round trip, is remembered for about this long.
 pub(crate) const PEAK_LIFETIME: Duration = from_ms(1_000);
-/// The duration of a backlog overstates how long each frame waits, so a host's own delay counts only up to this.
-pub(crate) const MAX_PROCESSING_DELAY: Duration = from_ms(250);
+/// A longer delay of the own host is a pause, and counts as this.
+pub(crate) const MAX_PROCESSING_DELAY: Duration = from_ms(1_000);
 
 // Suspicion.
 

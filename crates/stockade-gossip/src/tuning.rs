@@ -5,9 +5,9 @@ use std::time::Duration;
 use stockade_types::{MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES};
 
 /// A symbol of this size, its Merkle path and a status fit one packet at an MTU of 1,500.
-pub(crate) const PACKET_SYMBOL_BYTES: usize = 832;
+pub(crate) const PACKET_SYMBOL_BYTES: usize = 960;
 /// A longer body travels on streams, in large symbols, because packet-sized ones cost more CPU than its messages.
-pub(crate) const MAX_PACKET_BODY_BYTES: usize = 1_500_000;
+pub(crate) const MAX_PACKET_BODY_BYTES: usize = 1_310_000;
 pub(crate) const STREAM_SYMBOL_BYTES: usize = 60 << 10;
 /// With `f` members silent and 1% loss, `8 + k / 30` spare symbols leave under one repair per 1,000 blocks.
 pub(crate) const BASE_SPARE_SYMBOLS: usize = 8;
@@ -41,7 +41,7 @@ pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = 512 << 10;
 /// A stream loses frames only when its queue overflows, so its batches are sent again late.
 pub(crate) const STREAM_RESEND_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The frame of a packet-sized symbol has a header and a path of at most 13 hashes.
-const _: () = assert!(32 + 13 * 16 + PACKET_SYMBOL_BYTES <= MAX_DATAGRAM_FRAME_BYTES);
-const _: () = assert!(3 * (MAX_PACKET_BODY_BYTES / PACKET_SYMBOL_BYTES + 1) <= 1 << 13);
-const _: () = assert!(32 + 13 * 16 + STREAM_SYMBOL_BYTES <= MAX_PROTECTED_FRAME_BYTES);
+/// The frame of a packet-sized symbol has a header of 19 bytes and a path of at most 12 hashes.
+const _: () = assert!(19 + 12 * 10 + PACKET_SYMBOL_BYTES <= MAX_DATAGRAM_FRAME_BYTES);
+const _: () = assert!(3 * MAX_PACKET_BODY_BYTES.div_ceil(PACKET_SYMBOL_BYTES) <= 1 << 12);
+const _: () = assert!(19 + 12 * 10 + STREAM_SYMBOL_BYTES <= MAX_PROTECTED_FRAME_BYTES);

@@ -10,7 +10,8 @@ use bytes::Bytes;
 use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, is_large_message};
 use stockade_gossip::LaneSender;
 use stockade_types::{
-    Batch, Channel, Digest, Instant, LaneId, LaneTip, MIN_MESSAGE_CHARGE_BYTES, Message, Proposal, SecretKey,
+    Batch, Channel, Digest, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MIN_MESSAGE_CHARGE_BYTES,
+    Message, Proposal, SecretKey,
 };
 
 use crate::{
@@ -49,6 +50,16 @@ pub(crate) struct OwnLanes {
 
 fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
     LaneId::both_of(context.id).map(|lane| orderer.get_final_tip(lane))
+}
+
+/// Returns what a lane may hold before any delay is measured: the share of the capacity that the busiest lane of a
+/// skewed burst has, for a little over the time until its first proposal.
+fn get_unmeasured_limit(context: &Context) -> u64 {
+    let duration = context.timing.round_trip + 2 * context.get_block_interval() + OVERDUE_MARGIN;
+    let bytes = (context.get_parameters().capacity_bytes_per_s as f64 / 3.0 * duration.as_secs_f64()) as u64;
+    bytes
+        .min(MAX_UNMEASURED_GROUP_BYTES / context.membership.thresholds.member_count as u64)
+        .max(MAX_BATCH_BODY_BYTES as u64)
 }
 
 impl OwnLanes {
@@ -147,8 +158,8 @@ impl OwnLanes {
             || !(is_large
                 || self.queue_delay.try_admit(
                     context.now.instant,
-                    unordered_bytes,
-                    context.membership.thresholds.member_count,
+                    writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
+                    get_unmeasured_limit(context),
                 ))
             || !ledger.has_room_for(context.id, unordered_count + 1, parameters)
         {
@@ -277,7 +288,7 @@ impl OwnLanes {
     /// Call it when the leader, or the link to it, changes.
     pub fn restart_sending(&mut self) {
         self.senders.iter_mut().for_each(LaneSender::restart_sending);
-        self.waiting = None;
+        (self.waiting, self.queue_delay) = Default::default();
     }
 
     /// A slow leader's margin would delay the batches for a minute.
@@ -299,15 +310,17 @@ impl OwnLanes {
     /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batch to all members.
     pub fn record_proposed_block(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
-        let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
+        let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
+        let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
+        // One interval for the seal, and one for the block.
+        let normal_wait = context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
+        let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
+        self.queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
         let next_batch = self.senders[0].get_batch(sequence + 1).filter(|_| leader != context.id);
         self.waiting = next_batch
             .map(|_| self.waiting.filter(|waiting| waiting.0 == sequence).unwrap_or((sequence, now)));
-        let timeout = context.get_round_trip(leader)
-            + 2 * orderer.get_paced_interval(context)
-            + 2 * context.timing.processing_delay
-            + OVERDUE_MARGIN;
+        let timeout = normal_wait + OVERDUE_MARGIN;
         if let Some((batch, (_, since))) = next_batch.zip(self.waiting.as_mut())
             && now >= *since + timeout
         {
@@ -327,8 +340,6 @@ impl OwnLanes {
             .iter_mut()
             .zip(final_tips)
             .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
-        let state = (final_tips[0].offset, self.get_unordered_bytes(context, orderer)[0]);
-        self.queue_delay.record_block(now, state, context.timing.round_trip, context.get_block_interval());
         self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
     }
 }

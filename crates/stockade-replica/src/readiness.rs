@@ -11,7 +11,7 @@ use std::time::Duration;
 use stockade_consensus::select_largest;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
-use crate::{Role, UnreadyCause, group::Group, status_sender::to_stamp, tuning::*};
+use crate::{Role, UnreadyCause, group::Group, tuning::*};
 
 #[derive(Debug)]
 pub(crate) struct Readiness {
@@ -34,8 +34,7 @@ impl Readiness {
         }
     }
 
-    pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, echo_ms: u32) {
-        let age = Duration::from_millis(to_stamp(now).wrapping_sub(echo_ms).into());
+    pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, age: Duration) {
         let expiry = &mut self.echo_expiries[peer.to_index()];
         *expiry = QUORUM_TIMEOUT.checked_sub(age).map_or(*expiry, |remainder| (now + remainder).max(*expiry));
     }

@@ -24,7 +24,7 @@ struct Link {
     stated_sequences: [u64; 2],
     /// When the last report, view start or query was sent.
     repeated_at: Option<Instant>,
-    /// The serial number and the stamp of the peer's newest status.
+    /// The serial number of the peer's newest status, and its stamp less this replica's at its arrival.
     received: Option<(u64, u32)>,
 }
 
@@ -33,7 +33,8 @@ pub(crate) struct StatusContent {
     pub position: Position,
     pub forwarded_count: u16,
     pub is_leader: bool,
-    pub has_unfinalized_blocks: bool,
+    /// The interval of blocks, if one is not final.
+    pub block_interval: Option<Duration>,
     /// The final sequences of the own lanes.
     pub final_sequences: [u64; 2],
 }
@@ -51,7 +52,12 @@ pub(crate) struct StatusSender {
     opinion: Option<Position>,
 }
 
-pub(crate) fn to_stamp(instant: Instant) -> u32 {
+/// Returns the time since this replica's clock showed `echo_ms`. Rounding can put an echo slightly ahead.
+pub(crate) fn get_echo_age(now: Instant, echo_ms: u32) -> Duration {
+    Duration::from_millis((to_stamp(now).wrapping_sub(echo_ms) as i32).max(0) as u64)
+}
+
+fn to_stamp(instant: Instant) -> u32 {
     (instant.0 / 1_000) as u32
 }
 
@@ -96,11 +102,11 @@ impl StatusSender {
     }
 
     /// Records a status from `peer`, and returns whether it is the newest of the link.
-    pub fn record_status(&mut self, peer: ReplicaId, serial: u64, stamp_ms: u32) -> bool {
+    pub fn record_status(&mut self, now: Instant, peer: ReplicaId, serial: u64, stamp_ms: u32) -> bool {
         let received = &mut self.links[peer.to_index()].received;
         let is_newest = received.is_none_or(|(newest_serial, _)| serial > newest_serial);
         if is_newest {
-            *received = Some((serial, stamp_ms));
+            *received = Some((serial, stamp_ms.wrapping_sub(to_stamp(now))));
         }
         is_newest
     }
@@ -142,10 +148,8 @@ impl StatusSender {
             ..Position::default()
         };
         self.version += u64::from(self.opinion.replace(opinion) != Some(opinion));
-        let mut heartbeat = if content.is_leader { LEADER_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
-        if content.has_unfinalized_blocks {
-            heartbeat = heartbeat.min(context.get_block_interval() * 3 / 2).max(Duration::from_millis(20));
-        }
+        let heartbeat = if content.is_leader { LEADER_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+        let heartbeat = content.block_interval.map_or(heartbeat, |interval| heartbeat.min(interval * 3 / 2));
         let mut has_news = false;
         for peer in peers.iter().filter(|&peer| context.peers[peer].is_linked) {
             let link = &mut self.links[peer.to_index()];
@@ -177,7 +181,7 @@ impl StatusSender {
             let status = Status {
                 position,
                 stamp_ms: to_stamp(now),
-                echo_ms: link.received.map(|(_, stamp_ms)| stamp_ms),
+                echo_ms: link.received.map(|(_, offset_ms)| to_stamp(now).wrapping_add(offset_ms)),
                 forwarded_count: content.forwarded_count,
                 acknowledged: content.is_leader.then(|| acknowledge_batches(peer)),
                 votes: votes().map(|(_, vote)| *vote).collect(),

@@ -9,6 +9,8 @@ const fn from_ms(duration_ms: u64) -> Duration {
 /// The rules that scan all peers run at most this often, and at least this often even without input.
 pub(crate) const MIN_TICK_INTERVAL: Duration = from_ms(16);
 pub(crate) const MAX_TICK_INTERVAL: Duration = from_ms(45);
+/// The duration of a backlog overstates how long each frame waits, so it counts only up to this.
+pub(crate) const MAX_BACKLOG_DELAY: Duration = from_ms(250);
 /// A link without a status for this long gets one. The leader's silence ends its view, so it is heard more often.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = from_ms(130);
 pub(crate) const LEADER_HEARTBEAT_INTERVAL: Duration = from_ms(50);
@@ -19,6 +21,8 @@ pub(crate) const REPEAT_MARGIN: Duration = from_ms(200);
 pub(crate) const PROBE_INTERVAL: Duration = from_ms(250);
 /// A record is charged 16 KiB, and all members complain at the same time, so each seals at most one in this time.
 pub(crate) const MIN_RECORD_SPACING: Duration = from_ms(100);
+/// With a raised capacity and window, the lanes could otherwise admit seconds of the hosts' work at once.
+pub(crate) const MAX_UNMEASURED_GROUP_BYTES: u64 = 96 << 20;
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
 /// Added to the round trip and two block intervals, the wait after which an owner shows its batch to all members.
 pub(crate) const OVERDUE_MARGIN: Duration = from_ms(100);

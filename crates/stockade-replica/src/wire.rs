@@ -22,7 +22,8 @@ pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub position: Position,
-    /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link.
+    /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link,
+    /// plus the time since.
     pub stamp_ms: u32,
     pub echo_ms: Option<u32>,
     /// The low bits of the number of symbols that the sender has forwarded to every member.

@@ -149,7 +149,8 @@ impl LeaderDelays {
         let transfer_time = get_transfer_time(self.largest_block.0, parameters);
         // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
         let stretch = (orderer.get_paced_interval(context) - interval) * 3;
-        let margin = ARRIVAL_MARGIN + slack + 2 * timing.processing_delay + transfer_time;
+        let margin =
+            ARRIVAL_MARGIN + slack + 2 * timing.processing_delay + timing.queue_delay + transfer_time;
         let turnaround = context.get_round_trip(leader) + interval + stretch + margin;
         // A leader can make itself seem distant, so its distance counts only up to a limit.
         let leader_round_trip =

@@ -267,16 +267,14 @@ impl LeaderMonitor {
 
     fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Departure {
         let (now, peer) = (context.now.instant, &context.peers[leader]);
-        let is_innocent = match cause {
-            Cause::AlmostSilent | Cause::Silent => {
-                !(peer.is_linked && peer.position.is_voter)
-                    && !context.unfit_members.contains(leader)
-                    && !self.succession.has_recent_predecessor(now)
-            }
-            Cause::Joined => now < self.disputed_until,
-            _ => false,
-        };
-        if is_innocent { Departure::Innocent } else { Departure::Failed }
+        let has_shut_down = !(peer.is_linked && peer.position.is_voter)
+            && !context.unfit_members.contains(leader)
+            && !self.succession.has_recent_predecessor(now);
+        match cause {
+            Cause::AlmostSilent | Cause::Silent if has_shut_down => Departure::ShutDown,
+            Cause::Joined if now < self.disputed_until => Departure::Disputed,
+            _ => Departure::Failed,
+        }
     }
 
     /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
@@ -308,19 +306,22 @@ impl LeaderMonitor {
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
         // It covers the leader's longest interval, a commit, and a repair of the body.
         let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
-            + 2 * orderer.get_paced_interval(context);
+            + 2 * orderer.get_paced_interval(context)
+            + 6 * get_transfer_time(orderer.get_largest_block_bytes(), parameters);
         // In one round of fair queueing, each lane sends a batch within the least budget.
         let round_bytes = 2 * (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
-        let omission_timeout =
-            if self.delays.is_contended(context, orderer) || orderer.is_pipeline_full(context) {
-                progress_timeout + get_transfer_time(BUDGET_FACTOR * round_bytes, parameters)
-            } else {
-                self.scale_timeout(
-                    context,
-                    context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
-                        + 3 * context.get_block_interval(),
-                )
-            };
+        let omission_timeout = if self.delays.is_contended(context, orderer)
+            || orderer.is_pipeline_full(context)
+        {
+            progress_timeout
+                + Duration::from_millis(1_000 * BUDGET_FACTOR * round_bytes / parameters.capacity_bytes_per_s)
+        } else {
+            self.scale_timeout(
+                context,
+                context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
+                    + 3 * context.get_block_interval(),
+            )
+        };
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
                 && !orderer.is_anchor(proposal)

@@ -17,8 +17,9 @@ use crate::{Context, Orderer, tuning::*};
 /// Why a leader is replaced, as far as that decides its successor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Departure {
-    /// It has shut down, or at most `f` members accuse it.
-    Innocent,
+    ShutDown,
+    /// At most `f` members accuse it.
+    Disputed,
     Failed,
 }
 
@@ -97,9 +98,10 @@ impl Succession {
 
     /// Returns the next view whose leader is caught up, votes in time, and is not known to be slow or hostile.
     ///
-    /// After an innocent departure that is the best such entry of the leader order. Neighbors in the order tend to
-    /// share an operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders.
-    /// If the successor of a disputed leader fails, that leader returns, so a false dispute gives colluders one turn.
+    /// After a shutdown that is the best such entry of the leader order. Neighbors in the order tend to share an
+    /// operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders. After a
+    /// dispute it starts at entry `f`, so that false accusers cannot walk leadership down the order. If the successor of
+    /// a disputed leader fails, that leader returns.
     pub fn find_next_view(&self, context: &Context, orderer: &Orderer, departure: Departure) -> u64 {
         let (view, membership) = (orderer.get_view(), context.membership);
         let (max_faulty, order_length) =
@@ -114,8 +116,9 @@ impl Succession {
             find_view(view % order_length + 1, select_available_members(context))
         } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
             Some(handover_view)
-        } else if departure == Departure::Innocent {
-            find_view(0, self.select_candidates(context, orderer))
+        } else if departure != Departure::Failed {
+            let first_index = if departure == Departure::Disputed { max_faulty as u64 } else { 0 };
+            find_view(first_index, self.select_candidates(context, orderer))
         } else {
             let disputed =
                 self.replaced_leaders.back().filter(|_| self.is_predecessor_disputed).map(|entry| entry.0);

@@ -17,10 +17,6 @@ impl Orderer {
         certificates.find(|(_, certificate)| self.pipeline.find_index(certificate.block.into()).is_some())?;
         let mut block = self.pipeline.blocks.pop_front()?;
         self.events.extend(log_body(&mut block));
-        if !block.ranges.is_empty() {
-            self.undecoded_count =
-                if self.bodies.has_decoded_copy(block.get_id()) { 0 } else { self.undecoded_count + 1 };
-        }
         let certificate = self.certificates.remove(&block.get_id().height);
         self.finalize_executed_block(context, certificate, &block.proposal.header)
     }
@@ -41,6 +37,7 @@ impl Orderer {
             self.voter.observe_certified_block(certificate.block);
         }
         self.certificates.remove(&header.height);
+        self.decoded_height = self.decoded_height.max(header.height);
         let digest = header.compute_digest();
         let is_executed = self
             .pipeline

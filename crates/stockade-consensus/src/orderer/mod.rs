@@ -126,8 +126,8 @@ pub struct Orderer {
     /// The highest proposal that the best chain lacks, and since when one has been lacking.
     missing_block: Option<BlockId>,
     missing_block_since: Option<Instant>,
-    /// The final blocks in a row, in this view, whose bodies had to be requested.
-    undecoded_count: usize,
+    /// The highest block that was decoded, or that could not have been.
+    decoded_height: u64,
     views: views::ViewState,
     proposer: proposing::Proposer,
     /// Drained by the caller after each call.
@@ -148,7 +148,7 @@ impl Orderer {
             has_new_data: true,
             missing_block: None,
             missing_block_since: None,
-            undecoded_count: 0,
+            decoded_height: 0,
             views: Default::default(),
             proposer: Default::default(),
             events: VecDeque::new(),

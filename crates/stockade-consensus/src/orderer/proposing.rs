@@ -157,8 +157,11 @@ impl Orderer {
         let capacity_bytes = (parameters.capacity_bytes_per_s as f64 * interval.as_secs_f64()) as u64;
         let budget_bytes = compute_budget(queues, capacity_bytes, context.membership.thresholds.member_count)
             .min(get_max_payload_bytes(parameters));
-        let window_bytes =
-            (budget_bytes as f64 * Self::get_normal_commit_time(context).div_duration_f64(interval)) as u64;
+        // The window shrinks as the interval stretches, so that commits stay below about 1.5 times their normal time.
+        let block_count = Self::get_normal_commit_time(context).div_duration_f64(interval);
+        let window_bytes = (budget_bytes as f64
+            * block_count
+            * context.get_block_interval().div_duration_f64(interval)) as u64;
         window_bytes
             .saturating_sub(self.pipeline.get_stated_bytes())
             .clamp(budget_bytes / MIN_BUDGET_DIVISOR, budget_bytes)

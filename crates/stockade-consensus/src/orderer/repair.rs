@@ -80,40 +80,43 @@ impl Orderer {
         }
         let (now, leader) = (context.now.instant, self.get_leader(context.membership));
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
-        // A leader and its colluders can keep this replica from decoding. A request that leaves with the prepare vote
-        // reaches the holders just after their slices, and its response arrives with their commit votes.
-        let is_starved = self.undecoded_count >= STARVED_BLOCK_COUNT;
-        let slice_timeout = if is_starved { Duration::ZERO } else { get_slice_timeout(context) };
-        let has_anchor = self.has_anchor();
+        let (slice_timeout, is_starved, has_anchor) =
+            (get_slice_timeout(context), self.is_starved(), self.has_anchor());
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
-            let preparers = self.votes.get_preparers(height, digest);
+            let (preparers, committers) =
+                (self.votes.get_preparers(height, digest), self.votes.get_committers(height, digest));
+            let is_advertised = committers.len() >= context.membership.thresholds.one_honest;
+            let margin = ARRIVAL_MARGIN
+                + 2 * context.timing.processing_delay
+                + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
+            // While no honest member is known to hold the body, late slices are more likely than a successful request.
+            let mut due_at = block.added_at + (slice_timeout + margin) * if is_advertised { 1 } else { 3 };
             // An honest member's slice leaves with its prepare vote, or earlier.
             if (relays - preparers).is_empty() {
-                block.relayed_at.get_or_insert(now);
+                due_at = due_at.min(*block.relayed_at.get_or_insert(now) + margin);
             }
-            let margin = ARRIVAL_MARGIN
-                + context.timing.processing_delay
-                + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
-            let due_at = block
-                .relayed_at
-                .unwrap_or(block.added_at + slice_timeout)
-                .min(block.added_at + slice_timeout)
-                + margin;
-            let is_inherited = block.proposal.header.view < self.voter.get_view() && has_anchor;
+            // A request that leaves just after the prepare vote reaches the holders just after their slices, and its
+            // response arrives with their commit votes.
+            if is_starved {
+                due_at = block.added_at + ARRIVAL_MARGIN;
+            }
+            let is_inherited = has_anchor && block.proposal.header.view < self.voter.get_view();
             if block.requested_at.is_some() || is_inherited || context.poll_deadline(due_at) {
                 block.requested_at.get_or_insert(now);
-                let committers = self.votes.get_committers(height, digest);
-                let holders = if committers.len() >= context.membership.thresholds.one_honest {
-                    committers
-                } else {
-                    preparers
-                };
                 // The leader's link carries every new body, so it is asked last.
-                needs.extend(Need::for_body(block, holders.without(leader)));
+                needs.extend(Need::for_body(
+                    block,
+                    if is_advertised { committers } else { preparers }.without(leader),
+                ));
             }
         }
         needs
+    }
+
+    /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
+    fn is_starved(&self) -> bool {
+        self.get_final_height() >= self.decoded_height + STARVED_BLOCK_COUNT
     }
 
     fn collect_proposal_need(&mut self, context: &Context) -> Option<Need> {
@@ -133,10 +136,10 @@ impl Orderer {
         };
         let since = *self.missing_block_since.get_or_insert(context.now.instant);
         // A block of the current view also arrives inside its body.
-        let timeout = if block.height <= self.views.base_height {
+        let timeout = if block.height <= self.views.base_height || self.is_starved() {
             Duration::ZERO
         } else {
-            get_slice_timeout(context) / 2 + ARRIVAL_MARGIN
+            get_slice_timeout(context) / 2 + ARRIVAL_MARGIN + 2 * context.timing.processing_delay
         };
         context.poll_deadline(since + timeout).then(|| {
             self.create_proposal_need(

@@ -159,7 +159,7 @@ impl Orderer {
             ..ViewState::default()
         };
         self.views.collector.discard_verified();
-        (self.proposer, self.undecoded_count) = Default::default();
+        (self.proposer, self.decoded_height) = (Default::default(), self.pipeline.end.height);
         (self.anchored_height, self.has_new_data) = (0, true);
     }
 

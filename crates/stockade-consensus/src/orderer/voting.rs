@@ -75,6 +75,9 @@ impl Orderer {
     pub fn handle_body(&mut self, context: &Context, body: BlockBody) {
         let BlockBody { proposal, batches } = body;
         let block = BlockId::from(proposal.to_block_ref());
+        if self.blocks.get_proposal(block).is_some() || block.height == self.pipeline.end.height + 1 {
+            self.decoded_height = self.decoded_height.max(block.height);
+        }
         if !self.is_height_in_window(block.height)
             || self.accept_proposal(context, proposal.clone()) != Ok(true)
             || self.bodies.has_decoded_copy(block)

@@ -80,7 +80,7 @@ mod tests {
         for relay_count in MIN_MEMBERS - 1..MAX_MEMBERS {
             let honest_count = relay_count - Thresholds::from_member_count(relay_count + 1).max_faulty;
             for body_bytes in
-                [1, 832, 833, 87_000, MAX_PACKET_BODY_BYTES, MAX_PACKET_BODY_BYTES + 1, MAX_BODY_BYTES]
+                [1, 960, 961, 87_000, MAX_PACKET_BODY_BYTES, MAX_PACKET_BODY_BYTES + 1, MAX_BODY_BYTES]
             {
                 let layout = Layout::new(relay_count, body_bytes).unwrap();
                 let is_streamed = body_bytes > MAX_PACKET_BODY_BYTES;

@@ -2,7 +2,8 @@
 //!
 //! Invariant: symbols that one root commits to decode without a panic, whether or not they are a codeword.
 //! Rationale: the code is only a transport, and the receiver checks what it decodes. The hashes need only resist a
-//! second preimage, because a source that finds a collision could as well send an invalid body.
+//! second preimage, because a source that finds a collision could as well send an invalid body. A root is
+//! fresh and is used for under a second, and a forged symbol would cost one repair, so 80 bits suffice.
 
 mod layout;
 mod symbol;
@@ -16,7 +17,7 @@ pub use self::{
     symbol::{BodyId, Symbol},
 };
 
-const HASH_BYTES: usize = 16;
+const HASH_BYTES: usize = 10;
 type Hash = [u8; HASH_BYTES];
 
 fn truncate_digest(digest: Digest) -> Hash {

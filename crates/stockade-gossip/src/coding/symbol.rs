@@ -1,7 +1,7 @@
 //! One symbol of a coded body, as a frame that relays forward unchanged.
 //!
 //! ```text
-//! tag u8 | source u8 | relay_count u8 | body_bytes u32 | root 16 B | index u16 | Merkle path | data
+//! tag u8 | source u8 | relay_count u8 | body_bytes u32 | root 10 B | index u16 | Merkle path | data
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};

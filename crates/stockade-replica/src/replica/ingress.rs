@@ -13,6 +13,7 @@ use super::Replica;
 use crate::{
     Output, PeerStatus, ReplicaStatus,
     conduct::{compare_votes, verify_batch_conflict},
+    status_sender::get_echo_age,
     wire::{Artifact, Control, MAX_STATUS_VOTES, Status},
 };
 
@@ -185,14 +186,17 @@ impl Replica {
             is_current && (peer_id, position.view) == (self.get_leader(), self.orderer.get_view());
         let peer = &mut self.group.peers[peer_id];
         peer.heard_at = Some(now);
-        if self.statuses.record_status(peer_id, serial, stamp_ms) {
+        if self.statuses.record_status(now, peer_id, serial, stamp_ms) {
             if position.epoch == peer.position.epoch {
                 position.next_view = position.next_view.max(peer.position.next_view);
             }
             peer.position = position;
             self.catch_up.record_claim(peer_id, position.height, position.epoch);
             self.conduct.record_forwarded_count(peer_id, forwarded_count);
-            echo_ms.into_iter().for_each(|echo_ms| self.readiness.record_echo(now, peer_id, echo_ms));
+            if let Some(age) = echo_ms.map(|echo_ms| get_echo_age(now, echo_ms)) {
+                peer.status_round_trip = age;
+                self.readiness.record_echo(now, peer_id, age);
+            }
             if let Some(sequences) = acknowledged.filter(|_| is_from_leader) {
                 self.own_lanes.record_acknowledgement(now, sequences);
             }

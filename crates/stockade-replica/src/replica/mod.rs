@@ -475,7 +475,9 @@ impl Replica {
             position,
             forwarded_count: self.gossip.get_symbol_count(group.id) as u16,
             is_leader: is_live && self.get_leader() == group.id,
-            has_unfinalized_blocks: orderer.has_unfinalized_blocks(),
+            block_interval: orderer
+                .has_unfinalized_blocks()
+                .then(|| orderer.get_paced_interval(&group.to_context())),
             final_sequences: LaneId::both_of(group.id).map(|lane| orderer.get_final_tip(lane).sequence),
         };
         let acknowledge_batches = |peer| {
@@ -511,7 +513,9 @@ impl Protocol for Replica {
                 self.gossip.set_round_trip(peer, self.group.peers[peer].round_trip);
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
-            Input::Backlog(duration) => self.group.timing.record_delay(now.instant, duration),
+            Input::Backlog(duration) => {
+                self.group.timing.record_delay(now.instant, duration.min(MAX_BACKLOG_DELAY))
+            }
             Input::Synced { token } => {
                 let Some((requested_at, effects)) = self.durability.finish_sync(token) else { return };
                 self.group.timing.record_delay(now.instant, now.instant - requested_at);
