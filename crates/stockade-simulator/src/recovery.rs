@@ -19,7 +19,9 @@ const REJOIN_ALLOWANCE: Duration = Duration::from_secs(60);
 const STEADY_ROUND_COUNT: usize = 5;
 /// Shorter than most retention periods, so that a missing block does not simply expire.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(5);
-const LEADER_ALLOWANCE: Duration = Duration::from_millis(500);
+const STEADY_MARGIN: Duration = Duration::from_millis(500);
+/// Once the dispute budget is spent, a hostile leader can make a lane wait for two rounds of overdue batches.
+const HOSTILE_LEADER_ALLOWANCE: Duration = Duration::from_millis(1_600);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What has not recovered yet, and the only host that it depends on, if any.
@@ -56,13 +58,18 @@ impl Simulation {
         let Config { network, disk, tick, .. } = &self.config;
         let interval_ms = self.get_epochs().get_newest().epoch.parameters.block_interval_ms;
         let hop = *network.round_trip.end() / 2 + network.jitter + *disk.sync_latency.end() + *tick;
-        2 * (4 * hop + Duration::from_millis(interval_ms)) + LEADER_ALLOWANCE
+        let members = self.get_honest_members();
+        let leader = members.iter().find_map(|&host| self.get_status(host)).map(|status| status.leader);
+        let is_leader_honest = members.iter().any(|&host| Some(self.hosts[host].replica) == leader);
+        let allowance = if is_leader_honest { Duration::ZERO } else { HOSTILE_LEADER_ALLOWANCE };
+        2 * (4 * hop + Duration::from_millis(interval_ms)) + STEADY_MARGIN + allowance
     }
 
     fn wait_for_steady_state(&mut self) -> Result<(), Violation> {
-        let (deadline, limit) = (self.events.now + RECOVERY_TIMEOUT, self.get_steady_latency_limit());
+        let deadline = self.events.now + RECOVERY_TIMEOUT;
         let mut steady_count = 0;
         while steady_count < STEADY_ROUND_COUNT {
+            let limit = self.get_steady_latency_limit();
             let round_deadline = self.events.now + limit;
             let mut probes = Vec::new();
             for host in self.get_honest_members() {
