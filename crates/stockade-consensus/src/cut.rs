@@ -20,6 +20,8 @@ pub(crate) struct LaneQueue {
     pub previous: LaneTip,
     /// The chain above `previous`, within one window. It ends at a message boundary.
     pub batches: Vec<Arc<Batch>>,
+    /// The batches are scheduled like a single one, and are not larger than one.
+    pub is_indivisible: bool,
 }
 
 impl LaneQueue {
@@ -34,7 +36,7 @@ impl LaneQueue {
     }
 
     fn is_boundary(&self, count: usize) -> bool {
-        count == 0 || self.batches[count - 1].is_message_boundary()
+        count == 0 || (!self.is_indivisible && self.batches[count - 1].is_message_boundary())
     }
 }
 
@@ -142,7 +144,8 @@ impl CutScheduler {
             if choice.ordered_count == queue.batches.len() || (is_spent && uncarried_bytes > 0) {
                 continue;
             }
-            if !is_heavy || message_end <= first + 1 || used_bytes + uncarried_bytes <= budget_bytes {
+            let is_single_batch = queue.is_indivisible || message_end <= first + 1;
+            if !is_heavy || is_single_batch || used_bytes + uncarried_bytes <= budget_bytes {
                 if message_bytes + if is_heavy || first > choice.ordered_count { reserved_room } else { 0 }
                     > backlog_room
                 {

@@ -31,7 +31,7 @@ pub enum Frame<C, A> {
     Credit(CreditHeader),
     /// From a body's source to a relay, or from that relay to the other members. Spends symbol credit.
     Symbol(Symbol),
-    /// A batch that the leader omits, from its owner to every member and from those to the leader. Spends batch credit.
+    /// Batches that the leader omits, from their owner to every member and from those to the leader. Spends batch credit.
     OverdueBatch(Bytes),
 }
 

@@ -1,45 +1,70 @@
 //! Batches that their owners say the leader omits.
 //!
-//! Each member verifies that the batch is the next one of its lane, hands it to the leader, and suspects a leader that
-//! still omits it. The leader prefers such a batch to whatever the owner sent it directly.
+//! Each member verifies that the batches are the next ones of their lane, hands them to the leader, and suspects a
+//! leader that still omits any of them. The leader prefers them to whatever the owner sent it directly. They travel as
+//! one chain of about a batch's size, so that a leader which orders nothing else still orders that much per interval.
 //!
-//! Invariant: an honest leader can always propose a batch that an honest member hands to it, or has already proposed
-//! that sequence. So a hostile owner cannot get an honest leader suspected.
-//! Memory: one batch of the main lane per member.
+//! Invariant: an honest leader can always propose a chain that an honest member hands to it, or has proposed or holds a
+//! chain that reaches its sequence. So a hostile owner cannot get an honest leader suspected. Only the last signature
+//! of a chain is verified, so the leader orders it whole.
+//! Memory: one chain of the main lane per member.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_consensus::{Context, Orderer};
 use stockade_gossip::CheckPurpose;
-use stockade_types::{Batch, Channel, Instant, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS, ReplicaId};
+use stockade_types::{
+    BATCH_CHARGE_BYTES, Batch, Channel, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MAX_MEMBERS,
+    ReplicaId, encode,
+};
 
 use crate::{tuning::OVERDUE_INTERVAL, wire::Gossip};
 
-/// Hashing the batch costs about as much as this many signature checks.
-const CHECKS_PER_BATCH: usize = 4;
+/// Hashing the chain costs about as much as this many signature checks.
+const CHECKS_PER_CHAIN: usize = 4;
+/// The charge of a correct owner's largest batch, which fits every lane window.
+const MAX_CHAIN_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
+
+/// Returns the content of an overdue frame: a `Vec<Bytes>` of the first of `batches` that fit, in ascending order.
+pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>) -> Bytes {
+    let mut charged_bytes = 0;
+    let fitting = batches.into_iter().take_while(|batch| {
+        charged_bytes += batch.charge_bytes;
+        charged_bytes <= MAX_CHAIN_BYTES
+    });
+    encode(&fitting.map(|batch| &batch.encoding).collect::<Vec<_>>()).into()
+}
 
 #[derive(Debug)]
-struct OverdueBatch {
-    batch: Arc<Batch>,
+struct OverdueChain {
+    batches: Vec<Arc<Batch>>,
     relay_at: Instant,
     relayed_at: Option<Instant>,
+}
+
+impl OverdueChain {
+    /// Returns the batches above `tip`; none if `tip` is not on the chain.
+    fn get_batches_after(&self, tip: LaneTip) -> &[Arc<Batch>] {
+        let index = self.batches.iter().position(|batch| batch.to_parent_tip() == tip);
+        &self.batches[index.unwrap_or(self.batches.len())..]
+    }
 }
 
 #[derive(Debug)]
 pub(crate) struct OverdueBatches {
     /// By owner.
-    batches: BTreeMap<ReplicaId, OverdueBatch>,
-    /// When each owner's next batch is accepted; indexed by replica id.
-    next_batch_at: [Instant; MAX_MEMBERS],
+    chains: BTreeMap<ReplicaId, OverdueChain>,
+    /// When each owner's next chain is accepted; indexed by replica id.
+    next_chain_at: [Instant; MAX_MEMBERS],
 }
 
 impl OverdueBatches {
     pub fn new() -> Self {
-        Self { batches: BTreeMap::new(), next_batch_at: [Instant::default(); MAX_MEMBERS] }
+        Self { chains: BTreeMap::new(), next_chain_at: [Instant::default(); MAX_MEMBERS] }
     }
 
-    /// Handles a batch from its owner or, at the leader, from any member. Nothing is blamable, because the sender may
+    /// Handles a chain from its owner or, at the leader, from any member. Nothing is blamable, because the sender may
     /// be in another view or epoch.
     pub fn handle_batch(
         &mut self,
@@ -49,45 +74,61 @@ impl OverdueBatches {
         peer: ReplicaId,
         encoding: Bytes,
     ) {
-        let Ok(header) = Batch::decode_header(&encoding) else { return };
-        let (now, membership, owner) = (context.now.instant, context.membership, header.lane.get_owner());
-        let proposed = orderer.get_proposed_tip(header.lane);
+        // Until the view has started, the leader may know other tips than this replica.
+        let is_usable = orderer.has_anchor() && encoding.len() as u64 <= MAX_CHAIN_BYTES;
+        let Some(Ok(encodings)) = is_usable.then(|| borsh::from_slice::<Vec<Bytes>>(&encoding)) else {
+            return;
+        };
+        let Some(Ok(last)) = encodings.last().map(|encoding| Batch::decode_header(encoding)) else { return };
+        let (now, membership, owner) = (context.now.instant, context.membership, last.lane.get_owner());
         self.drop_proposed_batches(context, orderer);
-        let is_expected = !header.lane.is_bulk()
-            && (header.sequence, header.parent) == (proposed.sequence + 1, proposed.digest)
+        let proposed = orderer.get_proposed_tip(last.lane);
+        let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
+        let is_expected = !last.lane.is_bulk()
+            && last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
             && context.peers.members.contains(owner)
             && membership
                 .epoch
                 .get_member(owner)
-                .is_some_and(|member| member.incarnation == header.incarnation)
-            && !self.batches.contains_key(&owner)
+                .is_some_and(|member| member.incarnation == last.incarnation)
             && (orderer.get_leader(membership) == context.id
-                || (peer == owner && now >= self.next_batch_at[owner.to_index()]));
-        if is_expected
-            && gossip.charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_BATCH)
-            && let Ok(batch) = Batch::decode(membership.group_id, encoding)
-            && batch.to_parent_tip() == proposed
-            && batch.verify_signature(membership)
+                || (peer == owner && held.is_none() && now >= self.next_chain_at[owner.to_index()]));
+        if !is_expected
+            || !gossip.charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_CHAIN)
+        {
+            return;
+        }
+        let (mut tip, mut batches) = (proposed, Vec::new());
+        for encoding in encodings {
+            let Ok(batch) = Batch::decode(membership.group_id, encoding) else { return };
+            if batch.to_parent_tip() == tip && batch.header.incarnation == last.incarnation {
+                tip = batch.to_tip();
+                batches.push(Arc::new(batch));
+            }
+        }
+        let charged_bytes = tip.offset - proposed.offset;
+        if charged_bytes <= MAX_CHAIN_BYTES
+            && batches.last().is_some_and(|batch| batch.header == last && batch.verify_signature(membership))
         {
             let rank =
                 membership.members.iter().filter(|&member| member < context.id).count() + owner.to_index();
             let member_count = membership.thresholds.member_count;
-            let share = (rank % member_count * batch.encoding.len()) as f64
-                / (member_count * MAX_BATCH_BODY_BYTES) as f64;
+            let share =
+                (rank % member_count * encoding.len()) as f64 / (member_count * MAX_BATCH_BODY_BYTES) as f64;
             let relay_at = now + OVERDUE_INTERVAL.mul_f64(share);
-            self.next_batch_at[owner.to_index()] = now + OVERDUE_INTERVAL * 3 / 4;
-            self.batches.insert(owner, OverdueBatch { batch: Arc::new(batch), relay_at, relayed_at: None });
+            self.next_chain_at[owner.to_index()] = now + OVERDUE_INTERVAL * 3 / 4;
+            self.chains.insert(owner, OverdueChain { batches, relay_at, relayed_at: None });
         }
     }
 
     fn drop_proposed_batches(&mut self, context: &Context, orderer: &Orderer) {
-        self.batches.retain(|&owner, overdue| {
-            context.peers.members.contains(owner)
-                && overdue.batch.to_parent_tip() == orderer.get_proposed_tip(overdue.batch.header.lane)
+        self.chains.retain(|&owner, chain| {
+            let proposed = orderer.get_proposed_tip(LaneId::main_of(owner));
+            context.peers.members.contains(owner) && !chain.get_batches_after(proposed).is_empty()
         });
     }
 
-    /// Hands the due batches to the leader. Returns when it was handed the oldest one that it still omits.
+    /// Hands the due chains to the leader. Returns when it was handed the oldest one that it still omits.
     pub fn relay_batches(
         &mut self,
         context: &Context,
@@ -96,27 +137,23 @@ impl OverdueBatches {
     ) -> Option<Instant> {
         self.drop_proposed_batches(context, orderer);
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
-        for overdue in self
-            .batches
-            .values_mut()
-            .filter(|overdue| overdue.relayed_at.is_none() && now >= overdue.relay_at)
+        for chain in
+            self.chains.values_mut().filter(|chain| chain.relayed_at.is_none() && now >= chain.relay_at)
         {
-            overdue.relayed_at =
-                gossip.send_batch(leader, Channel::Protected, &overdue.batch.encoding, true).then_some(now);
+            chain.relayed_at = gossip
+                .send_batch(leader, Channel::Protected, &encode_chain(&chain.batches), true)
+                .then_some(now);
         }
-        self.batches.values().filter_map(|overdue| overdue.relayed_at).min()
+        self.chains.values().filter_map(|chain| chain.relayed_at).min()
     }
 
-    /// Returns the batch that extends `tip`.
-    pub fn get_batch(&self, tip: LaneTip) -> Option<&Arc<Batch>> {
-        self.batches
-            .get(&tip.lane.get_owner())
-            .map(|overdue| &overdue.batch)
-            .filter(|batch| batch.to_parent_tip() == tip)
+    /// Returns the batches that extend `tip`.
+    pub fn get_chain(&self, tip: LaneTip) -> &[Arc<Batch>] {
+        self.chains.get(&tip.lane.get_owner()).map_or(&[], |chain| chain.get_batches_after(tip))
     }
 
     /// Call it when the leader, or the link to it, changes.
     pub fn clear_batches(&mut self) {
-        self.batches.clear();
+        self.chains.clear();
     }
 }

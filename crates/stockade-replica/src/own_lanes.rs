@@ -14,7 +14,8 @@ use stockade_types::{
 };
 
 use crate::{
-    Admission, cadence::Cadence, durability::Synced, queue_delay::QueueDelay, tuning::*, wire::Gossip,
+    Admission, cadence::Cadence, durability::Synced, overdue::encode_chain, queue_delay::QueueDelay,
+    tuning::*, wire::Gossip,
 };
 
 /// A batch is normally final within about this many block intervals.
@@ -45,6 +46,8 @@ pub(crate) struct OwnLanes {
     peak_demand: (u64, u64),
     /// The main lane's proposed sequence, and since when its next batch has been waiting for the leader.
     waiting: Option<(u64, Instant)>,
+    /// The members accept no further overdue batches before this time.
+    next_overdue_at: Instant,
 }
 
 fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
@@ -53,7 +56,8 @@ fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
 
 impl OwnLanes {
     pub fn restore_batch(&mut self, batch: Arc<Batch>) {
-        self.recovered.insert(batch.digest, batch);
+        // A later copy comes from a leader's body, in which the signature may be altered.
+        self.recovered.entry(batch.digest).or_insert(batch);
     }
 
     /// Continues the lanes from their signed `tips`.
@@ -296,7 +300,7 @@ impl OwnLanes {
         );
     }
 
-    /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batch to all members.
+    /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batches to all members.
     pub fn record_proposed_block(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
@@ -308,15 +312,14 @@ impl OwnLanes {
             + 2 * orderer.get_paced_interval(context)
             + 2 * context.timing.processing_delay
             + OVERDUE_MARGIN;
-        if let Some((batch, (_, since))) = next_batch.zip(self.waiting.as_mut())
-            && now >= *since + timeout
-        {
-            *since = now + OVERDUE_INTERVAL.saturating_sub(timeout);
+        if self.waiting.is_some_and(|(_, since)| now >= self.next_overdue_at.max(since + timeout)) {
+            self.next_overdue_at = now + OVERDUE_INTERVAL;
+            let chain = encode_chain(self.senders[0].get_batches_after(sequence));
             context
                 .peers
                 .members
                 .iter()
-                .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &batch.encoding, true));
+                .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
         }
     }
 

@@ -15,6 +15,15 @@ use stockade_types::{
 pub type Frame = stockade_gossip::Frame<Control, Artifact>;
 pub(crate) type Gossip = stockade_gossip::Gossip<Artifact>;
 
+/// Returns the encoded batches in `frame`. An overdue frame holds a `Vec<Bytes>` of consecutive ones.
+pub fn list_batches(frame: &Frame) -> Vec<Bytes> {
+    match frame {
+        Frame::Batch(encoding) => vec![encoding.clone()],
+        Frame::OverdueBatch(encoding) => borsh::from_slice(encoding).unwrap_or_default(),
+        _ => Vec::new(),
+    }
+}
+
 /// Upper bound on the votes of a status.
 pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 

@@ -49,10 +49,12 @@ impl Orderer {
         self.proposer.interval_start + self.get_paced_interval(context)
     }
 
-    /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip.
+    /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip, and
+    /// `get_overdue_chain` those that replace them and must be ordered together, if there are any.
     pub fn propose_block<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
         &mut self,
         context: &Context,
+        get_overdue_chain: impl Fn(LaneTip) -> &'a [Arc<Batch>],
         get_chain: impl Fn(LaneTip) -> Chain,
     ) {
         let end = BlockId { height: self.pipeline.end.height, digest: self.pipeline.end.digest };
@@ -79,7 +81,7 @@ impl Orderer {
             return;
         }
         let next_epoch = context.pending_epoch.map(|epoch| epoch.compute_digest());
-        let queues = self.collect_queues(context, get_chain);
+        let queues = self.collect_queues(context, get_overdue_chain, get_chain);
         // Batches that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
         if queues.is_empty()
             && next_epoch.is_none()
@@ -138,16 +140,20 @@ impl Orderer {
     fn collect_queues<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
         &self,
         context: &Context,
+        get_overdue_chain: impl Fn(LaneTip) -> &'a [Arc<Batch>],
         get_chain: impl Fn(LaneTip) -> Chain,
     ) -> Vec<LaneQueue> {
         let lanes = context.peers.members.with(context.id).iter().flat_map(LaneId::both_of);
         let queues = lanes.filter_map(|lane| {
             let previous = self.pipeline.end.lane_tips[lane.to_index()];
+            if let batches @ [_, ..] = get_overdue_chain(previous) {
+                return Some(LaneQueue { previous, batches: batches.to_vec(), is_indivisible: true });
+            }
             let window_end = previous.offset + context.get_parameters().get_window_bytes(lane);
             let mut batches: Vec<_> =
                 get_chain(previous).take_while(|batch| batch.header.offset <= window_end).cloned().collect();
             batches.truncate(batches.iter().rposition(|batch| batch.is_message_boundary())? + 1);
-            Some(LaneQueue { previous, batches })
+            Some(LaneQueue { previous, batches, is_indivisible: false })
         });
         queues.collect()
     }

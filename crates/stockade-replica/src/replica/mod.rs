@@ -293,10 +293,11 @@ impl Replica {
             self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
             self.handle_order_events();
         }
-        self.orderer.propose_block(&self.group.to_context(), |tip| {
-            let overdue = self.overdue.get_batch(tip);
-            overdue.into_iter().chain(self.collector.get_chain(tip).take_while(move |_| overdue.is_none()))
-        });
+        self.orderer.propose_block(
+            &self.group.to_context(),
+            |tip| self.overdue.get_chain(tip),
+            |tip| self.collector.get_chain(tip),
+        );
         self.handle_order_events();
     }
 

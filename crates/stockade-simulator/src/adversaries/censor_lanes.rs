@@ -1,7 +1,7 @@
 //! Ignores the batches of `f` honest members, so that it omits their lanes while it leads.
 
 use bytes::Bytes;
-use stockade_replica::wire::Frame;
+use stockade_replica::wire::{Frame, list_batches};
 use stockade_types::{Batch, MemberSet, ReplicaId};
 
 use super::{Context, Strategy};
@@ -15,8 +15,9 @@ impl Strategy for CensorLanes {
         let max_faulty = context.identity.epochs.get_newest().thresholds.max_faulty;
         let victims: MemberSet =
             honest_members.iter().skip(honest_members.len().saturating_sub(max_faulty)).collect();
-        let is_censored = matches!(Frame::decode(frame.clone()), Ok(Frame::Batch(encoding) | Frame::OverdueBatch(encoding))
-            if Batch::decode_header(&encoding).is_ok_and(|header| victims.contains(header.lane.get_owner())));
+        let batches = Frame::decode(frame.clone()).map_or(Vec::new(), |frame| list_batches(&frame));
+        let mut headers = batches.iter().filter_map(|encoding| Batch::decode_header(encoding).ok());
+        let is_censored = headers.any(|header| victims.contains(header.lane.get_owner()));
         (!is_censored).then_some(frame)
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use stockade_replica::wire::Frame;
 use stockade_types::{Batch, BatchContent, Channel, Instant, LaneId, LaneTip, SecretKey};
 
-use super::{Context, Outgoing, Strategy};
+use super::{Context, Outgoing, Strategy, create_overdue_frame};
 
 #[derive(Default)]
 pub(super) struct ForgeLanes {
@@ -56,7 +56,12 @@ impl Strategy for ForgeLanes {
             context.send_frame(Outgoing { peer: leader, channel: Channel::Batch, frame });
         }
         for peer in context.draw_victims().iter() {
-            let frame = Frame::OverdueBatch(seal_batch(context, &key, final_tip, true).encoding).encode();
+            let mut chain = vec![seal_batch(context, &SecretKey::from_seed([0; 32]), final_tip, false)];
+            for is_last in (0..context.identity.rng.u8(..3)).rev().map(|remaining_count| remaining_count == 0)
+            {
+                chain.push(seal_batch(context, &key, chain[chain.len() - 1].to_tip(), is_last));
+            }
+            let frame = create_overdue_frame(&chain).encode();
             context.send_frame(Outgoing { peer, channel: Channel::Batch, frame });
         }
     }

@@ -21,7 +21,7 @@ impl Strategy for ForkLane {
             *self.plan.get_or_insert_with(|| (context.draw_victims(), context.identity.rng.bool()));
         let (identity, group_id) = (&context.identity, context.identity.epochs.get_group_id());
         let frame = edit_frame(outgoing.frame, |frame| {
-            let (Frame::Batch(encoding) | Frame::OverdueBatch(encoding)) = frame else { return };
+            let Frame::Batch(encoding) = frame else { return };
             let Ok(batch) = Batch::decode(group_id, encoding.clone()) else { return };
             if !victims.contains(outgoing.peer) || batch.header.lane.get_owner() != identity.replica {
                 return;

@@ -31,8 +31,8 @@ use stockade_replica::{
     wire::{Control, Frame},
 };
 use stockade_types::{
-    BlockHeader, BlockRef, Channel, CommitStatement, Digest, EpochChain, Instant, LaneId, LaneTip, MemberSet,
-    Message, Now, PrepareStatement, Proposal, ReplicaId, SecretKey,
+    Batch, BlockHeader, BlockRef, Channel, CommitStatement, Digest, EpochChain, Instant, LaneId, LaneTip,
+    MemberSet, Message, Now, PrepareStatement, Proposal, ReplicaId, SecretKey, encode,
 };
 
 pub use self::leader_block::{LeaderBlock, create_slice_frames};
@@ -82,6 +82,10 @@ pub fn edit_frame(frame: Bytes, edit: impl FnOnce(&mut Frame)) -> Bytes {
 /// Wraps `body` with a credit header that is valid on any link. Its serial number is below that of every status.
 pub fn create_control_frame(body: Control) -> Frame {
     Frame::Control { credit: Default::default(), body }
+}
+
+pub fn create_overdue_frame(batches: &[Batch]) -> Frame {
+    Frame::OverdueBatch(encode(&batches.iter().map(|batch| &batch.encoding).collect::<Vec<_>>()).into())
 }
 
 pub fn sign_proposal(key: &SecretKey, view: u64, header: BlockHeader) -> Arc<Proposal> {

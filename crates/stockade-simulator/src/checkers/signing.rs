@@ -7,7 +7,7 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
-use stockade_replica::wire::{Control, Frame, Status};
+use stockade_replica::wire::{Control, Frame, Status, list_batches};
 use stockade_types::{
     Batch, BatchStatement, BlockRef, Digest, EpochChain, LaneId, Proposal, PublicKey, SigningState,
 };
@@ -78,7 +78,9 @@ impl FrameCheck<'_> {
             Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
             Frame::Control { body: Control::Report(report), .. } => self.check_report(&report),
             Frame::Control { body: Control::Proposal(signed), .. } => self.check_proposal(&signed.proposal),
-            Frame::Batch(encoding) | Frame::OverdueBatch(encoding) => self.check_batch(encoding),
+            Frame::Batch(_) | Frame::OverdueBatch(_) => {
+                list_batches(&frame).into_iter().try_for_each(|encoding| self.check_batch(encoding))
+            }
             // A response does not name its kind, and history holds only statements that were sent before.
             Frame::Response { body: Some(body), .. } => match borsh::from_slice::<Vec<Proposal>>(&body) {
                 Ok(proposals) => proposals.iter().try_for_each(|proposal| self.check_proposal(proposal)),

@@ -181,8 +181,14 @@ impl HostileMember {
                 {
                     skipped_mask = u8::MAX;
                 }
-                let frame =
-                    if is_overdue { Frame::OverdueBatch } else { Frame::Batch }(batch.encoding.clone());
+                let frame = if is_overdue {
+                    let mut chain: Vec<_> =
+                        self.list_ancestors(&batch).take(3).map(|batch| &batch.encoding).collect();
+                    chain.reverse();
+                    Frame::OverdueBatch(encode(&chain).into())
+                } else {
+                    Frame::Batch(batch.encoding.clone())
+                };
                 push_bounded(&mut self.batches, batch);
                 frame
             }

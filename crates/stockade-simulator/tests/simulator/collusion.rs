@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use stockade_replica::wire::{Control, Frame, SuspicionKind};
+use stockade_replica::wire::{Control, Frame, SuspicionKind, list_batches};
 use stockade_simulator::{
     Simulation, Violation,
     adversaries::{Context, Outgoing, Strategy},
@@ -67,12 +67,11 @@ struct SpendDisputeAndCensor {
 
 impl Strategy for SpendDisputeAndCensor {
     fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
-        let encoding = match Frame::decode(frame.clone()).unwrap() {
-            Frame::Batch(encoding) => encoding,
-            Frame::OverdueBatch(encoding) if !self.orders_overdue_batches => encoding,
-            _ => return Some(frame),
-        };
-        (Batch::decode_header(&encoding).unwrap().lane.get_owner() != to_replica(VICTIM)).then_some(frame)
+        let decoded = Frame::decode(frame.clone()).unwrap();
+        let is_censored =
+            |encoding: &Bytes| Batch::decode_header(encoding).unwrap().lane.get_owner() == to_replica(VICTIM);
+        let is_exempt = self.orders_overdue_batches && matches!(decoded, Frame::OverdueBatch(_));
+        (is_exempt || !list_batches(&decoded).iter().any(is_censored)).then_some(frame)
     }
 
     fn rewrite_frame(&mut self, context: &mut Context, mut outgoing: Outgoing) {
@@ -114,6 +113,6 @@ fn censored_lane_keeps_its_rate_after_colluders_spent_the_dispute_budget() -> Te
         simulation.run_for(Duration::from_millis(40))?;
     }
     let latency = measure_save_latency(&mut simulation, VICTIM)?;
-    assert!(latency < Duration::from_secs(3), "latency={latency:?}");
+    assert!(latency < Duration::from_secs(2), "latency={latency:?}");
     Ok(())
 }

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use stockade_replica::wire::Frame;
-use stockade_simulator::{Fault, MembershipChange, Simulation, Violation};
+use stockade_simulator::{Fault, MembershipChange, Simulation, Violation, adversaries::create_overdue_frame};
 use stockade_types::{BATCH_PREFIX_BYTES, Batch, BatchContent, LaneId, LaneTip, Message, Parameters};
 
 use crate::script::*;
@@ -45,13 +45,11 @@ impl Owner {
 
     /// Tells the other voters that the leader omits `batch`.
     fn offer_overdue_batch(&mut self, batch: &Batch) {
-        for receiver in 1..OWNER {
-            self.simulation.inject_frame(
-                OWNER,
-                receiver,
-                Frame::OverdueBatch(batch.encoding.clone()).encode(),
-            );
-        }
+        (1..OWNER).for_each(|receiver| self.offer_overdue_chain(receiver, std::slice::from_ref(batch)));
+    }
+
+    fn offer_overdue_chain(&mut self, receiver: usize, chain: &[Batch]) {
+        self.simulation.inject_frame(OWNER, receiver, create_overdue_frame(chain).encode());
     }
 
     fn wait_for_tip(&mut self, tip: LaneTip) -> TestResult {
@@ -174,6 +172,32 @@ fn keeps_a_leader_that_omits_overdue_batches_which_it_cannot_propose() -> TestRe
     owner.assert_no_harm()
 }
 
+/// Empty messages are charged much more than their size.
+#[test]
+fn keeps_a_leader_that_omits_an_overdue_batch_beyond_the_lane_window() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let parameters = Parameters { lane_window_bytes: 512 << 10, ..create_wide_area_config(7).parameters };
+    owner.simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
+    wait_for_honest_members(&mut owner.simulation, |status| status.epoch == 1)?;
+    let group_id = owner.simulation.get_epochs().get_group_id();
+    let content = BatchContent::Messages(vec![Message::new(group_id, b"", 0, b"").unwrap(); 4_000]);
+    let batch = Batch::seal(group_id, owner.simulation.get_key(OWNER), 0, owner.get_tips()[0], content);
+    owner.offer_overdue_batch(&batch);
+    owner.simulation.run_for(Duration::from_secs(1))?;
+    owner.assert_no_harm()
+}
+
+/// Each voter gets another prefix of one chain or of a fork.
+#[test]
+fn keeps_a_leader_that_is_handed_overdue_chains_of_different_lengths() -> TestResult {
+    let mut owner = Owner::take_over()?;
+    let [chain, fork] = [(); 2].map(|()| owner.seal_chain(OWNER, owner.get_tips()[0], 4));
+    (1..5).for_each(|receiver| owner.offer_overdue_chain(receiver, &chain[..receiver]));
+    owner.offer_overdue_chain(5, &fork[..2]);
+    owner.wait_for_tip(chain[3].to_tip())?;
+    owner.assert_no_harm()
+}
+
 /// The owner never sends the leader anything, so each of its batches reaches the leader through the voters.
 #[test]
 fn keeps_a_leader_whose_owner_shows_every_batch_as_overdue() -> TestResult {
@@ -181,7 +205,7 @@ fn keeps_a_leader_whose_owner_shows_every_batch_as_overdue() -> TestResult {
     for batch in owner.seal_chain(OWNER, owner.get_tips()[0], 5) {
         owner.offer_overdue_batch(&batch);
         owner.wait_for_tip(batch.to_tip())?;
-        owner.simulation.run_for(Duration::from_millis(400))?;
+        owner.simulation.run_for(Duration::from_millis(600))?;
     }
     owner.assert_no_harm()
 }
@@ -200,7 +224,11 @@ fn blames_no_owner_for_an_overdue_batch_with_an_altered_signature() -> TestResul
     owner.simulation.run_until(TIMEOUT, |_| find_batch().is_some())?;
     let mut encoding = find_batch().unwrap();
     encoding[BATCH_PREFIX_BYTES - 64] ^= 1;
-    owner.simulation.inject_frame(OWNER, 0, Frame::OverdueBatch(encoding.into()).encode());
+    owner.simulation.inject_frame(
+        OWNER,
+        0,
+        Frame::OverdueBatch(stockade_types::encode(&vec![encoding]).into()).encode(),
+    );
     owner.simulation.run_for(Duration::from_millis(50))?;
     owner.simulation.set_frame_filter(|_| true);
     wait_for_index(&mut owner.simulation, request_index)?;

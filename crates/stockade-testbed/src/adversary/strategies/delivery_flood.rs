@@ -56,7 +56,9 @@ impl Strategy for DeliveryFlood {
             let (round, target) =
                 (self.attempt_count / targets.len(), targets[self.attempt_count % targets.len()]);
             let frame = match (round % 3, &self.symbol) {
-                (0, _) if self.within_quota => Frame::OverdueBatch(batch.clone()),
+                (0, _) if self.within_quota => {
+                    Frame::OverdueBatch(stockade_types::encode(&vec![batch]).into())
+                }
                 (0, _) => Frame::Response { request_id: u64::MAX - round as u64, body: Some(batch.clone()) },
                 (1, Some(symbol)) => Frame::Symbol(symbol.clone()),
                 _ => Frame::Batch(batch.clone()),

@@ -33,9 +33,7 @@ impl Strategy for InvalidSignatures {
                 status.votes.iter_mut().for_each(|vote| vote.signature.0[32] ^= 1);
                 self.signature_count += status.votes.len() as u64;
             }
-            Frame::Batch(encoding) | Frame::OverdueBatch(encoding)
-                if is_own_batch && self.kind != Kind::Votes =>
-            {
+            Frame::Batch(encoding) if is_own_batch && self.kind != Kind::Votes => {
                 *encoding = alter_batch_signature(encoding);
                 self.signature_count += 1;
             }

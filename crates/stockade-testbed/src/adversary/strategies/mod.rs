@@ -120,8 +120,7 @@ pub(super) fn create_strategy(
 
 /// Returns the owner of the batch in `frame`, if it is one.
 fn get_batch_owner(frame: &Frame) -> Option<ReplicaId> {
-    let (Frame::Batch(encoding) | Frame::OverdueBatch(encoding)) = frame else { return None };
-    Some(Batch::decode_header(encoding).ok()?.lane.get_owner())
+    Some(Batch::decode_header(stockade_replica::wire::list_batches(frame).first()?).ok()?.lane.get_owner())
 }
 
 /// Returns whether `frame` asks for a proposal or for batches of a recent block.
