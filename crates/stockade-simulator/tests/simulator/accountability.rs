@@ -208,3 +208,28 @@ fn throttles_a_member_again_after_each_later_violation() -> TestResult {
     }
     Ok(())
 }
+
+/// Host 1 gets no commit vote for the closing block, so a peer's certificate moves it into the next epoch between two
+/// frames. The replaced member's link is still open then, and carries malformed frames.
+#[test]
+fn blames_no_successor_for_frames_on_the_link_of_the_replaced_key() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(7))?;
+    let mut closing_digest = None;
+    FrameLog::install(&mut simulation, move |_, receiver, frame| {
+        closing_digest = get_proposal(frame)
+            .filter(|proposal| proposal.header.next_epoch.is_some())
+            .map(|proposal| proposal.digest)
+            .or(closing_digest);
+        if let Some(status) = get_status_mut(frame).filter(|_| receiver == 1) {
+            status.votes.retain(|vote| Some(vote.digest) != closing_digest);
+        }
+        true
+    });
+    simulation.mark_hostile(6);
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Replace(to_replica(6))))?;
+    while simulation.get_status(1).unwrap().epoch == 0 {
+        simulation.inject_frame(6, 1, vec![0xff].into());
+        simulation.run_for(Duration::from_micros(200))?;
+    }
+    simulation.verify_recovery().map(drop)
+}

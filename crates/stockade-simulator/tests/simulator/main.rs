@@ -5,6 +5,7 @@
 mod accountability;
 mod availability;
 mod block_time;
+mod capacity;
 mod checkers;
 mod collusion;
 mod degraded_group;

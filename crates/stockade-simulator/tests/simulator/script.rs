@@ -87,6 +87,24 @@ pub fn save_message(simulation: &mut Simulation, entry: HostId) -> Result<u64, V
     wait_for_index(simulation, request_index)
 }
 
+/// Submits a message to each of `entries` every 40 ms, and returns the highest latency.
+pub fn run_load(
+    simulation: &mut Simulation,
+    entries: &[HostId],
+    payload_bytes: usize,
+    round_count: usize,
+) -> Result<Duration, Violation> {
+    let mut request_indexes = Vec::new();
+    for _ in 0..round_count {
+        request_indexes.extend(entries.iter().map(|&entry| submit_payload(simulation, entry, payload_bytes)));
+        simulation.run_for(Duration::from_millis(40))?;
+    }
+    request_indexes.into_iter().try_fold(Duration::ZERO, |highest, request_index| {
+        wait_for_index(simulation, request_index)?;
+        Ok(highest.max(simulation.get_completion(request_index).unwrap().latency))
+    })
+}
+
 pub fn wait_for_index(simulation: &mut Simulation, request_index: usize) -> Result<u64, Violation> {
     simulation.run_until(TIMEOUT, |simulation| simulation.get_completion(request_index).is_some())?;
     Ok(simulation.get_completion(request_index).unwrap().index)

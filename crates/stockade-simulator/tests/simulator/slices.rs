@@ -46,27 +46,10 @@ fn create_config(strategy: Option<StrategyFactory>, colluders: [HostId; 2]) -> C
     config
 }
 
-/// Submits a message of 4 kB to each of `entries` once per block interval, and returns the highest latency.
-fn run_load(
-    simulation: &mut Simulation,
-    entries: &[HostId],
-    block_count: usize,
-) -> Result<Duration, Violation> {
-    let mut request_indexes = Vec::new();
-    for _ in 0..block_count {
-        request_indexes.extend(entries.iter().map(|&entry| submit_payload(simulation, entry, 4_000)));
-        simulation.run_for(Duration::from_millis(40))?;
-    }
-    request_indexes.into_iter().try_fold(Duration::ZERO, |highest, request_index| {
-        wait_for_index(simulation, request_index)?;
-        Ok(highest.max(simulation.get_completion(request_index).unwrap().latency))
-    })
-}
-
 fn measure_traffic(strategy: Option<StrategyFactory>) -> Result<(Traffic, Duration), Violation> {
     let mut simulation = start_steady_group(create_config(strategy, COLLUDERS))?;
     let traffic = record_traffic(&mut simulation);
-    let latency = run_load(&mut simulation, &[0, 3, 4, 5, 6], 50)?;
+    let latency = run_load(&mut simulation, &[0, 3, 4, 5, 6], 4_000, 50)?;
     assert_eq!(get_highest_view(&simulation), 0);
     Ok((traffic.take(), latency))
 }
@@ -132,7 +115,7 @@ fn get_reported_members(simulation: &Simulation, colluders: [HostId; 2], reason:
 #[test]
 fn demotes_relays_that_claim_to_forward_slices_and_withhold_them() -> TestResult {
     let mut simulation = start_steady_group(create_config(find_strategy("withhold-data"), COLLUDERS))?;
-    run_load(&mut simulation, &[3], 150)?;
+    run_load(&mut simulation, &[3], 4_000, 150)?;
     assert_eq!(simulation.get_protocol(3).unwrap().get_governance().get_demoted(), to_member_set(COLLUDERS));
     Ok(())
 }
@@ -145,7 +128,7 @@ fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
         _ => vec![frame],
     });
     let mut simulation = start_steady_group(create_config(Some(skip_victim), [0, 1]))?;
-    run_load(&mut simulation, &[3], 150)?;
+    run_load(&mut simulation, &[3], 4_000, 150)?;
     assert_eq!(get_reported_members(&simulation, [0, 1], Reason::PartialAdverts), MemberSet::EMPTY);
     Ok(())
 }
@@ -164,10 +147,10 @@ fn replaces_a_leader_that_chooses_who_can_decode() -> TestResult {
     });
     let mut simulation = start_steady_group(create_config(Some(starve_victims), [0, 2]))?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
-    run_load(&mut simulation, &[3, 4, 5, 6], 125)?;
+    run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 125)?;
     assert!(frames.has_frame(|sender, frame| sender > 4 && is_repair_request(frame)));
     assert!(![0, 2].contains(&simulation.get_status(6).unwrap().leader.to_index()));
-    let latency = run_load(&mut simulation, &[5, 6], 25)?;
+    let latency = run_load(&mut simulation, &[5, 6], 4_000, 25)?;
     assert!(latency < Duration::from_millis(290), "latency={latency:?}");
     Ok(())
 }
@@ -183,5 +166,20 @@ fn lost_votes_and_proposals_cost_no_idle_interval() -> TestResult {
         let latency = measure_save_latency(&mut simulation, 1)?;
         assert!(latency < Duration::from_millis(400), "kind={kind:?}, latency={latency:?}");
     }
+    Ok(())
+}
+
+/// Host 2 misses the fragments that travel ahead of a large message's block, and every quorum needs host 2.
+#[test]
+fn repairs_a_large_message_within_the_view_at_a_low_capacity() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.parameters.capacity_bytes_per_s = 1_000_000;
+    let mut simulation = start_steady_group(config)?;
+    simulation.apply_fault(Fault::Destroy(3))?;
+    let request_index = submit_payload(&mut simulation, 1, 1_000_000);
+    simulation.apply_fault(Fault::DropFrames { kind: FrameKind::Symbol, receivers: vec![2] })?;
+    simulation.schedule_fault(Duration::from_millis(500), Fault::UnblockPaths);
+    wait_for_index(&mut simulation, request_index)?;
+    assert_eq!(simulation.get_status(1).unwrap().view, 0);
     Ok(())
 }

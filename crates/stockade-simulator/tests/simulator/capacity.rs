@@ -1,0 +1,52 @@
+//! The division of the capacity among honest bursts and filler. The capacity is 3 MB/s. All times are simulated.
+
+use std::time::Duration;
+
+use stockade_simulator::{Fault, HostId, Simulation, Violation};
+
+use crate::script::*;
+
+fn start_limited_group() -> Result<Simulation, Violation> {
+    let mut config = create_wide_area_config(7);
+    config.parameters.capacity_bytes_per_s = 3_000_000;
+    start_steady_group(config)
+}
+
+fn get_ordered_bytes(simulation: &Simulation, owners: &[HostId]) -> u64 {
+    owners.iter().map(|&owner| get_main_tip(simulation, owner).offset).sum()
+}
+
+/// The load is two thirds of the capacity, and twice what load at a few members gets.
+#[test]
+fn broad_burst_is_not_throttled_while_f_members_are_silent_and_one_is_idle() -> TestResult {
+    let mut simulation = start_limited_group()?;
+    (5..7).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host)))?;
+    let latency = run_load(&mut simulation, &[1, 2, 3, 4], 20_000, 50)?;
+    assert!(latency < Duration::from_millis(380), "latency={latency:?}");
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn filler_gets_a_third_of_the_capacity_and_does_not_delay_light_lanes() -> TestResult {
+    const FILLERS: [HostId; 2] = [5, 6];
+    let mut simulation = start_limited_group()?;
+    let expected_latency = run_load(&mut simulation, &[1, 2], 512, 50)?;
+    for (owner, payload_bytes) in FILLERS
+        .into_iter()
+        .flat_map(|owner| [2_000_000].into_iter().chain([30_000; 60]).map(move |size| (owner, size)))
+    {
+        submit_payload(&mut simulation, owner, payload_bytes);
+    }
+    let (started_at, initial_bytes) = (simulation.get_elapsed(), get_ordered_bytes(&simulation, &FILLERS));
+    let latency = run_load(&mut simulation, &[1, 2], 512, 50)?;
+    let filler_bytes = get_ordered_bytes(&simulation, &FILLERS) - initial_bytes;
+    let filler_bytes_per_s = filler_bytes as f64 / (simulation.get_elapsed() - started_at).as_secs_f64();
+    assert!(
+        (200_000.0..1_100_000.0).contains(&filler_bytes_per_s),
+        "filler_bytes_per_s={filler_bytes_per_s}"
+    );
+    assert!(latency <= expected_latency * 120 / 100, "{latency:?} against {expected_latency:?}");
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
