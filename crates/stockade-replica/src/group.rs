@@ -5,7 +5,9 @@ use std::{cell::Cell, sync::Arc};
 use stockade_accountability::Governance;
 use stockade_consensus::{Context, GroupClock, Orderer, Peers, Timing};
 use stockade_sync::{HistoryPosition, SyncContext};
-use stockade_types::{EpochChain, Instant, Member, MemberSet, Membership, Now, ReplicaId, SecretKey};
+use stockade_types::{
+    EpochChain, Instant, Member, MemberSet, Membership, Now, PublicKey, ReplicaId, SecretKey,
+};
 
 use crate::Role;
 
@@ -27,6 +29,7 @@ pub(crate) struct Group {
 
     /// The members to keep links with: those of the newest known epoch.
     pub linked_members: MemberSet,
+    pub linked_keys: Vec<(ReplicaId, PublicKey)>,
     /// The members that did something that no correct member does, and those against which a proof is held.
     pub violators: MemberSet,
     pub convicted: MemberSet,

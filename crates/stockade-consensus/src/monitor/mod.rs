@@ -308,7 +308,8 @@ impl LeaderMonitor {
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
         // It covers the leader's longest interval, a commit, and a repair of the body.
         let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
-            + 2 * orderer.get_paced_interval(context);
+            + 2 * orderer.get_paced_interval(context)
+            + get_transfer_time(orderer.get_largest_block_bytes(), parameters);
         // In one round of fair queueing, each lane sends a batch within the least budget.
         let round_bytes = 2 * (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
         let omission_timeout =

@@ -7,12 +7,12 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stockade_types::{Batch, Digest, MAX_LANES, MemberSet, Proposal, encode};
+use stockade_types::{Batch, Digest, MAX_BATCH_BODY_BYTES, MAX_LANES, MemberSet, Proposal, encode};
 
 use super::{Orderer, split_byte_strings};
 use crate::{
-    BatchRange, BlockId, Context, body_store::BodyError, pipeline::PipelineBlock, timing::get_transfer_time,
-    tuning::*,
+    BatchRange, BlockId, Context, body_store::BodyError, get_max_payload_bytes, pipeline::PipelineBlock,
+    timing::get_transfer_time, tuning::*,
 };
 
 const PROPOSAL_BYTES: u64 = 2_000;
@@ -92,9 +92,13 @@ impl Orderer {
             if (relays - preparers).is_empty() {
                 block.relayed_at.get_or_insert(now);
             }
+            // The fragments of a large message have mostly travelled with earlier blocks.
+            let carried_bytes = block
+                .stated_bytes
+                .min(get_max_payload_bytes(context.get_parameters()) + MAX_BATCH_BODY_BYTES as u64);
             let margin = ARRIVAL_MARGIN
                 + context.timing.processing_delay
-                + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
+                + 2 * get_transfer_time(carried_bytes, context.get_parameters());
             let due_at = block
                 .relayed_at
                 .unwrap_or(block.added_at + slice_timeout)

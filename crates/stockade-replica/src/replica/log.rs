@@ -80,6 +80,7 @@ impl Replica {
                 membership,
                 governance,
                 linked_members: MemberSet::EMPTY,
+                linked_keys: Vec::new(),
                 violators: MemberSet::EMPTY,
                 convicted: MemberSet::EMPTY,
                 peers: Default::default(),
@@ -267,9 +268,17 @@ impl Replica {
     }
 
     fn update_linked_members(&mut self) {
-        let previous = self.group.linked_members;
         let members = self.group.update_linked_members();
-        (previous - self.group.linked_members).iter().for_each(|peer| self.replace_link(peer, false));
+        // Frames of a replaced key may still be queued, and must not count against the id's next holder.
+        let previous_keys = std::mem::replace(
+            &mut self.group.linked_keys,
+            members.iter().map(|member| (member.replica, member.public_key)).collect(),
+        );
+        for (peer, key) in previous_keys {
+            if !self.group.linked_keys.contains(&(peer, key)) {
+                self.replace_link(peer, false);
+            }
+        }
         self.outputs.push_back(Output::SetPeers(members));
     }
 }
