@@ -131,6 +131,19 @@ impl BodyStore {
         }
     }
 
+    /// Returns the batches of a complete body of at most `limit_bytes`, and otherwise none.
+    pub fn list_ordered_batches(
+        &self,
+        block: BlockId,
+        limit_bytes: u64,
+    ) -> impl Iterator<Item = &Arc<Batch>> {
+        let body = self
+            .bodies
+            .get(&block)
+            .filter(|body| body.is_complete && body.batches.charged_bytes <= limit_bytes);
+        body.into_iter().flat_map(|body| body.batches.batches.values())
+    }
+
     fn get_batch(&self, block: BlockId, key: &BatchKey) -> Option<&Arc<Batch>> {
         let maps = self.bodies.get(&block).map(|body| &body.batches).into_iter();
         maps.chain([&self.advance, &self.recovered]).find_map(|map| map.batches.get(key))

@@ -35,6 +35,8 @@ pub struct Timing {
     pub round_trip: Duration,
     /// The same for members whose votes arrive in time. It is higher when nearby members answer but do not vote.
     pub voter_round_trip: Duration,
+    /// The same without a limit. It only keeps the leader from taking distant voters for slow hosts.
+    pub pacing_round_trip: Duration,
     /// The recent peak of a host's own delays: syncs, unread input, late wake-ups, and queues that all its links share.
     pub processing_delay: Duration,
     /// The time that frames queue on links.
@@ -80,10 +82,11 @@ impl Timing {
         self.round_trip =
             get_group_value(|peer| Duration::from_millis(peer.position.quorum_round_trip_ms.into()))
                 .max(self.own_round_trip);
-        self.voter_round_trip =
+        self.pacing_round_trip =
             get_group_value(|peer| Duration::from_millis(peer.position.voter_round_trip_ms.into()))
                 .max(self.own_voter_round_trip.value)
-                .clamp(self.round_trip, self.round_trip * 3 / 2 + ARRIVAL_MARGIN);
+                .max(self.round_trip);
+        self.voter_round_trip = self.pacing_round_trip.min(self.round_trip * 3 / 2 + ARRIVAL_MARGIN);
         self.group_processing_delay =
             get_group_value(|peer| Duration::from_millis(peer.position.processing_delay_ms.into()));
         self.queue_delay = get_group_value(|peer| peer.round_trip.saturating_sub(peer.base_round_trip));

@@ -71,8 +71,6 @@ pub(crate) const CLOSING_TIMEOUT: Duration = from_ms(3_000);
 pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
 /// An accusation counts once it has lasted this long.
 pub(crate) const JOIN_DELAY: Duration = from_ms(2_000);
-/// The least interval between two handovers that at most `f` accusers cause. It doubles for an accuser with each use.
-pub(crate) const DISPUTE_INTERVAL: Duration = from_ms(300_000);
 /// The accumulated excess delay at which the leader is suspected, and the excess that is forgiven per second.
 pub(crate) const TURNAROUND_LIMIT: (Duration, Duration) = (from_ms(300), from_ms(15));
 pub(crate) const DELIVERY_LIMIT: (Duration, Duration) = (from_ms(1_500), from_ms(40));
@@ -82,7 +80,7 @@ pub(crate) const DELIVERY_LIMIT: (Duration, Duration) = (from_ms(1_500), from_ms
 /// A leader that fails this soon after its predecessor fails for the same reason: collusion, or a slow group.
 pub(crate) const REPEATED_FAILURE_INTERVAL: Duration = from_ms(30_000);
 /// A leader that was replaced is skipped as a candidate for this long.
-pub(crate) const AVOID_DURATION: Duration = from_ms(240_000);
+pub(crate) const AVOID_DURATION: Duration = from_ms(300_000);
 /// The slack at level 1. Each further level quadruples it.
 pub(crate) const BASE_SLACK: Duration = from_ms(40);
 pub(crate) const MAX_SLACK_LEVEL: usize = 4;
@@ -92,4 +90,3 @@ pub(crate) const SUCCESSOR_TRIAL: Duration = from_ms(3_000);
 pub(crate) const STABLE_VIEW_DURATION: Duration = from_ms(12_000);
 
 const _: () = assert!(2 * MAX_PIPELINE_DEPTH as u64 <= MAX_HEIGHT_AHEAD);
-const _: () = assert!(AVOID_DURATION.as_millis() < DISPUTE_INTERVAL.as_millis());

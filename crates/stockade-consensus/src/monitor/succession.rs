@@ -18,8 +18,7 @@ use crate::{Context, Orderer, tuning::*};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Departure {
     ShutDown,
-    /// At most `f` members accuse it.
-    Disputed,
+
     Failed,
 }
 
@@ -33,8 +32,6 @@ pub(super) struct Succession {
     failed_leader_decay_at: Instant,
     /// Leaders that were replaced, oldest first, with the time; at most one per member.
     replaced_leaders: VecDeque<(ReplicaId, Instant)>,
-    /// Whether at most `f` members had a cause of their own against the newest of `replaced_leaders`.
-    is_predecessor_disputed: bool,
 }
 
 fn get_slack_at_level(level: usize) -> Duration {
@@ -60,14 +57,14 @@ impl Succession {
         self.replaced_leaders.back().is_some_and(|entry| now - entry.1 < REPEATED_FAILURE_INTERVAL)
     }
 
-    pub fn record_replaced_leader(&mut self, context: &Context, leader: ReplicaId, is_disputed: bool) {
+    pub fn record_replaced_leader(&mut self, context: &Context, leader: ReplicaId) {
         let now = context.now.instant;
         let has_failed = (leader == context.id || context.peers[leader].is_linked)
             && !context.is_member_draining(leader)
             && !context.unfit_members.contains(leader);
         self.replaced_leaders.retain(|entry| entry.0 != leader);
         self.replaced_leaders.push_back((leader, now));
-        self.is_predecessor_disputed = has_failed && is_disputed;
+
         (self.short_view_count, self.stable_at) = (self.short_view_count + 1, now + STABLE_VIEW_DURATION);
         if has_failed {
             let max_count = context.membership.thresholds.max_faulty + MAX_SLACK_LEVEL;
@@ -99,9 +96,7 @@ impl Succession {
     /// Returns the next view whose leader is caught up, votes in time, and is not known to be slow or hostile.
     ///
     /// After a shutdown that is the best such entry of the leader order. Neighbors in the order tend to share an
-    /// operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders. After a
-    /// dispute it starts at entry `f`, so that false accusers cannot walk leadership down the order. If the successor of
-    /// a disputed leader fails, that leader returns.
+    /// operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders.
     pub fn find_next_view(&self, context: &Context, orderer: &Orderer, departure: Departure) -> u64 {
         let (view, membership) = (orderer.get_view(), context.membership);
         let (max_faulty, order_length) =
@@ -116,17 +111,10 @@ impl Succession {
             find_view(view % order_length + 1, select_available_members(context))
         } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
             Some(handover_view)
-        } else if departure != Departure::Failed {
-            let first_index = if departure == Departure::Disputed { max_faulty as u64 } else { 0 };
-            find_view(first_index, self.select_candidates(context, orderer))
+        } else if departure == Departure::ShutDown {
+            find_view(0, self.select_candidates(context, orderer))
         } else {
-            let disputed =
-                self.replaced_leaders.back().filter(|_| self.is_predecessor_disputed).map(|entry| entry.0);
-            let returning =
-                disputed.into_iter().collect::<MemberSet>() & select_timely_members(context, orderer);
-            find_view(0, returning).or_else(|| {
-                find_view(view % order_length + max_faulty as u64, self.select_candidates(context, orderer))
-            })
+            find_view(view % order_length + max_faulty as u64, self.select_candidates(context, orderer))
         };
         next_view.unwrap_or(view + 1)
     }

@@ -341,7 +341,7 @@ impl Orderer {
 
     /// Returns the time within which a block normally becomes final.
     fn get_normal_commit_time(context: &Context) -> Duration {
-        context.timing.voter_round_trip * 3 / 2 + 2 * context.get_block_interval() + NORMAL_PROCESSING_TIME
+        context.timing.pacing_round_trip * 3 / 2 + 2 * context.get_block_interval() + NORMAL_PROCESSING_TIME
     }
 
     /// Returns the block interval, stretched while blocks take longer to become final than the network explains.

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Batch, Digest, MAX_LANES, MemberSet, Proposal, encode};
 
-use super::{Orderer, split_byte_strings};
+use super::{BlockBody, Orderer, split_byte_strings};
 use crate::{
     BatchRange, BlockId, Context, body_store::BodyError, pipeline::PipelineBlock, timing::get_transfer_time,
     tuning::*,
@@ -24,11 +24,14 @@ pub enum BlockArtifact {
     Proposals { height: u64, digest: Digest, count: u8 },
     /// For each of the first ranges, a `Vec<Bytes>` of its batches in descending order, or an empty one.
     Batches { height: u64, digest: Digest, ranges: Vec<BatchRange> },
+    /// A [`BlockBody`] with the batches that the block orders, or with none if they are not held or are too large.
+    Body { height: u64, digest: Digest },
 }
 
 impl BlockArtifact {
     pub fn get_block_digest(&self) -> Digest {
-        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. }) = self;
+        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. } | Self::Body { digest, .. }) =
+            self;
         *digest
     }
 }
@@ -74,7 +77,12 @@ impl Orderer {
     /// Returns everything that a vote or a delivery waits for and that will not arrive by itself.
     pub fn collect_needs(&mut self, context: &Context) -> Vec<Need> {
         let mut needs = if self.has_anchor() { Vec::new() } else { self.views.anchor_needs.clone() };
-        needs.extend(self.collect_proposal_need(context));
+        let body_needs = if self.is_starved() { self.collect_body_needs(context) } else { Vec::new() };
+        needs.extend(
+            self.collect_proposal_need(context)
+                .filter(|_| body_needs.is_empty() || !self.is_next_block_prepared(context)),
+        );
+        needs.extend(body_needs);
         if self.pipeline.count_held_blocks() == self.pipeline.blocks.len() {
             return needs;
         }
@@ -117,6 +125,31 @@ impl Orderer {
     /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
     fn is_starved(&self) -> bool {
         self.get_final_height() >= self.decoded_height + STARVED_BLOCK_COUNT
+    }
+
+    fn is_next_block_prepared(&self, context: &Context) -> bool {
+        let mut prepared = self.votes.get_prepared_blocks(self.pipeline.end.height);
+        prepared.any(|(height, _, preparers)| {
+            height == self.pipeline.end.height + 1
+                && preparers.len() >= context.membership.thresholds.one_honest
+        })
+    }
+
+    /// A starved replica that gets no proposals either requests each with its body, in one round trip.
+    fn collect_body_needs(&self, context: &Context) -> Vec<Need> {
+        let leader = self.get_leader(context.membership);
+        let unknown = self.votes.get_prepared_blocks(self.pipeline.end.height).filter(
+            |&(height, digest, preparers)| {
+                preparers.len() >= context.membership.thresholds.one_honest
+                    && self.blocks.get_proposal(BlockId { height, digest }).is_none()
+            },
+        );
+        let to_need = |(height, digest, preparers): (_, _, MemberSet)| Need {
+            artifact: BlockArtifact::Body { height, digest },
+            holders: preparers.without(leader),
+            expected_bytes: MAX_RESPONSE_BYTES / 4,
+        };
+        unknown.take(MAX_PIPELINE_DEPTH).map(to_need).collect()
     }
 
     fn collect_proposal_need(&mut self, context: &Context) -> Option<Need> {
@@ -171,6 +204,21 @@ impl Orderer {
         match artifact {
             BlockArtifact::Proposals { height, digest, count } => {
                 self.accept_proposals(context, BlockId { height, digest }, count, &body)
+            }
+            // The holder may have a copy that a hostile leader altered, so nothing in it is blamable.
+            BlockArtifact::Body { height, digest } => {
+                let block = BlockId { height, digest };
+                let body = BlockBody::decode(body)
+                    .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block);
+                // A body without its tips is no delivery, so a holder that omits batches loses its rank.
+                let has_tips = |orderer: &Self, proposal: &Proposal| {
+                    (0..proposal.header.cut.len())
+                        .all(|index| orderer.get_tip_signature(proposal, index).is_some())
+                };
+                Some(body.is_some_and(|body| {
+                    let proposal = body.proposal.clone();
+                    self.store_body(context, body) && has_tips(self, &proposal)
+                }))
             }
             BlockArtifact::Batches { height, digest, ranges } => {
                 let (block, batches) = (BlockId { height, digest }, decode_ranges(context, &ranges, body)?);
@@ -227,6 +275,20 @@ impl Orderer {
                     });
                 let proposals: Vec<_> = chain.take(usize::from(count).min(MAX_PIPELINE_DEPTH)).collect();
                 (!proposals.is_empty()).then(|| encode(&proposals).into())
+            }
+            BlockArtifact::Body { height, digest } => {
+                let block = BlockId { height, digest };
+                let batches = self
+                    .bodies
+                    .list_ordered_batches(block, 2 * MAX_RESPONSE_BYTES)
+                    .map(|batch| batch.encoding.clone());
+                Some(
+                    encode(&BlockBody {
+                        proposal: self.blocks.get_proposal(block)?.clone(),
+                        batches: batches.collect(),
+                    })
+                    .into(),
+                )
             }
             // A final block has other honest holders.
             BlockArtifact::Batches { height, .. }
