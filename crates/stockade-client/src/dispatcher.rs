@@ -71,6 +71,8 @@ pub(crate) struct Dispatcher {
     /// When receipts last resumed after all pending ones were overdue.
     resumed_at: Instant,
     hedge_budget: HedgeBudget,
+    /// Whether this step has found no member with room for a new message.
+    has_lacked_room: bool,
     /// The entry replica that this step chose last for a message without a preference.
     shared_entry: Option<ReplicaId>,
     /// Whether a submission waited too long for this task, in this step and in the previous one.
@@ -137,6 +139,7 @@ impl Dispatcher {
             newest_saved_sent_at: now,
             resumed_at: now,
             hedge_budget: HedgeBudget::new(now),
+            has_lacked_room: false,
             shared_entry: None,
             is_step_overdue: false,
             was_step_overdue: false,
@@ -162,6 +165,9 @@ impl Dispatcher {
     }
 
     fn begin_step(&mut self) {
+        if std::mem::take(&mut self.has_lacked_room) {
+            self.windows.iter_mut().for_each(|window| window.record_overload(self.now));
+        }
         self.now = Instant::now();
         self.shared_entry = None;
         self.was_step_overdue = std::mem::take(&mut self.is_step_overdue);
@@ -314,6 +320,7 @@ impl Dispatcher {
             return self.wait_for_timer(pending, delay);
         }
         let retry_after = self.candidates.retry_after;
+        self.has_lacked_room |= self.is_overloaded() && pending.attempt_count == 0;
         if self.is_overloaded() && pending.is_unadmitted() && !self.group.config.retries_busy {
             self.epoch_checks.request_refresh();
             return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));

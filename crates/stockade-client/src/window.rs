@@ -1,8 +1,10 @@
 //! The congestion window of one entry replica.
 //!
-//! Invariant: the window exists only for [`WINDOW_LIFETIME`] after a busy reply, so it never delays a burst that
-//! the replica would admit. It is then as large as what the replica holds, and grows slowly with each receipt.
-//! Rationale: a replica pays for reading and hashing a message even if it refuses it.
+//! Invariant: the window starts with a busy reply, so it never delays a burst that the replica would admit. It is
+//! then as large as what the replica holds, and grows slowly with each receipt. It ends [`WINDOW_LIFETIME`] after
+//! the last busy reply and the last message for which no member had room.
+//! Rationale: a replica pays for reading and hashing a message even if it refuses it. A window that ended during an
+//! overload would send the excess of the whole group to one replica.
 
 use std::time::Duration;
 
@@ -45,6 +47,13 @@ impl CongestionWindow {
         }
     }
 
+    /// Records that no member had room for a message.
+    pub fn record_overload(&mut self, now: Instant) {
+        if let Some((_, expiry)) = self.limit.as_mut().filter(|(_, expiry)| now < *expiry) {
+            *expiry = now + WINDOW_LIFETIME;
+        }
+    }
+
     /// The refused attempts must have been released.
     pub fn record_busy(&mut self, now: Instant) {
         let size = (self.outstanding_count as f64).max(MIN_WINDOW_MESSAGES);
@@ -70,6 +79,9 @@ mod tests {
         window.release_attempts(80);
         window.record_receipts(80);
         assert_eq!(fill_window(&mut window, now), 90);
+        let now = now + WINDOW_LIFETIME / 2;
+        window.record_overload(now);
+        assert_eq!(fill_window(&mut window, now + WINDOW_LIFETIME / 2), 0);
         assert_eq!(fill_window(&mut window, now + WINDOW_LIFETIME), 1000);
     }
 }

@@ -13,12 +13,12 @@ const BUSY: Behavior = Behavior::Refuse(ErrorCode::Busy);
 #[tokio::test]
 async fn message_is_busy_only_if_no_member_has_room() {
     let group = MockGroup::start(&[BUSY; 3]);
-    let client = group.create_client(ClientConfig::default());
+    let create_client = || group.create_client(ClientConfig::default());
     for _ in 0..20 {
-        assert_saved_once(&group, &submit_to_first_replica(&client).await);
+        assert_saved_once(&group, &submit_to_first_replica(&create_client()).await);
     }
     group.lock_log().behaviors.fill(BUSY);
-    let outcome = submit_to_first_replica(&client).await;
+    let outcome = submit_to_first_replica(&create_client()).await;
     assert!(matches!(outcome.result, Err(ClientError::Busy { .. })), "{outcome:?}");
 }
 
