@@ -10,6 +10,7 @@ use stockade_types::{Membership, ReplicaId};
 use crate::{ClientError, ErrorCode};
 
 const MAX_DETAIL_CHARACTERS: usize = 400;
+const TLS_OPTION_NAMES: &str = "--tls-ca-file, or ClientConfig::tls in a program";
 const MAX_DISPLAYED_CAUSES: usize = 3;
 
 /// The class of a [`ReplicaFailure`].
@@ -68,16 +69,31 @@ impl ReplicaFailure {
         let detail = root_cause.map_or_else(|| status.message().to_owned(), ToString::to_string);
         // These are the errors of h2 for a TLS record, and of rustls for a plaintext reply.
         if detail.contains("frame with invalid size") {
-            let detail = "the replica expects TLS, but the client has no TLS configuration; set --tls-ca-file, \
-                          or ClientConfig::tls in a program";
+            let detail =
+                format!("the replica expects TLS, but the client does not use it; set {TLS_OPTION_NAMES}");
             Self::new(replica, FailureKind::TlsMismatch, detail)
         } else if detail.contains("corrupt message of type InvalidContentType") {
-            let detail = "the replica does not use TLS, but the client does; omit --tls-ca-file, or \
-                          ClientConfig::tls in a program";
+            let detail =
+                format!("the replica does not use TLS, but the client does; omit {TLS_OPTION_NAMES}");
             Self::new(replica, FailureKind::TlsMismatch, detail)
         } else {
             Self::new(replica, FailureKind::Connection, detail)
         }
+    }
+
+    /// A TLS server can close a plaintext connection before the client has read its alert.
+    pub(crate) fn add_plaintext_hint(self) -> Self {
+        let is_closed = ["broken pipe", "connection closed", "Connection reset"]
+            .iter()
+            .any(|text| self.detail.contains(text));
+        if self.kind != FailureKind::Connection || !is_closed {
+            return self;
+        }
+        Self::new(
+            self.replica,
+            self.kind,
+            format!("{}; if the replica uses TLS, set {TLS_OPTION_NAMES}", self.detail),
+        )
     }
 
     /// Returns whether the replica was reached.

@@ -161,8 +161,10 @@ impl Group {
     ) -> Result<T, ReplicaFailure> {
         let timeout = self.config.request_timeout;
         match tokio::time::timeout(timeout, start_call(self.get_stub(replica)?)).await {
-            Ok(result) => {
-                result.map(Response::into_inner).map_err(|error| ReplicaFailure::from_status(replica, &error))
+            Ok(Ok(response)) => Ok(response.into_inner()),
+            Ok(Err(status)) => {
+                let failure = ReplicaFailure::from_status(replica, &status);
+                Err(if self.config.tls.is_none() { failure.add_plaintext_hint() } else { failure })
             }
             Err(_) => Err(ReplicaFailure::from_timeout(replica, timeout)),
         }
