@@ -1,7 +1,7 @@
 use stockade_types::Channel::{Datagram, Duplicated, Protected};
 
 use super::*;
-use crate::{Limits, config::MAX_UDP_PAYLOAD_BYTES, socket::MAX_SEGMENTS};
+use crate::{Limits, cipher::HEADER_BYTES, config::MAX_UDP_PAYLOAD_BYTES, socket::MAX_SEGMENTS};
 
 type Send = Vec<Vec<u8>>;
 
@@ -113,4 +113,27 @@ fn random_frames_arrive_in_order_and_only_plain_ones_depend_on_a_single_packet()
         redundant_indexes.sort_unstable();
         assert_eq!(redundant_indexes, select_frames(&expected, &[Duplicated, Protected]));
     }
+}
+
+#[test]
+fn malformed_records_of_an_authenticated_peer_yield_no_oversized_frame() {
+    let (mut path, mut sealer, now) =
+        (create_path(), Sealer::new(ReplicaId::from_index(0), [1; 32]), Instant::now());
+    let mut quota = ReadQuota::new(&Limits::default(), false, now);
+    let mut frame_count = 0;
+    // Every kind with every length up to beyond the packet's end, followed by further arbitrary headers.
+    for header in (0..4u16).flat_map(|kind| (0..1500).map(move |length| kind << 14 | length)) {
+        let mut packet =
+            create_frame(usize::from(header).wrapping_mul(0x9e37_79b9_7f4a_7c15), MAX_PACKET_BYTES).to_vec();
+        packet[HEADER_BYTES..][..2].copy_from_slice(&header.to_le_bytes());
+        sealer.seal_packet(usize::from(header % 4), &mut packet);
+        path.read_packet(&mut packet, now, &mut quota, now, |content| {
+            if let Content::Frame(_, frame) = content {
+                assert!(frame.len() <= MAX_DATAGRAM_FRAME_BYTES, "header={header}");
+                frame_count += 1;
+            }
+        });
+    }
+    assert!(frame_count > 1100, "frame_count={frame_count}");
+    assert_eq!((path.feedback.delivered_bytes, path.feedback.lost_packets), (0, 0), "nothing was sent");
 }
