@@ -1,8 +1,10 @@
 //! Decides whether to suspect the leader. Suspicion is retractable and affects only liveness.
 //!
 //! There are four grounds: the leader is silent, makes no progress, is slow, or is unfit. A cause that is the leader's
-//! own conduct is an *accusation*, which other members may join. Slow delivery also depends on the voters, so only a
-//! member that cannot measure it joins that suspicion.
+//! own conduct is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on the voters,
+//! so only a member that cannot measure it joins that suspicion.
+//!
+//! Invariant: `f` members cannot get a leader replaced.
 //! Memory: one entry per member, and the samples of [`delays`].
 
 mod delays;
@@ -92,13 +94,6 @@ pub struct LaneFacts {
     pub convicted: MemberSet,
 }
 
-#[derive(Clone, Copy, Debug, Default)]
-struct Accuser {
-    accusing_since: Option<Instant>,
-    dispute_count: u32,
-    next_dispute_at: Instant,
-}
-
 #[derive(Debug)]
 pub struct LeaderMonitor {
     suspicion: Suspicion,
@@ -116,12 +111,8 @@ pub struct LeaderMonitor {
     /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
     failed_view_count: u32,
     failed_view_decay_at: Instant,
-    accusers: [Accuser; MAX_MEMBERS],
-    next_dispute_at: Instant,
-    /// Until when a dispute of at most `f` members is joined.
-    disputed_until: Instant,
-    /// Until when the leader counts as suspected by `f + 1` members for causes of their own.
-    widely_suspected_until: Instant,
+    /// Since when each member has accused the leader; indexed by replica id.
+    accusing_since: [Option<Instant>; MAX_MEMBERS],
     /// The previous leader, if it was slow, and when it is reported provided that its successor is not.
     slow_leader: Option<(ReplicaId, Instant)>,
 }
@@ -141,10 +132,7 @@ impl LeaderMonitor {
             closing_since: None,
             failed_view_count: 0,
             failed_view_decay_at: now,
-            accusers: [Accuser::default(); MAX_MEMBERS],
-            next_dispute_at: now,
-            disputed_until: now,
-            widely_suspected_until: now,
+            accusing_since: [None; MAX_MEMBERS],
             slow_leader: None,
         }
     }
@@ -167,18 +155,14 @@ impl LeaderMonitor {
     pub fn start_view(&mut self, now: Instant) {
         (self.suspicion, self.delays) = Default::default();
         (self.progress_at, self.waiting_since, self.closing_since) = (now, Some(now), None);
-        (self.disputed_until, self.widely_suspected_until, self.has_view_progress) = (now, now, false);
-        self.accusers.iter_mut().for_each(|accuser| accuser.accusing_since = None);
+        (self.has_view_progress, self.accusing_since) = (false, [None; MAX_MEMBERS]);
         self.failed_view_decay_at = now + PEAK_LIFETIME;
     }
 
     /// Records that `view` has ended. Call it before [`Self::start_view`].
     pub fn record_view_end(&mut self, context: &Context, view: u64) {
         let (now, leader) = (context.now.instant, context.membership.get_leader(view));
-        let is_disputed = self.suspicion.cause.is_some()
-            && now >= self.widely_suspected_until
-            && !self.is_widely_suspected(context, view);
-        self.succession.record_replaced_leader(context, leader, is_disputed);
+        self.succession.record_replaced_leader(context, leader);
         self.failed_view_count += 1;
         self.view_change_cause = self.suspicion.cause;
         let is_slow = leader != context.id
@@ -215,7 +199,7 @@ impl LeaderMonitor {
     }
 
     pub fn reset_member(&mut self, member: ReplicaId) {
-        self.accusers[member.to_index()] = Accuser::default();
+        self.accusing_since[member.to_index()] = None;
         self.succession.reset_member(member);
         self.slow_leader.take_if(|(leader, _)| *leader == member);
     }
@@ -260,23 +244,18 @@ impl LeaderMonitor {
             self.succession.find_next_view(context, orderer, self.classify_cause(context, leader, cause))
         });
         self.suspicion = Suspicion { cause, until_view, is_proved: facts.convicted.contains(leader) };
-        if self.is_widely_suspected(context, view) {
-            self.widely_suspected_until = now + JOIN_DELAY;
-        }
     }
 
     fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Departure {
         let (now, peer) = (context.now.instant, &context.peers[leader]);
-        let is_innocent = match cause {
-            Cause::AlmostSilent | Cause::Silent => {
-                !(peer.is_linked && peer.position.is_voter)
-                    && !context.unfit_members.contains(leader)
-                    && !self.succession.has_recent_predecessor(now)
-            }
-            Cause::Joined => now < self.disputed_until,
-            _ => false,
-        };
-        if is_innocent { Departure::Innocent } else { Departure::Failed }
+        let has_shut_down = !(peer.is_linked && peer.position.is_voter)
+            && !context.unfit_members.contains(leader)
+            && !self.succession.has_recent_predecessor(now);
+        match cause {
+            Cause::AlmostSilent | Cause::Silent if has_shut_down => Departure::ShutDown,
+
+            _ => Departure::Failed,
+        }
     }
 
     /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
@@ -308,19 +287,22 @@ impl LeaderMonitor {
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
         // It covers the leader's longest interval, a commit, and a repair of the body.
         let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
-            + 2 * orderer.get_paced_interval(context);
+            + 2 * orderer.get_paced_interval(context)
+            + 6 * get_transfer_time(orderer.get_largest_block_bytes(), parameters);
         // In one round of fair queueing, each lane sends a batch within the least budget.
         let round_bytes = 2 * (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
-        let omission_timeout =
-            if self.delays.is_contended(context, orderer) || orderer.is_pipeline_full(context) {
-                progress_timeout + get_transfer_time(BUDGET_FACTOR * round_bytes, parameters)
-            } else {
-                self.scale_timeout(
-                    context,
-                    context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
-                        + 3 * context.get_block_interval(),
-                )
-            };
+        let omission_timeout = if self.delays.is_contended(context, orderer)
+            || orderer.is_pipeline_full(context)
+        {
+            progress_timeout
+                + Duration::from_millis(1_000 * BUDGET_FACTOR * round_bytes / parameters.capacity_bytes_per_s)
+        } else {
+            self.scale_timeout(
+                context,
+                context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
+                    + 3 * context.get_block_interval(),
+            )
+        };
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
                 && !orderer.is_anchor(proposal)
@@ -358,7 +340,7 @@ impl LeaderMonitor {
         let accusers = self.select_persistent_accusers(context, view);
         let witnesses = accusers | select_suspecting_members(context, view, SuspicionKind::SlowCommits);
         let one_honest = context.membership.thresholds.one_honest;
-        if accusers.len() >= one_honest || self.join_dispute(now, accusers) {
+        if accusers.len() >= one_honest {
             Some(Cause::Joined)
         } else if witnesses.len() >= one_honest && !self.delays.is_measuring(now) {
             Some(Cause::Abstained)
@@ -369,40 +351,15 @@ impl LeaderMonitor {
         }
     }
 
-    /// Returns whether `f + 1` members, and so an honest one, suspect the leader of `view` for causes of their own.
-    fn is_widely_suspected(&self, context: &Context, view: u64) -> bool {
-        let count_members = |kind| {
-            select_suspecting_members(context, view, kind).len()
-                + usize::from(self.suspicion.get_kind() == kind)
-        };
-        count_members(SuspicionKind::Accusation) + count_members(SuspicionKind::SlowCommits)
-            >= context.membership.thresholds.one_honest
-    }
-
     fn select_persistent_accusers(&mut self, context: &Context, view: u64) -> MemberSet {
         let (now, accusing) =
             (context.now.instant, select_suspecting_members(context, view, SuspicionKind::Accusation));
         let is_persistent = |member: &ReplicaId| {
-            let since = &mut self.accusers[member.to_index()].accusing_since;
+            let since = &mut self.accusing_since[member.to_index()];
             *since = since.or(Some(now)).filter(|_| accusing.contains(*member));
             since.is_some_and(|since| now - since >= JOIN_DELAY)
         };
         context.membership.members.iter().filter(is_persistent).collect()
-    }
-
-    /// A leader that harms at most `f` members draws no quorum, so their accusations are honored within a budget.
-    fn join_dispute(&mut self, now: Instant, accusers: MemberSet) -> bool {
-        if now >= self.next_dispute_at
-            && accusers.iter().any(|member| now >= self.accusers[member.to_index()].next_dispute_at)
-        {
-            (self.disputed_until, self.next_dispute_at) = (now + JOIN_DELAY, now + DISPUTE_INTERVAL);
-            for member in accusers.iter() {
-                let accuser = &mut self.accusers[member.to_index()];
-                accuser.next_dispute_at = now + DISPUTE_INTERVAL * (1 << accuser.dispute_count.min(4));
-                accuser.dispute_count += 1;
-            }
-        }
-        now < self.disputed_until
     }
 }
 

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Batch, Digest, MAX_LANES, MemberSet, Proposal, encode};
 
-use super::{Orderer, split_byte_strings};
+use super::{BlockBody, Orderer, split_byte_strings};
 use crate::{
     BatchRange, BlockId, Context, body_store::BodyError, pipeline::PipelineBlock, timing::get_transfer_time,
     tuning::*,
@@ -24,11 +24,14 @@ pub enum BlockArtifact {
     Proposals { height: u64, digest: Digest, count: u8 },
     /// For each of the first ranges, a `Vec<Bytes>` of its batches in descending order, or an empty one.
     Batches { height: u64, digest: Digest, ranges: Vec<BatchRange> },
+    /// A [`BlockBody`] with the batches that the block orders, or with none if they are not held or are too large.
+    Body { height: u64, digest: Digest },
 }
 
 impl BlockArtifact {
     pub fn get_block_digest(&self) -> Digest {
-        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. }) = self;
+        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. } | Self::Body { digest, .. }) =
+            self;
         *digest
     }
 }
@@ -74,46 +77,79 @@ impl Orderer {
     /// Returns everything that a vote or a delivery waits for and that will not arrive by itself.
     pub fn collect_needs(&mut self, context: &Context) -> Vec<Need> {
         let mut needs = if self.has_anchor() { Vec::new() } else { self.views.anchor_needs.clone() };
-        needs.extend(self.collect_proposal_need(context));
+        let body_needs = if self.is_starved() { self.collect_body_needs(context) } else { Vec::new() };
+        needs.extend(
+            self.collect_proposal_need(context)
+                .filter(|_| body_needs.is_empty() || !self.is_next_block_prepared(context)),
+        );
+        needs.extend(body_needs);
         if self.pipeline.count_held_blocks() == self.pipeline.blocks.len() {
             return needs;
         }
         let (now, leader) = (context.now.instant, self.get_leader(context.membership));
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
-        // A leader and its colluders can keep this replica from decoding. A request that leaves with the prepare vote
-        // reaches the holders just after their slices, and its response arrives with their commit votes.
-        let is_starved = self.undecoded_count >= STARVED_BLOCK_COUNT;
-        let slice_timeout = if is_starved { Duration::ZERO } else { get_slice_timeout(context) };
-        let has_anchor = self.has_anchor();
+        let (slice_timeout, is_starved, has_anchor) =
+            (get_slice_timeout(context), self.is_starved(), self.has_anchor());
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
-            let preparers = self.votes.get_preparers(height, digest);
+            let (preparers, committers) =
+                (self.votes.get_preparers(height, digest), self.votes.get_committers(height, digest));
+            let is_advertised = committers.len() >= context.membership.thresholds.one_honest;
+            let margin = ARRIVAL_MARGIN
+                + 2 * context.timing.processing_delay
+                + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
+            // While no honest member is known to hold the body, late slices are more likely than a successful request.
+            let mut due_at = block.added_at + (slice_timeout + margin) * if is_advertised { 1 } else { 3 };
             // An honest member's slice leaves with its prepare vote, or earlier.
             if (relays - preparers).is_empty() {
-                block.relayed_at.get_or_insert(now);
+                due_at = due_at.min(*block.relayed_at.get_or_insert(now) + margin);
             }
-            let margin = ARRIVAL_MARGIN
-                + context.timing.processing_delay
-                + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
-            let due_at = block
-                .relayed_at
-                .unwrap_or(block.added_at + slice_timeout)
-                .min(block.added_at + slice_timeout)
-                + margin;
-            let is_inherited = block.proposal.header.view < self.voter.get_view() && has_anchor;
+            // A request that leaves just after the prepare vote reaches the holders just after their slices, and its
+            // response arrives with their commit votes.
+            if is_starved {
+                due_at = block.added_at + ARRIVAL_MARGIN;
+            }
+            let is_inherited = has_anchor && block.proposal.header.view < self.voter.get_view();
             if block.requested_at.is_some() || is_inherited || context.poll_deadline(due_at) {
                 block.requested_at.get_or_insert(now);
-                let committers = self.votes.get_committers(height, digest);
-                let holders = if committers.len() >= context.membership.thresholds.one_honest {
-                    committers
-                } else {
-                    preparers
-                };
                 // The leader's link carries every new body, so it is asked last.
-                needs.extend(Need::for_body(block, holders.without(leader)));
+                needs.extend(Need::for_body(
+                    block,
+                    if is_advertised { committers } else { preparers }.without(leader),
+                ));
             }
         }
         needs
+    }
+
+    /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
+    fn is_starved(&self) -> bool {
+        self.get_final_height() >= self.decoded_height + STARVED_BLOCK_COUNT
+    }
+
+    fn is_next_block_prepared(&self, context: &Context) -> bool {
+        let mut prepared = self.votes.get_prepared_blocks(self.pipeline.end.height);
+        prepared.any(|(height, _, preparers)| {
+            height == self.pipeline.end.height + 1
+                && preparers.len() >= context.membership.thresholds.one_honest
+        })
+    }
+
+    /// A starved replica that gets no proposals either requests each with its body, in one round trip.
+    fn collect_body_needs(&self, context: &Context) -> Vec<Need> {
+        let leader = self.get_leader(context.membership);
+        let unknown = self.votes.get_prepared_blocks(self.pipeline.end.height).filter(
+            |&(height, digest, preparers)| {
+                preparers.len() >= context.membership.thresholds.one_honest
+                    && self.blocks.get_proposal(BlockId { height, digest }).is_none()
+            },
+        );
+        let to_need = |(height, digest, preparers): (_, _, MemberSet)| Need {
+            artifact: BlockArtifact::Body { height, digest },
+            holders: preparers.without(leader),
+            expected_bytes: MAX_RESPONSE_BYTES / 4,
+        };
+        unknown.take(MAX_PIPELINE_DEPTH).map(to_need).collect()
     }
 
     fn collect_proposal_need(&mut self, context: &Context) -> Option<Need> {
@@ -133,10 +169,10 @@ impl Orderer {
         };
         let since = *self.missing_block_since.get_or_insert(context.now.instant);
         // A block of the current view also arrives inside its body.
-        let timeout = if block.height <= self.views.base_height {
+        let timeout = if block.height <= self.views.base_height || self.is_starved() {
             Duration::ZERO
         } else {
-            get_slice_timeout(context) / 2 + ARRIVAL_MARGIN
+            get_slice_timeout(context) / 2 + ARRIVAL_MARGIN + 2 * context.timing.processing_delay
         };
         context.poll_deadline(since + timeout).then(|| {
             self.create_proposal_need(
@@ -168,6 +204,21 @@ impl Orderer {
         match artifact {
             BlockArtifact::Proposals { height, digest, count } => {
                 self.accept_proposals(context, BlockId { height, digest }, count, &body)
+            }
+            // The holder may have a copy that a hostile leader altered, so nothing in it is blamable.
+            BlockArtifact::Body { height, digest } => {
+                let block = BlockId { height, digest };
+                let body = BlockBody::decode(body)
+                    .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block);
+                // A body without its tips is no delivery, so a holder that omits batches loses its rank.
+                let has_tips = |orderer: &Self, proposal: &Proposal| {
+                    (0..proposal.header.cut.len())
+                        .all(|index| orderer.get_tip_signature(proposal, index).is_some())
+                };
+                Some(body.is_some_and(|body| {
+                    let proposal = body.proposal.clone();
+                    self.store_body(context, body) && has_tips(self, &proposal)
+                }))
             }
             BlockArtifact::Batches { height, digest, ranges } => {
                 let (block, batches) = (BlockId { height, digest }, decode_ranges(context, &ranges, body)?);
@@ -224,6 +275,20 @@ impl Orderer {
                     });
                 let proposals: Vec<_> = chain.take(usize::from(count).min(MAX_PIPELINE_DEPTH)).collect();
                 (!proposals.is_empty()).then(|| encode(&proposals).into())
+            }
+            BlockArtifact::Body { height, digest } => {
+                let block = BlockId { height, digest };
+                let batches = self
+                    .bodies
+                    .list_ordered_batches(block, 2 * MAX_RESPONSE_BYTES)
+                    .map(|batch| batch.encoding.clone());
+                Some(
+                    encode(&BlockBody {
+                        proposal: self.blocks.get_proposal(block)?.clone(),
+                        batches: batches.collect(),
+                    })
+                    .into(),
+                )
             }
             // A final block has other honest holders.
             BlockArtifact::Batches { height, .. }
