@@ -113,6 +113,11 @@ impl BlockStore {
         if position < FIRST_EARLIER_POSITION { &self.segments } else { &self.earlier_segments }
     }
 
+    /// Removes `positions`, which must belong to one log, from the page cache.
+    pub fn drop_cached_pages(&self, positions: Range<u64>) {
+        self.select_segments(positions.start).drop_cached_pages(positions);
+    }
+
     /// Creates `segment` at the end of its log, whose last segment must already be synced.
     pub fn start_segment(
         &self,

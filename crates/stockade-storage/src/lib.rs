@@ -37,6 +37,7 @@ mod id_index;
 mod id_run;
 mod maintenance;
 mod manifest;
+mod page_cache;
 mod reader;
 mod record;
 mod recovery;

@@ -124,6 +124,7 @@ impl Scrub {
             *self = Self::new(blocks);
         }
         self.heights.start = self.heights.start.max(blocks.get_extent().first_height);
+        let mut read_positions = None;
         while self.debt_bytes < budget_bytes
             && !should_stop()
             && let Some(height) = self.heights.next()
@@ -131,12 +132,21 @@ impl Scrub {
             self.last_read_time = Instant::now();
             self.debt_bytes += MIN_SCRUB_CHARGE_BYTES;
             let Ok(stored) = blocks.read_uncached_block(height) else { continue };
+            if let Ok(entry) = blocks.read_entry(height) {
+                let position = entry.location.position;
+                read_positions.get_or_insert(position..position).end = position;
+            }
             for (batch_index, location) in stored.batch_locations.iter().enumerate() {
                 self.debt_bytes += u64::from(location.length);
                 if blocks.read_batch(&stored, batch_index).is_err() {
                     break;
                 }
             }
+        }
+        // A repaired block and the earlier log are out of sequence. Their ranges are empty or too long, and are skipped.
+        if let Some(positions) = read_positions.filter(|range| range.end <= range.start + 2 * self.debt_bytes)
+        {
+            blocks.drop_cached_pages(positions);
         }
         self.debt_bytes = self.debt_bytes.saturating_sub(budget_bytes);
     }

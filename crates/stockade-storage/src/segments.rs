@@ -7,7 +7,8 @@
 use std::{
     collections::VecDeque,
     fs::{self, File},
-    ops::ControlFlow,
+    num::NonZeroU64,
+    ops::{ControlFlow, Range},
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
@@ -15,6 +16,7 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rustix::fs::{Advice, fadvise};
 
 use crate::{
     StorageError,
@@ -26,6 +28,8 @@ use crate::{
 };
 
 pub const MAX_OPEN_SEGMENTS: usize = 16;
+/// The largest unit of the page cache on x86-64.
+const MAX_FOLIO_BYTES: u64 = 2 << 20;
 const EXTENSION: &str = ".segment";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -176,6 +180,20 @@ impl Segments {
 
     pub fn contains_position(&self, position: u64) -> bool {
         self.locate_position(position).is_some_and(|(_, end_position)| position < end_position)
+    }
+
+    /// Removes the clean pages of `positions` from the page cache. A failure only leaves them cached.
+    pub fn drop_cached_pages(&self, mut positions: Range<u64>) {
+        while let Some((segment, end_position)) = self.locate_position(positions.start)
+            && positions.start < end_position.min(positions.end)
+            && let Ok(file) = self.open_segment(segment)
+        {
+            // The kernel skips a folio that the range covers only in part, so the next range must cover it again.
+            let offset = (positions.start - segment.base) / MAX_FOLIO_BYTES * MAX_FOLIO_BYTES;
+            let length = NonZeroU64::new(positions.end - segment.base - offset);
+            let _ = fadvise(&*file, offset, length, Advice::DontNeed);
+            positions.start = end_position;
+        }
     }
 
     /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.

@@ -8,6 +8,7 @@
 use std::{
     sync::{Arc, atomic::Ordering},
     thread::JoinHandle,
+    time::Instant,
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -19,6 +20,7 @@ use crate::{
     appender::Appender,
     disk::AttachedFile,
     maintenance::{Maintenance, spawn_thread},
+    page_cache::CacheWindow,
 };
 
 /// The driver stops taking in data while [`Writer::get_queued_bytes`] exceeds this value.
@@ -199,6 +201,7 @@ impl Drop for Writer {
 fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result<(), StorageError> {
     let mut commands = Vec::new();
     let mut space_check_position = appender.get_written_position() + SPACE_CHECK_BYTES;
+    let mut cache_window = CacheWindow::new(appender.get_written_position());
     loop {
         let mut state = queue.state.lock();
         queue.commands_due.wait_while(&mut state, |state| !state.is_due && !state.is_closed);
@@ -233,6 +236,11 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
         }
         queue.state.lock().queued_bytes -= taken_bytes;
         queue.commands_finished.notify_all();
+        if let Some(positions) =
+            cache_window.take_expired_range(Instant::now(), appender.get_written_position())
+        {
+            shared.blocks.drop_cached_pages(positions);
+        }
         if appender.get_written_position() >= space_check_position {
             space_check_position = appender.get_written_position() + SPACE_CHECK_BYTES;
             shared.update_space();
