@@ -4,13 +4,15 @@
 //! Rationale: the code is only a transport, and the receiver checks what it decodes. The hashes need only resist a
 //! second preimage, because a source that finds a collision could as well send an invalid body.
 
+mod engine;
 mod layout;
 mod symbol;
 
 use bytes::Bytes;
-use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
+use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 use stockade_types::{Digest, ReplicaId};
 
+use self::engine::CodingEngine;
 pub use self::{
     layout::Layout,
     symbol::{BodyId, Symbol},
@@ -43,8 +45,9 @@ impl CodedBody {
         let (body_bytes, layout) = (body.len(), Layout::new(relay_count, body.len())?);
         let Layout { source_count, symbol_bytes, .. } = layout;
         body.resize(source_count * symbol_bytes, 0);
+        let parity_count = layout.get_symbol_count() - source_count;
         let mut encoder =
-            ReedSolomonEncoder::new(source_count, layout.get_symbol_count() - source_count, symbol_bytes)
+            DefaultRateEncoder::new(source_count, parity_count, symbol_bytes, CodingEngine::new(), None)
                 .ok()?;
         body.chunks(symbol_bytes).try_for_each(|data| encoder.add_original_shard(data)).ok()?;
         let parity = encoder.encode().ok()?;
@@ -81,8 +84,9 @@ impl CodedBody {
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
     let Layout { source_count, symbol_bytes, .. } = layout;
+    let parity_count = layout.get_symbol_count() - source_count;
     let mut decoder =
-        ReedSolomonDecoder::new(source_count, layout.get_symbol_count() - source_count, symbol_bytes).ok()?;
+        DefaultRateDecoder::new(source_count, parity_count, symbol_bytes, CodingEngine::new(), None).ok()?;
     let mut parts = vec![None; source_count];
     for symbol in symbols {
         let (index, data) = (usize::from(symbol.index), symbol.get_data());
