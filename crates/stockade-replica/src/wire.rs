@@ -15,6 +15,15 @@ use stockade_types::{
 pub type Frame = stockade_gossip::Frame<Control, Artifact>;
 pub(crate) type Gossip = stockade_gossip::Gossip<Artifact>;
 
+/// Returns the encoded batches in `frame`. An overdue frame holds a `Vec<Bytes>` of consecutive ones.
+pub fn list_batches(frame: &Frame) -> Vec<Bytes> {
+    match frame {
+        Frame::Batch(encoding) => vec![encoding.clone()],
+        Frame::OverdueBatch(encoding) => borsh::from_slice(encoding).unwrap_or_default(),
+        _ => Vec::new(),
+    }
+}
+
 /// Upper bound on the votes of a status.
 pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 
@@ -22,7 +31,8 @@ pub const MAX_STATUS_VOTES: usize = 2 * VOTES_PER_PHASE;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Status {
     pub position: Position,
-    /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link.
+    /// The low bits of the sender's monotonic clock, and the newest such value that it has received on this link,
+    /// plus the time since.
     pub stamp_ms: u32,
     pub echo_ms: Option<u32>,
     /// The low bits of the number of symbols that the sender has forwarded to every member.

@@ -49,10 +49,12 @@ impl Orderer {
         self.proposer.interval_start + self.get_paced_interval(context)
     }
 
-    /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip.
+    /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip, and
+    /// `get_overdue_chain` those that replace them and must be ordered together, if there are any.
     pub fn propose_block<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
         &mut self,
         context: &Context,
+        get_overdue_chain: impl Fn(LaneTip) -> &'a [Arc<Batch>],
         get_chain: impl Fn(LaneTip) -> Chain,
     ) {
         let end = BlockId { height: self.pipeline.end.height, digest: self.pipeline.end.digest };
@@ -79,7 +81,7 @@ impl Orderer {
             return;
         }
         let next_epoch = context.pending_epoch.map(|epoch| epoch.compute_digest());
-        let queues = self.collect_queues(context, get_chain);
+        let queues = self.collect_queues(context, get_overdue_chain, get_chain);
         // Batches that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
         if queues.is_empty()
             && next_epoch.is_none()
@@ -138,16 +140,20 @@ impl Orderer {
     fn collect_queues<'a, Chain: Iterator<Item = &'a Arc<Batch>>>(
         &self,
         context: &Context,
+        get_overdue_chain: impl Fn(LaneTip) -> &'a [Arc<Batch>],
         get_chain: impl Fn(LaneTip) -> Chain,
     ) -> Vec<LaneQueue> {
         let lanes = context.peers.members.with(context.id).iter().flat_map(LaneId::both_of);
         let queues = lanes.filter_map(|lane| {
             let previous = self.pipeline.end.lane_tips[lane.to_index()];
+            if let batches @ [_, ..] = get_overdue_chain(previous) {
+                return Some(LaneQueue { previous, batches: batches.to_vec(), is_indivisible: true });
+            }
             let window_end = previous.offset + context.get_parameters().get_window_bytes(lane);
             let mut batches: Vec<_> =
                 get_chain(previous).take_while(|batch| batch.header.offset <= window_end).cloned().collect();
             batches.truncate(batches.iter().rposition(|batch| batch.is_message_boundary())? + 1);
-            Some(LaneQueue { previous, batches })
+            Some(LaneQueue { previous, batches, is_indivisible: false })
         });
         queues.collect()
     }
@@ -157,8 +163,11 @@ impl Orderer {
         let capacity_bytes = (parameters.capacity_bytes_per_s as f64 * interval.as_secs_f64()) as u64;
         let budget_bytes = compute_budget(queues, capacity_bytes, context.membership.thresholds.member_count)
             .min(get_max_payload_bytes(parameters));
-        let window_bytes =
-            (budget_bytes as f64 * Self::get_normal_commit_time(context).div_duration_f64(interval)) as u64;
+        // The window shrinks as the interval stretches, so that commits stay below about 1.5 times their normal time.
+        let block_count = Self::get_normal_commit_time(context).div_duration_f64(interval);
+        let window_bytes = (budget_bytes as f64
+            * block_count
+            * context.get_block_interval().div_duration_f64(interval)) as u64;
         window_bytes
             .saturating_sub(self.pipeline.get_stated_bytes())
             .clamp(budget_bytes / MIN_BUDGET_DIVISOR, budget_bytes)
