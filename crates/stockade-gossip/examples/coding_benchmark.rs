@@ -2,7 +2,7 @@
 
 use std::{hint::black_box, time::Instant};
 
-use stockade_gossip::{CodedBody, Symbol, decode_body};
+use stockade_gossip::{CodedBody, Symbol, decode_body, verify_paths};
 use stockade_types::ReplicaId;
 
 /// Returns the shortest of 100 runs, which other processes disturb least.
@@ -27,7 +27,7 @@ fn main() {
         random.shuffle(&mut slices);
         let symbols: Vec<&Symbol> = slices.into_iter().flatten().take(layout.source_count).collect();
         assert!(decode_body(&symbols).is_some_and(|decoded| decoded == body));
-        let verify_us = measure_us(|| assert!(symbols.iter().all(|symbol| symbol.verify_path())));
+        let verify_us = measure_us(|| assert!(!verify_paths(&symbols).contains(&false)));
         let (encode_us, decode_us) = (measure_us(encode), measure_us(|| decode_body(&symbols)));
         println!("{member_count:7} {body_bytes:10} {encode_us:9} {verify_us:9} {decode_us:9}");
     }

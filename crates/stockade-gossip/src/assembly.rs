@@ -4,7 +4,8 @@
 //! - A member's symbols evict only its own, and it contributes at most one slice to a body.
 //! - A body is hashed and decoded only if its source is the leader and sent a slice, or if `f + 1` members did, so
 //!   `f` members cannot start any work.
-//! - A corrupt slice costs one hash. Nothing here is blamable, since a hostile source can cause it at any relay.
+//! - A symbol is hashed at most once, and a corrupt slice takes no more symbols. Nothing here is blamable, since a
+//!   hostile source can cause it at any relay.
 //!
 //! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most [`MAX_BODIES_PER_MEMBER`] bodies.
 
@@ -13,7 +14,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use bytes::Bytes;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
-use crate::{BodyId, Limits, Symbol, TokenBucket, decode_body, tuning::MAX_BODIES_PER_MEMBER};
+use crate::{
+    BodyId, Layout, Limits, Symbol, TokenBucket, decode_body, tuning::MAX_BODIES_PER_MEMBER, verify_paths,
+};
+
+/// Symbols are verified in groups of at least this many, because that many are hashed at once.
+const MIN_VERIFICATION_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 struct Slice {
@@ -32,23 +38,40 @@ struct Assembly {
 }
 
 impl Assembly {
-    /// Returns `source_count` valid symbols with distinct indexes, verifying no more than that takes.
+    /// Returns `source_count` valid symbols with distinct indexes, verifying few more than that takes.
     fn select_symbols(&mut self) -> Option<Vec<&Symbol>> {
-        let mut selected = BTreeMap::new();
+        let layout = self.slices.values().find_map(|slice| slice.symbols.first())?.layout;
+        while let missing_count @ 1.. = layout.source_count.saturating_sub(self.get_verified(layout).count())
+        {
+            self.verify_symbols(missing_count.max(MIN_VERIFICATION_COUNT))?;
+        }
+        Some(self.get_verified(layout).take(layout.source_count).collect())
+    }
+
+    /// Returns one verified symbol for each index that has any.
+    fn get_verified(&self, layout: Layout) -> impl Iterator<Item = &Symbol> {
+        let mut is_seen = vec![false; layout.get_symbol_count()];
+        (self.slices.values().flat_map(|slice| &slice.symbols[..slice.verified_count]))
+            .filter(move |symbol| !std::mem::replace(&mut is_seen[usize::from(symbol.index)], true))
+    }
+
+    /// Verifies up to `max_count` further symbols, and cuts each slice at its first invalid one. Returns `None` if no
+    /// symbol is unverified.
+    fn verify_symbols(&mut self, max_count: usize) -> Option<()> {
+        let unverified = self.slices.values().flat_map(|slice| &slice.symbols[slice.verified_count..]);
+        let results = verify_paths(&unverified.take(max_count).collect::<Vec<_>>());
+        let mut remaining = results.as_slice();
         for slice in self.slices.values_mut() {
-            while slice.symbols.get(slice.verified_count).is_some_and(Symbol::verify_path) {
-                slice.verified_count += 1;
-            }
-            slice.is_corrupt |= slice.verified_count < slice.symbols.len();
-            self.symbol_count -= slice.symbols.drain(slice.verified_count..).count();
-            for symbol in &slice.symbols {
-                selected.insert(symbol.index, symbol);
-                if selected.len() == symbol.layout.source_count {
-                    return Some(selected.into_values().collect());
-                }
+            let result_count = remaining.len().min(slice.symbols.len() - slice.verified_count);
+            let valid_count = remaining[..result_count].iter().take_while(|is_valid| **is_valid).count();
+            remaining = &remaining[result_count..];
+            slice.verified_count += valid_count;
+            if valid_count < result_count {
+                slice.is_corrupt = true;
+                self.symbol_count -= slice.symbols.drain(slice.verified_count..).count();
             }
         }
-        None
+        (!results.is_empty()).then_some(())
     }
 }
 

@@ -58,7 +58,7 @@ mod limits;
 mod token_bucket;
 mod tuning;
 
-pub use coding::{BodyId, CodedBody, Layout, Symbol, decode_body};
+pub use coding::{BodyId, CodedBody, Layout, Symbol, decode_body, verify_paths};
 pub use credit::{CreditHeader, Grant};
 pub use fetcher::*;
 pub use frame::{Frame, MalformedFrame};

@@ -60,6 +60,7 @@ mod toml_file;
 pub use address::*;
 pub use batch::*;
 pub use block::*;
+pub use bulk_hash::hash_inputs;
 pub use certificate::*;
 pub use complaint::*;
 pub use crypto::*;

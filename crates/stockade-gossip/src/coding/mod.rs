@@ -11,12 +11,12 @@ mod symbol;
 
 use bytes::Bytes;
 use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
-use stockade_types::{Digest, ReplicaId};
+use stockade_types::{Digest, ReplicaId, hash_inputs};
 
 use self::engine::CodingEngine;
 pub use self::{
     layout::Layout,
-    symbol::{BodyId, Symbol},
+    symbol::{BodyId, Symbol, verify_paths},
 };
 
 const HASH_BYTES: usize = 10;
@@ -26,12 +26,15 @@ fn truncate_digest(digest: Digest) -> Hash {
     std::array::from_fn(|index| digest.0[index])
 }
 
-fn hash_leaf(data: &[u8]) -> Hash {
-    truncate_digest(Digest::of_parts("stockade/symbol", [data]))
+fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
+    let inputs: Vec<_> = leaves.map(|data| [data, &[]]).collect();
+    hash_inputs("stockade/symbol", &[], &inputs).into_iter().map(truncate_digest).collect()
 }
 
-fn hash_node(left: &[u8], right: &[u8]) -> Hash {
-    truncate_digest(Digest::of_parts("stockade/symbol-node", [left, right]))
+/// Hashes each pair of a left and a right child.
+fn hash_nodes(children: &[[&Hash; 2]]) -> Vec<Hash> {
+    let inputs: Vec<_> = children.iter().map(|pair| pair.map(|hash| &hash[..])).collect();
+    hash_inputs("stockade/symbol-node", &[], &inputs).into_iter().map(truncate_digest).collect()
 }
 
 /// The symbols of one body. The relay of rank `i` gets the `i`-th run of `slice_length` symbols.
@@ -64,11 +67,12 @@ impl CodedBody {
         data: &[&[u8]],
     ) -> Option<Self> {
         let layout = Layout::new(relay_count, body_bytes)?;
-        let mut hashes: Vec<Hash> = data.iter().map(|data| hash_leaf(data)).collect();
+        let mut hashes = hash_leaves(data.iter().copied());
         hashes.resize(1 << layout.get_path_length(), Hash::default());
         let mut levels = Vec::new();
         while hashes.len() > 1 {
-            let parents = hashes.chunks(2).map(|pair| hash_node(&pair[0], &pair[1])).collect();
+            let children: Vec<_> = hashes.chunks(2).map(|pair| [&pair[0], &pair[1]]).collect();
+            let parents = hash_nodes(&children);
             levels.push(std::mem::replace(&mut hashes, parents));
         }
         let body =
@@ -113,24 +117,40 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_sufficient_subset_restores_the_body_and_altered_symbols_fail() {
+    fn any_sufficient_subset_restores_the_body() {
         let mut random = fastrand::Rng::with_seed(1);
         for (relay_count, body_bytes) in [(3, 1), (12, 61_563), (39, 4_097), (127, 200), (12, 1_500_001)] {
             let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
             let coded = CodedBody::encode(ReplicaId::from_index(0), relay_count, body.clone()).unwrap();
             let mut symbols: Vec<_> = coded.symbols.iter().collect();
-            assert!(symbols.iter().all(|symbol| symbol.verify_path()));
+            assert_eq!(verify_paths(&symbols), vec![true; symbols.len()]);
             let (first, source_count) = (symbols[0], symbols[0].layout.source_count);
             assert_eq!(Symbol::decode(first.frame.clone()).as_ref(), Some(first));
             assert_eq!(Symbol::decode(first.frame.slice(..first.frame.len() - 1)), None);
-            let mut altered = first.frame.to_vec();
-            *altered.last_mut().unwrap() ^= 1;
-            assert!(!Symbol::decode(altered.into()).unwrap().verify_path());
             for _ in 0..2 {
                 assert!(decode_body(&symbols[..source_count]).unwrap() == body);
                 assert_eq!(decode_body(&symbols[..source_count - 1]), None);
                 random.shuffle(&mut symbols);
             }
+        }
+    }
+
+    #[test]
+    fn exactly_the_altered_symbols_fail_among_valid_ones() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let body = (0..30_000).map(|_| random.u8(..)).collect();
+        let coded = CodedBody::encode(ReplicaId::from_index(0), 12, body).unwrap();
+        let data_offset = coded.symbols[0].frame.len() - coded.symbols[0].layout.symbol_bytes;
+        // The root, the index, the path and the first byte of the data.
+        for offset in symbol::SYMBOL_HEADER_BYTES - 2 - HASH_BYTES..=data_offset {
+            let alter_symbol = |symbol: &Symbol| {
+                let mut frame = symbol.frame.to_vec();
+                frame[offset] ^= u8::from(random.u8(..4) == 0);
+                Symbol::decode(frame.into())
+            };
+            let symbols: Vec<_> = coded.symbols.iter().filter_map(alter_symbol).collect();
+            let expected: Vec<_> = symbols.iter().map(|symbol| coded.symbols.contains(symbol)).collect();
+            assert_eq!(verify_paths(&symbols.iter().collect::<Vec<_>>()), expected, "offset {offset}");
         }
     }
 }

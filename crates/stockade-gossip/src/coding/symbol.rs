@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::ReplicaId;
 
-use super::{HASH_BYTES, Hash, Layout, hash_leaf, hash_node};
+use super::{HASH_BYTES, Hash, Layout, hash_leaves, hash_nodes};
 use crate::frame::SYMBOL_TAG;
 
 pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 6 + HASH_BYTES + 2;
@@ -23,7 +23,7 @@ pub struct BodyId {
     pub root: Hash,
 }
 
-/// A symbol whose length and index fit its layout. [`Self::verify_path`] checks its content.
+/// A symbol whose length and index fit its layout. [`verify_paths`] checks its content.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Symbol {
     pub body: BodyId,
@@ -59,17 +59,35 @@ impl Symbol {
         &self.frame[self.frame.len() - self.layout.symbol_bytes..]
     }
 
-    /// Returns whether the root commits to this data at this index.
-    pub fn verify_path(&self) -> bool {
-        let path = &self.frame[SYMBOL_HEADER_BYTES..self.frame.len() - self.layout.symbol_bytes];
-        let root =
-            path.chunks(HASH_BYTES).enumerate().fold(hash_leaf(self.get_data()), |hash, (level, sibling)| {
-                if self.index >> level & 1 == 0 {
-                    hash_node(&hash, sibling)
-                } else {
-                    hash_node(sibling, &hash)
-                }
-            });
-        root == self.body.root
+    fn get_path(&self) -> &[Hash] {
+        self.frame[SYMBOL_HEADER_BYTES..self.frame.len() - self.layout.symbol_bytes].as_chunks().0
     }
+}
+
+/// Returns for each symbol whether its root commits to its data at its index.
+///
+/// The paths are hashed level by level, and adjacent symbols share the hash of a node whose children they agree on.
+pub fn verify_paths(symbols: &[&Symbol]) -> Vec<bool> {
+    let mut hashes = hash_leaves(symbols.iter().map(|symbol| symbol.get_data()));
+    // For each symbol, the index in `hashes` of its ancestor at the current level.
+    let mut ancestors: Vec<_> = (0..symbols.len()).collect();
+    let paths: Vec<_> = symbols.iter().map(|symbol| symbol.get_path()).collect();
+    let mut results = vec![false; symbols.len()];
+    for level in 0..=paths.iter().map(|path| path.len()).max().unwrap_or(0) {
+        let mut children: Vec<[&Hash; 2]> = Vec::with_capacity(hashes.len());
+        for (position, (symbol, ancestor)) in symbols.iter().zip(&mut ancestors).enumerate() {
+            if let Some(sibling) = paths[position].get(level) {
+                let hash = &hashes[*ancestor];
+                let pair = if symbol.index >> level & 1 == 0 { [hash, sibling] } else { [sibling, hash] };
+                if children.last() != Some(&pair) {
+                    children.push(pair);
+                }
+                *ancestor = children.len() - 1;
+            } else if level == paths[position].len() {
+                results[position] = hashes[*ancestor] == symbol.body.root;
+            }
+        }
+        hashes = hash_nodes(&children);
+    }
+    results
 }

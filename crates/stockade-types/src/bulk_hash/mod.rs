@@ -14,7 +14,7 @@ use crate::Digest;
 type Input<'a> = [&'a [u8]; 2];
 
 /// Returns the digest of `prefix` followed by each input.
-pub(crate) fn hash_inputs(domain: &'static str, prefix: &[u8], inputs: &[Input]) -> Vec<Digest> {
+pub fn hash_inputs(domain: &'static str, prefix: &[u8], inputs: &[Input]) -> Vec<Digest> {
     let hash_serially = |&[first, second]: &Input| Digest::of_parts(domain, [prefix, first, second]);
     #[cfg(target_arch = "x86_64")]
     if inputs.len() >= avx512::MIN_PARALLELISM
