@@ -20,7 +20,7 @@ const STEADY_ROUND_COUNT: usize = 5;
 /// Shorter than most retention periods, so that a missing block does not simply expire.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(5);
 const STEADY_MARGIN: Duration = Duration::from_millis(500);
-/// Once the dispute budget is spent, a hostile leader can make a lane wait for two rounds of overdue batches.
+/// A hostile leader can make a lane wait for two rounds of overdue batches.
 const HOSTILE_LEADER_ALLOWANCE: Duration = Duration::from_millis(1_600);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use stockade_replica::wire::{Control, Frame, SuspicionKind, list_batches};
 use stockade_simulator::{
     Simulation, Violation,
-    adversaries::{Context, Outgoing, Strategy},
+    adversaries::{Context, Strategy},
 };
 use stockade_types::{Batch, ReplicaId};
 
@@ -60,54 +60,42 @@ fn reaches_an_honest_leader_while_colluders_pass_leadership_among_themselves() -
 
 const VICTIM: usize = 6;
 
-/// Accuses the first leader. As a leader, it ignores the victim's batches, except overdue ones if so configured.
-struct SpendDisputeAndCensor {
+/// After 2 s, ignores the victim's batches, except overdue ones if so configured.
+struct CensorVictim {
     orders_overdue_batches: bool,
 }
 
-impl Strategy for SpendDisputeAndCensor {
-    fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
+impl Strategy for CensorVictim {
+    fn filter_input(&mut self, context: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
         let decoded = Frame::decode(frame.clone()).unwrap();
         let is_censored =
             |encoding: &Bytes| Batch::decode_header(encoding).unwrap().lane.get_owner() == to_replica(VICTIM);
-        let is_exempt = self.orders_overdue_batches && matches!(decoded, Frame::OverdueBatch(_));
+        let is_exempt = context.now.instant.0 < 2_000_000
+            || (self.orders_overdue_batches && matches!(decoded, Frame::OverdueBatch(_)));
         (is_exempt || !list_batches(&decoded).iter().any(is_censored)).then_some(frame)
-    }
-
-    fn rewrite_frame(&mut self, context: &mut Context, mut outgoing: Outgoing) {
-        let mut frame = Frame::decode(outgoing.frame).unwrap();
-        if let Some(status) = get_status_mut(&mut frame) {
-            let position = &mut status.position;
-            (position.suspected_until, position.suspicion_kind) =
-                (u64::from(position.view == 0), SuspicionKind::Accusation);
-        }
-        outgoing.frame = frame.encode();
-        context.send_frame(outgoing);
     }
 }
 
-/// Returns a group that hostile host 1 leads, because its false accusation has used the group's one dispute.
-fn start_with_spent_dispute_budget(orders_overdue_batches: bool) -> Result<Simulation, Violation> {
+fn start_censoring_leader(orders_overdue_batches: bool) -> Result<Simulation, Violation> {
     let mut config = create_wide_area_config(7);
-    config.adversaries.insert(1, Rc::new(move || Box::new(SpendDisputeAndCensor { orders_overdue_batches })));
-    let mut simulation = start_group(config)?;
-    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 1)?;
-    Ok(simulation)
+    config.adversaries.insert(0, Rc::new(move || Box::new(CensorVictim { orders_overdue_batches })));
+    start_steady_group(config)
 }
 
 #[test]
-fn replaces_a_censoring_leader_after_colluders_spent_the_dispute_budget() -> TestResult {
-    let mut simulation = start_with_spent_dispute_budget(false)?;
+fn replaces_a_leader_that_censors_one_lane() -> TestResult {
+    let mut simulation = start_censoring_leader(false)?;
     simulation.set_message_rate(20.0);
     let latency = measure_save_latency(&mut simulation, VICTIM)?;
-    assert!(latency < Duration::from_secs(5) && get_view(&simulation) > 1, "latency={latency:?}");
+    assert!(latency < Duration::from_secs(5) && get_view(&simulation) > 0, "latency={latency:?}");
     Ok(())
 }
 
 /// The leader orders only what the other members would otherwise suspect it for.
 #[test]
-fn censored_lane_keeps_its_rate_after_colluders_spent_the_dispute_budget() -> TestResult {
-    let mut simulation = start_with_spent_dispute_budget(true)?;
+fn lane_keeps_its_rate_under_a_leader_that_orders_only_its_overdue_batches() -> TestResult {
+    let mut simulation = start_censoring_leader(true)?;
+    simulation.set_message_rate(20.0);
     for _ in 0..200 {
         submit_payload(&mut simulation, VICTIM, 512);
         simulation.run_for(Duration::from_millis(40))?;

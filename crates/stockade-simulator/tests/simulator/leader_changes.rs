@@ -22,7 +22,13 @@ fn get_leader(simulation: &Simulation) -> HostId {
 /// Returns the time until a block of a later view is final.
 fn wait_for_next_view(simulation: &mut Simulation) -> Result<Duration, Violation> {
     let (started_at, view) = (simulation.get_elapsed(), get_final_header(simulation).view);
-    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view > view)?;
+    while get_final_header(simulation).view == view {
+        assert!(
+            simulation.get_elapsed() < started_at + TIMEOUT,
+            "no block of a view above {view} became final"
+        );
+        simulation.run_for(Duration::from_millis(1))?;
+    }
     Ok(simulation.get_elapsed() - started_at)
 }
 
@@ -109,21 +115,16 @@ fn grants_no_slack_for_the_failures_of_f_leaders() -> TestResult {
 }
 
 #[test]
-fn returns_to_a_disputed_leader_when_its_successor_fails() -> TestResult {
-    let mut config = create_idle_config(7);
-    let accuse_first_leader = create_editor(|_, _, mut frame| {
-        if let Some(status) = get_status_mut(&mut frame).filter(|status| status.position.view == 0) {
-            (status.position.suspected_until, status.position.suspicion_kind) =
-                (1, SuspicionKind::Accusation);
-        }
-        vec![frame]
+fn keeps_a_leader_that_f_members_accuse() -> TestResult {
+    let mut config = Config::new(7, 0);
+    let accuse_leader = create_status_editor(|_, status| {
+        (status.position.suspected_until, status.position.suspicion_kind) =
+            (u64::MAX, SuspicionKind::Accusation);
     });
-    config.adversaries.insert(3, accuse_first_leader);
+    config.adversaries.extend([3, 4].map(|host| (host, accuse_leader.clone())));
     let mut simulation = start_group(config)?;
-    simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 1)?;
-    simulation.run_for(Duration::from_secs(2))?;
-    fail_leader(&mut simulation)?;
-    assert_eq!(get_leader(&simulation), 0);
+    simulation.run_for(Duration::from_secs(10))?;
+    assert_eq!(simulation.get_status(1).unwrap().view, 0);
     Ok(())
 }
 
