@@ -246,3 +246,25 @@ fn artifact_outlives_a_crash_of_its_origin_but_not_a_restart_without_it() {
     pool.send_adverts(now + Duration::from_secs(80), |_, _| true);
     assert_eq!(take_changes(&mut pool), [None]);
 }
+
+#[test]
+fn member_that_is_cut_off_from_the_origin_gets_each_overwrite_from_the_relays() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(1));
+    advertise_body(&mut pool, now, 1, slot, Some(b"before the cut"));
+    assert_eq!(pool.collect_needs(now).len(), 1);
+    pool.reset_link(now, to_id(1), false);
+    for (step, body) in (1..).zip([&b"first"[..], b"second", b"third"]) {
+        let now = now + step * Duration::from_millis(500);
+        // A relay advertises nothing while it fetches the origin's new artifact.
+        (2..5).for_each(|relay| advertise_body(&mut pool, now, relay, slot, None));
+        assert!(pool.collect_needs(now).is_empty());
+        (2..5).for_each(|relay| advertise_body(&mut pool, now, relay, slot, Some(body)));
+        let digest = deliver_body(&mut pool, now, 2, slot, body).unwrap();
+        pool.handle_verdict(now, slot, digest, ArtifactVerdict::Accept);
+    }
+    let changes = pool.outputs.iter().filter_map(|output| match output {
+        ServiceOutput::ArtifactChanged { body, .. } => Some(body.as_deref()),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(changes), [&b"first"[..], b"second", b"third"].map(Some));
+}

@@ -166,10 +166,9 @@ impl ArtifactPool {
         is_served.then(|| (channel, body.clone()))
     }
 
-    /// Returns the members that can answer a request for `content`.
     pub(super) fn get_holders(&self, id: SlotId, content: ArtifactContent) -> MemberSet {
-        let adverts = self.slots.get(&id).into_iter().flat_map(|slot| &slot.adverts);
-        let holders = adverts.filter(|(peer, advert)| advert.0 == content || **peer == id.origin);
-        holders.map(|(&peer, _)| peer).collect()
+        self.slots
+            .get(&id)
+            .map_or(MemberSet::EMPTY, |slot| slot.get_holders(id.origin, content, self.connected))
     }
 }

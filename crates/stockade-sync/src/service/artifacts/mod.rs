@@ -70,6 +70,12 @@ impl Slot {
             .filter(|_| ![self.get_accepted_content(), self.rejected, self.superseded].contains(&self.target))
     }
 
+    /// Returns the members of `connected` that can answer a request for `content`.
+    fn get_holders(&self, origin: ReplicaId, content: ArtifactContent, connected: MemberSet) -> MemberSet {
+        let holders = self.adverts.iter().filter(|(peer, advert)| advert.0 == content || **peer == origin);
+        holders.map(|(&peer, _)| peer).collect::<MemberSet>() & connected
+    }
+
     fn find_vouched_content(&self, origin: ReplicaId, threshold: usize) -> Option<ArtifactContent> {
         let mut counts = BTreeMap::new();
         let mut relayed =
@@ -182,12 +188,15 @@ impl ArtifactPool {
     fn update_slot(&mut self, id: SlotId) {
         let Some(slot) = self.slots.get_mut(&id) else { return };
         let stated = slot.adverts.get(&id.origin).map(|advert| advert.0);
+        // Relays advertise nothing during an overwrite, and the last advert of a lost link may be older than theirs.
         slot.target = (stated.filter(|_| self.connected.contains(id.origin)))
             .or_else(|| slot.find_vouched_content(id.origin, self.threshold))
+            .or(stated.and(slot.get_accepted_content()))
             .or(stated);
         let is_obsolete = slot.target.is_none() || slot.target == slot.rejected;
         let relayed = slot.get_accepted_content().filter(|content| Some(*content) == stated);
-        if matches!(slot.stage, Stage::Idle) && slot.get_needed_content().is_some() {
+        let is_fetchable = |content| !slot.get_holders(id.origin, content, self.connected).is_empty();
+        if matches!(slot.stage, Stage::Idle) && slot.get_needed_content().is_some_and(is_fetchable) {
             slot.stage = Stage::Scheduled;
             self.queue_fetch(id);
         }
