@@ -162,7 +162,7 @@ impl<P: Protocol> Driver<P> {
                 self.wait_for_queues(now);
                 continue;
             }
-            self.handle_submissions(now, !self.state.health.is_sync_stalled(now));
+            self.handle_submissions(now, self.state.health.get_refusal(now));
             self.protocol.make_progress(now);
             self.state.progressed_at = now;
             while let Some(output) = self.protocol.poll_output() {
@@ -177,6 +177,8 @@ impl<P: Protocol> Driver<P> {
             }
             let deadline = self.protocol.get_deadline().min(self.state.snapshot_deadline);
             let deadline = history_deadline.map_or(deadline, |history| history.min(deadline));
+            // A service must see a message before the seal, so it needs the message at once.
+            self.api.defer_wakeups(self.protocol.has_unsealed_messages() && !self.service.has_service());
             self.transport.wait(self.clock.to_system_instant(deadline));
         }
     }
@@ -184,7 +186,7 @@ impl<P: Protocol> Driver<P> {
     fn wait_for_queues(&mut self, now: Now) {
         // A refusal is itself an event, so submissions stay in their own bounded queue while that one is full.
         if !self.api.is_event_queue_full() {
-            self.handle_submissions(now, false);
+            self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
         }
         self.transport.flush(time::Instant::now());
         if now.instant >= self.state.snapshot_deadline {
@@ -236,18 +238,20 @@ impl<P: Protocol> Driver<P> {
         self.protocol.handle_input(now, input);
     }
 
-    fn handle_submissions(&mut self, now: Now, has_capacity: bool) {
+    fn handle_submissions(&mut self, now: Now, refusal: Option<Admission>) {
         for submission in self.api.take_submissions() {
             match submission {
-                Submission::Messages { token, messages } if has_capacity && self.service.has_service() => {
+                Submission::Messages { token, messages }
+                    if refusal.is_none() && self.service.has_service() =>
+                {
                     self.service.screen_messages(token, messages, &self.api);
                 }
                 Submission::Messages { token, messages } => {
-                    let admissions = messages.into_iter().map(|message| match has_capacity {
-                        true => (message.get_id(), self.protocol.submit_message(now, message)),
-                        false => {
-                            (message.get_id(), Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER })
-                        }
+                    let admissions = messages.into_iter().map(|message| {
+                        (
+                            message.get_id(),
+                            refusal.unwrap_or_else(|| self.protocol.submit_message(now, message)),
+                        )
                     });
                     self.api.push_event(NodeEvent::Admissions { token, admissions: admissions.collect() });
                 }

@@ -1,8 +1,8 @@
 //! The queues between the event loop and the API.
 //!
 //! Invariant: the API sees admissions, epoch changes and blocks in the order in which the replica produced them.
-//! Rationale: a wake-up costs more than a message, so submissions wait for the event loop's next tick, and
-//! admissions that need no reply wait for the next block.
+//! Rationale: a wake-up costs more than a message, so submissions wait for the event loop's next tick or for the
+//! seal of their batch, and admissions that need no reply wait for the next block.
 //! Memory: [`MAX_QUEUED_SUBMISSION_BYTES`] plus one submission, and [`MAX_QUEUED_EVENT_BYTES`] plus the output of
 //! one iteration of the event loop.
 
@@ -14,7 +14,7 @@ use std::{
 use bytes::Bytes;
 use stockade_replica::{Admission, RecordRejection};
 use stockade_transport::Waker;
-use stockade_types::{DeliveredBlock, Digest, Message};
+use stockade_types::{DeliveredBlock, Digest, MAX_INLINE_MESSAGE_BYTES, Message};
 use tokio::{
     sync::{Notify, oneshot},
     time::Instant,
@@ -61,11 +61,18 @@ struct Queue<T> {
     entries: VecDeque<T>,
     size_bytes: usize,
     is_closed: bool,
+    /// Whether the consumer will take small entries in time without a wake-up.
+    is_wakeup_deferred: bool,
 }
 
 impl<T> Queue<T> {
     fn new() -> Mutex<Self> {
-        Mutex::new(Self { entries: VecDeque::new(), size_bytes: 0, is_closed: false })
+        Mutex::new(Self {
+            entries: VecDeque::new(),
+            size_bytes: 0,
+            is_closed: false,
+            is_wakeup_deferred: false,
+        })
     }
 
     fn push_entry(&mut self, entry: T, size_bytes: usize) {
@@ -85,6 +92,12 @@ struct Shared {
     event_notify: Notify,
     snapshot: Mutex<Arc<NodeSnapshot>>,
     waker: Option<Waker>,
+}
+
+impl Shared {
+    fn wake_event_loop(&self) {
+        self.waker.iter().for_each(Waker::wake_within_tick);
+    }
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -155,11 +168,12 @@ impl NodeHandle {
         if queue.size_bytes > MAX_QUEUED_SUBMISSION_BYTES {
             return Err(SubmitError::QueueFull);
         }
-        let was_empty = queue.entries.is_empty();
         queue.push_entry(submission, size_bytes);
+        // A large message, a record and a full batch do not wait for the seal.
+        let is_urgent = !queue.is_wakeup_deferred || queue.size_bytes > MAX_INLINE_MESSAGE_BYTES;
         drop(queue);
-        if was_empty && let Some(waker) = &self.0.waker {
-            waker.wake_within_tick();
+        if is_urgent {
+            self.0.wake_event_loop();
         }
         Ok(())
     }
@@ -187,6 +201,15 @@ impl EventReceiver {
 impl DriverHandle {
     pub fn take_submissions(&self) -> VecDeque<Submission> {
         lock(&self.0.submissions).take_entries()
+    }
+
+    /// While `is_deferred`, the event loop takes the submissions before it seals its pending batch.
+    pub fn defer_wakeups(&self, is_deferred: bool) {
+        let mut queue = lock(&self.0.submissions);
+        queue.is_wakeup_deferred = is_deferred;
+        if !is_deferred && !queue.entries.is_empty() {
+            self.0.wake_event_loop();
+        }
     }
 
     pub fn push_event(&self, event: NodeEvent) {

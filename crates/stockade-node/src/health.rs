@@ -7,7 +7,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use stockade_accountability::MemberState;
-use stockade_replica::Role;
+use stockade_consensus::MAX_CLOCK_SKEW_MS;
+use stockade_replica::{Admission, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
 use crate::NodeSnapshot;
@@ -16,6 +17,8 @@ use crate::NodeSnapshot;
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
 /// A sync takes milliseconds, and a few hundred on a contended disk.
 const MAX_SYNC_DURATION: Duration = Duration::from_secs(3);
+/// A larger offset is a warning. Queueing delay distorts the estimate by less.
+const MAX_SILENT_CLOCK_OFFSET_MS: u64 = 3_000;
 
 /// Why a replica cannot save a message. If several causes apply, the first one is reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,10 +42,10 @@ pub enum Cause {
     CatchingUp,
     /// The attached service is down, fails or lags.
     ServiceUnavailable,
+    /// No block was delivered recently.
+    NoProgress,
     /// The replica's share of `max_live_messages` is in use.
     DeduplicationFull,
-    /// No block was delivered recently, and no other cause applies.
-    NoProgress,
 }
 
 impl Cause {
@@ -140,7 +143,7 @@ impl Health {
 pub(crate) struct HealthMonitor {
     /// When the outstanding sync was requested.
     pub sync_started_at: Option<Instant>,
-    /// The delivered height, and when it last changed or the replica last was not caught up.
+    /// The delivered height, and when it last changed or the replica last expected no block.
     progress: (u64, Instant),
     previous: Health,
 }
@@ -188,56 +191,86 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
             "other members' services have another state at height {height}, so nothing is pruned"
         ));
     }
+    if snapshot.status.clock_offset_ms.unsigned_abs() > MAX_SILENT_CLOCK_OFFSET_MS {
+        warnings.push(describe_clock_offset(snapshot.status.clock_offset_ms));
+    }
     if snapshot.damaged_block_count > 0 {
         warnings.push(format!("{} stored blocks are damaged", snapshot.damaged_block_count));
     }
     warnings
 }
 
-/// Returns the cause for which the protocol is not ready.
-fn find_protocol_cause(snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
-    let status = &snapshot.status;
-    let peer_count = status.peers.iter().filter(|peer| peer.is_voter && !peer.is_silent()).count();
-    Some(if status.is_ready {
-        return None;
-    } else if status.is_draining {
-        (Cause::Draining, "the replica is draining".into())
-    } else if peer_count + 1 < snapshot.epochs.get_newest().thresholds.quorum {
-        let detail = describe_missing_votes(snapshot).unwrap_or("the members do not answer".into());
-        (Cause::NoQuorum, format!("the replica has no quorum; {detail}"))
-    } else if let Some(error) = &snapshot.service.sync_error {
-        (Cause::CatchingUp, error.clone())
-    } else if status.role != Role::Voter {
-        (Cause::NotVoter, "the replica is not a voter: it is recovering, rejoining or not a member".into())
-    } else {
-        let (height, group_height) = (status.height, status.group_height);
-        (
-            Cause::CatchingUp,
-            format!("the replica is catching up, at height {height} of at least {group_height}"),
-        )
-    })
+fn describe_clock_offset(offset_ms: i64) -> String {
+    let direction = if offset_ms > 0 { "ahead of" } else { "behind" };
+    format!("the replica's clock is {} s {direction} the group's", offset_ms.unsigned_abs() / 1000)
+}
+
+fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cause, String) {
+    let (status, quorum) = (&snapshot.status, snapshot.epochs.get_newest().thresholds.quorum);
+    // A replica that has just started becomes a voter only once a quorum has answered it.
+    let is_alone = status.peers.iter().filter(|peer| !peer.is_silent()).count() + 1 < quorum;
+    match (cause, &snapshot.service.sync_error) {
+        (UnreadyCause::Draining, _) => (Cause::Draining, "the replica is draining".into()),
+        (cause, _) if cause == UnreadyCause::NoQuorum || is_alone => {
+            let detail =
+                describe_missing_votes(snapshot).unwrap_or("the members' answers are outdated".into());
+            (Cause::NoQuorum, format!("the replica has no quorum; {detail}"))
+        }
+        (_, Some(error)) => (Cause::CatchingUp, error.clone()),
+        (UnreadyCause::NotVoter, None) => (
+            Cause::NotVoter,
+            "the replica is not a voter: it is recovering, rejoining or not a member".into(),
+        ),
+        (_, None) => {
+            let (height, group_height) = (status.height, status.group_height);
+            (
+                Cause::CatchingUp,
+                format!("the replica is catching up, at height {height} of at least {group_height}"),
+            )
+        }
+    }
 }
 
 impl HealthMonitor {
-    pub fn is_sync_stalled(&self, now: Now) -> bool {
+    fn is_sync_stalled(&self, now: Now) -> bool {
         self.sync_started_at.is_some_and(|started_at| now.instant - started_at > MAX_SYNC_DURATION)
+    }
+
+    /// Returns the reply to submissions that the protocol would admit and might never save.
+    pub fn get_refusal(&self, now: Now) -> Option<Admission> {
+        if self.is_sync_stalled(now) {
+            return Some(Admission::Busy { retry_after: Duration::from_secs(1) });
+        }
+        // The replica would accept expiries that the group skips as too distant.
+        (self.previous.get_cause() == Some(Cause::WrongClock)).then_some(Admission::Unavailable)
     }
 
     fn find_cause(&self, now: Now, snapshot: &NodeSnapshot) -> Option<(Cause, String)> {
         let (status, block_gap) = (&snapshot.status, now.instant - self.progress.1);
+        let is_group_stalled = block_gap > MAX_BLOCK_GAP;
         Some(if snapshot.is_space_low {
             (Cause::DiskFull, "the disk is full or max_disk_bytes is reached".into())
         } else if let Some(started_at) = self.sync_started_at.filter(|_| self.is_sync_stalled(now)) {
             let duration_s = (now.instant - started_at).as_secs();
             (Cause::SyncStalled, format!("a sync of the data directory has not returned for {duration_s} s"))
-        } else if let Some(cause) = find_protocol_cause(snapshot) {
-            cause
+        } else if status.clock_offset_ms.unsigned_abs() > MAX_CLOCK_SKEW_MS && !status.is_draining {
+            (Cause::WrongClock, describe_clock_offset(status.clock_offset_ms))
+        } else if let Some(cause) = status.unready_cause.filter(|_| !is_group_stalled) {
+            describe_protocol_cause(cause, snapshot)
         } else if let Some(error) = &snapshot.service.service_error {
             (Cause::ServiceUnavailable, error.clone())
-        } else if block_gap > MAX_BLOCK_GAP {
+        } else if is_group_stalled {
             let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
             let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(snapshot)];
             (Cause::NoProgress, details.into_iter().flatten().collect::<Vec<_>>().join("; "))
+        } else if status.is_deduplication_full {
+            let (live_count, limit) =
+                (status.live_message_count, snapshot.epochs.get_newest().epoch.parameters.max_live_messages);
+            let message = format!(
+                "the deduplication table holds {live_count} unexpired messages, and this replica has used its share of \
+                 max_live_messages = {limit}"
+            );
+            (Cause::DeduplicationFull, message)
         } else {
             return None;
         })
@@ -245,8 +278,15 @@ impl HealthMonitor {
 
     /// Ignores `snapshot.health`.
     pub fn assess_health(&mut self, now: Now, snapshot: &NodeSnapshot) -> Health {
-        if self.progress.0 != snapshot.status.height || !snapshot.status.is_ready {
-            self.progress = (snapshot.status.height, now.instant);
+        let status = &snapshot.status;
+        // A replica that has all known blocks becomes ready only with the next one, so it also detects a stall.
+        let expects_block = status.unready_cause.is_none_or(|cause| {
+            cause == UnreadyCause::CatchingUp
+                && status.height >= status.group_height
+                && snapshot.service.sync_error.is_none()
+        });
+        if self.progress.0 != status.height || !expects_block {
+            self.progress = (status.height, now.instant);
         }
         let warnings = list_warnings(snapshot);
         let mut health = match self.find_cause(now, snapshot) {

@@ -4,13 +4,36 @@ use std::{
     fs,
     io::{Read, Write},
     net::TcpStream,
-    process::{Command, Stdio},
+    process::{Child, Command, Stdio},
+    time::{Duration, SystemTime},
 };
 
 use nix::sys::signal::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::harness::{Group, create_command, create_request, wait_until};
+
+/// A replica with `host_faults.c` preloaded, which is killed when this is dropped.
+struct FaultyReplica(Child);
+
+impl FaultyReplica {
+    fn start(group: &Group, replica: usize) -> Self {
+        let library = group.get_path().join(format!("host_faults_{replica}.so"));
+        fs::write(library.with_extension("c"), include_str!("host_faults.c")).unwrap();
+        let mut compiler = Command::new("cc");
+        compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
+        assert!(compiler.status().unwrap().success());
+        let arguments = format!("run --stop-on-stdin-close --config replica-{replica}/config.toml");
+        let mut command = create_command(group.get_path(), &arguments);
+        Self(command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap())
+    }
+}
+
+impl Drop for FaultyReplica {
+    fn drop(&mut self) {
+        self.0.kill().and_then(|()| self.0.wait()).unwrap();
+    }
+}
 
 /// Sends a GET, which waits in the socket while the replica is paused.
 fn send_get(group: &Group, replica: usize, path: &str) -> TcpStream {
@@ -44,6 +67,43 @@ fn wait_for_refusal(group: &Group, replica: usize, expected_status: u16, cause: 
     });
 }
 
+/// Returns the requests to which a replica that lacks the message of `receipt` could give a negative answer.
+fn list_message_paths(receipt: &Value) -> [String; 3] {
+    [
+        format!("/v1/messages/{}", receipt["message_id"].as_str().unwrap()),
+        format!("/v1/messages?from_index={}", receipt["index"]),
+        format!("/v1/blocks/{}", receipt["height"]),
+    ]
+}
+
+#[track_caller]
+fn assert_no_denial(path: &str, response: &str) {
+    let is_denial = response.contains(r#""unknown""#) || response.contains(r#""messages":[]"#);
+    assert!(matches!(&response[9..12], "200" | "503") && !is_denial, "{path}: {response}");
+}
+
+fn wait_for_receipt(group: &Group, replica: usize) -> Value {
+    let mut reply = (0, Value::Null);
+    wait_until("a message is saved", || {
+        reply = group.post_message(replica, &create_request(b"saved"));
+        reply.0 == 200
+    });
+    reply.1
+}
+
+/// Waits until `replicas` have the message of `receipt`, and fails if one denies it meanwhile.
+fn wait_for_message(group: &Group, replicas: &[usize], receipt: &Value) {
+    let paths = list_message_paths(receipt);
+    wait_until("the replicas have the message", || {
+        for &replica in replicas {
+            paths
+                .iter()
+                .for_each(|path| assert_no_denial(path, &read_response(send_get(group, replica, path))));
+        }
+        replicas.iter().all(|&replica| group.get(replica, &paths[0]).1["status"] == "saved")
+    });
+}
+
 #[test]
 fn missing_service_and_missing_quorum_are_named() {
     let mut group = Group::initialize("");
@@ -66,23 +126,63 @@ fn missing_service_and_missing_quorum_are_named() {
 }
 
 #[test]
-fn stalled_sync_is_named() {
+fn stalled_sync_and_wrong_clock_are_named() {
     let mut group = Group::initialize("");
-    let (source, library) = (include_str!("host_faults.c"), group.get_path().join("host_faults.so"));
-    fs::write(library.with_extension("c"), source).unwrap();
-    let mut compiler = Command::new("cc");
-    compiler.args(["-shared", "-fPIC", "-o"]).arg(&library).arg(library.with_extension("c"));
-    assert!(compiler.status().unwrap().success());
     (0..3).for_each(|replica| group.start_replica(replica));
-    let mut command =
-        create_command(group.get_path(), "run --stop-on-stdin-close --config replica-3/config.toml");
-    let mut child =
-        command.env("LD_PRELOAD", &library).stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    let _replica = FaultyReplica::start(&group, 3);
     group.wait_until_ready();
-    fs::write(group.get_path().join("stall-sync"), "").unwrap();
-    wait_for_cause(&group, 3, "sync_stalled");
-    wait_for_refusal(&group, 3, 429, "sync_stalled");
-    fs::remove_file(group.get_path().join("stall-sync")).unwrap();
-    group.wait_until_ready();
-    child.kill().and_then(|()| child.wait()).unwrap();
+    for (file_name, status, cause) in
+        [("stall-sync", 429, "sync_stalled"), ("wrong-clock", 503, "wrong_clock")]
+    {
+        fs::write(group.get_path().join(file_name), "").unwrap();
+        wait_for_cause(&group, 3, cause);
+        wait_for_refusal(&group, 3, status, cause);
+        fs::remove_file(group.get_path().join(file_name)).unwrap();
+        wait_until("the replica is ready again", || group.get(3, "/readyz").0 == 200);
+    }
+}
+
+#[test]
+fn full_deduplication_table_is_named() {
+    let group = Group::start("--parameter max_live_messages=1000");
+    let expires_at_ms = (SystemTime::UNIX_EPOCH.elapsed().unwrap().as_millis() + 140_000) as u64;
+    let fill_table = || {
+        let request = json!({"payload": "", "expires_at_ms": expires_at_ms});
+        wait_until("the table is full", || {
+            group.post_message(0, &request).1["error"]["cause"] == "deduplication_full"
+        });
+    };
+    std::thread::scope(|scope| (0..32).for_each(|_| _ = scope.spawn(fill_table)));
+    wait_for_cause(&group, 0, "deduplication_full");
+}
+
+#[test]
+fn resumed_replica_denies_no_message_that_was_saved_during_its_pause() {
+    let group = Group::start("");
+    group.signal_replica(3, Signal::SIGSTOP);
+    std::thread::sleep(Duration::from_secs(3));
+    let receipt = wait_for_receipt(&group, 1);
+    let paths = list_message_paths(&receipt);
+    let queued = paths.each_ref().map(|path| send_get(&group, 3, path));
+    group.signal_replica(3, Signal::SIGCONT);
+    paths.iter().zip(queued).for_each(|(path, stream)| assert_no_denial(path, &read_response(stream)));
+    wait_for_message(&group, &[3], &receipt);
+}
+
+#[test]
+fn restarted_replicas_deny_no_message_whose_receipt_only_a_stopped_one_issued() {
+    let mut group = Group::initialize("");
+    group.start_replica(0);
+    let voters = [1, 2].map(|replica| FaultyReplica::start(&group, replica));
+    wait_until("replica 0 is ready", || group.get(0, "/readyz").0 == 200);
+    // The voters sync their votes, but are killed before they write the final block.
+    fs::write(group.get_path().join("delay-writes"), "").unwrap();
+    let receipt = wait_for_receipt(&group, 0);
+    drop(voters);
+    group.stop_replica(0, Signal::SIGKILL);
+
+    // Slow writes also prolong the time until they finalize it again.
+    let _replicas = [1, 2, 3].map(|replica| FaultyReplica::start(&group, replica));
+    wait_until("the APIs listen", || (1..4).all(|replica| group.get(replica, "/livez").0 == 200));
+    wait_for_message(&group, &[1, 2, 3], &receipt);
 }

@@ -55,6 +55,7 @@ const STATUS_METRICS: &[Definition<StatusDocument>] = &[
     (Gauge, "stockade_height", "Height of the newest delivered block.", |d| d.status.height as f64),
     (Gauge, "stockade_lag_blocks", "Certified blocks that are not delivered yet.", |d| d.status.certified_height.saturating_sub(d.status.height) as f64),
     (Gauge, "stockade_block_timestamp_seconds", "Unix time of the newest delivered block.", |d| d.status.block_timestamp_ms as f64 / 1e3),
+    (Gauge, "stockade_clock_offset_seconds", "By how much the replica's clock is ahead of the group's.", |d| d.status.clock_offset_ms as f64 / 1e3),
     (Gauge, "stockade_members", "Members of the current epoch.", |d| d.thresholds.member_count as f64),
     (Gauge, "stockade_complaint_threshold", "Accusers that a sanction needs.", |d| d.thresholds.complaint as f64),
     (Gauge, "stockade_spare_votes", "Votes that arrive beyond the quorum.", |d| d.status.list_voters().count() as f64 - d.thresholds.quorum as f64),
@@ -141,6 +142,11 @@ impl Scrape {
             names.map(|entry| (vec![("member", member.replica.to_string()), ("state", entry.1.into())], 1.0))
         });
         self.add_family((Gauge, "stockade_member_state", "1 for the current state of each member."), states);
+        let peers = document.status.peers.iter().map(|peer| (peer.replica, peer.ordered_bytes));
+        let ordered_bytes = (peers.chain([(document.status.replica, document.status.ordered_bytes)]))
+            .map(|(member, size_bytes)| (vec![("member", member.to_string())], size_bytes as f64));
+        let help = "Charged bytes that the log has ordered from the member's lanes.";
+        self.add_family((Counter, "stockade_member_ordered_bytes", help), ordered_bytes);
         let tallies = document.complaints.iter().map(|tally| {
             let class = if tally.class == Class::Statistical { "statistical" } else { "blamable" };
             (

@@ -102,6 +102,8 @@ function createMemberRow(status, { replica, state }, elapsedS) {
   const getRate = (list, key) => Math.max(0, getValue(list, key) - getValue(list, key, previous?.status ?? null)) / elapsedS;
   const describeCount = (list, key) => [formatNumber(getValue(list, key)), getRate(list, key) > 0 ? "bad" : ""];
   const receivedPerS = getRate("links", "received_bytes");
+  const orderedPerS = replica === status.replica
+    ? Math.max(0, status.ordered_bytes - previous?.status.ordered_bytes) / elapsedS : getRate("peers", "ordered_bytes");
   const isAtQuota = getRate("links", "read_pause_count") > 0;
   const quotaPercent = Number.isFinite(receivedPerS) ? `${formatNumber((100 * receivedPerS) / status.peer_bytes_per_s)}%` : "–";
   const roles = [replica === status.replica && "this replica", replica === status.leader && "leader"].filter(Boolean);
@@ -111,6 +113,7 @@ function createMemberRow(status, { replica, state }, elapsedS) {
     describeVotes(status, replica),
     [formatNumber(getValue("peers", "round_trip_ms"))],
     [formatNumber(getValue("peers", "vote_lag_blocks"))],
+    [formatNumber(orderedPerS / 1000)],
     [formatNumber(receivedPerS / 1000)],
     isAtQuota ? ["exhausted", "bad"] : [quotaPercent],
     [formatNumber(getRate("links", "sent_bytes") / 1000)],

@@ -59,7 +59,7 @@ struct MockReplica {
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
     let status = ReplicaStatus {
-        unready_cause: None,
+        unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
         is_deduplication_full: false,
         clock_offset_ms: 0,
