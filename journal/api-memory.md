@@ -46,4 +46,10 @@ for clients below 1/64 of the limit, which takes 18 addresses to exhaust. Two la
 uploading more than 512 KiB, for as long as they renew their uploads.
 
 Uploads were charged as their bytes arrived, so concurrent large ones all reached the limit halfway and all failed. They
-now reserve their declared length first.
+now reserve their declared length first. JSON submissions of 2 MiB saved in 6 s at n = 4, one run each, with the new data
+path in the second row:
+
+| | 4 callers | 100 callers |
+|---|---|---|
+| `171778e` | 24 | 2 |
+| Now | 28 | 25 |

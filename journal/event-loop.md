@@ -60,3 +60,30 @@ The first 2 MiB message between real processes was never ordered, and it blocked
 whole credit window at once, while the transport dropped frames beyond 1 MiB per channel. Peers advertise only whole
 messages, so every retry started at the first fragment and lost the same tail. The batch and bulk queues now hold a
 window. Those frames are shared by all peers' queues, so a broadcast is stored once.
+
+## Wake-ups for submissions on the coded path
+
+With fewer packets the loop sleeps more, so most submissions found it asleep and woke it, only to wait for their batch's
+seal. A system call trace showed more empty wake-ups than useful ones. The API thread's profile was flat, with over half in
+`epoll_wait` and `recvfrom`: its cost is about 0.13 ms per wake-up on this machine, whatever the wake-up carries. Receipts,
+hashing and the driver's own functions were each below 1%.
+
+n = 4, 1,600 messages/s with Zipf exponent 1, on tmpfs, three runs of 8 s. Variants ran side by side, because the machine's
+load average was 28 to 76. Figures are per replica.
+
+| Variant | Thread | Wake-ups/s | Cores | p99, ms |
+|---|---|---|---|---|
+| Every submission wakes the loop | Loop | 274, 287, 299 | 0.091, 0.094, 0.100 | 64.6, 65.1, 63.4 |
+| None does while a batch waits for its seal (kept) | Loop | 163, 171, 177 | 0.079, 0.084, 0.085 | 64.4, 64.5, 60.6 |
+| Control, on the earlier data path | API | 290, 289, 278 | 0.047, 0.044, 0.035 | 57.2, 60.0, 61.0 |
+| Tokio's single-thread runtime | API | 290, 289, 273 | 0.046, 0.041, 0.036 | 57.3, 60.2, 64.9 |
+| The client sends one batch per 4 ms | API | 239, 238, 232 | 0.041, 0.039, 0.033 | 59.2, 63.7, 64.7 |
+| The client sends one batch per 8 ms | API | 151, 152, 149 | 0.030, 0.029, 0.023 | 62.5, 65.0, 67.3 |
+
+The runtime makes no difference. Pacing the client buys 0.014 core for 5 ms, and latency ranks above CPU. It also matters
+least where CPU is short: on an overloaded machine the API's wake-ups fell by themselves from 163 to 78 a second (n = 13),
+because each one found more input.
+
+Not built: muting a busy stream's socket with `SO_RCVLOWAT` until just before the seal. It would cost no latency while the
+API thread is punctual, but each late timer would delay most of a batch by a block, exactly on the contended hosts that it
+is meant for.
