@@ -8,11 +8,11 @@
 //!
 //! Memory: O(lanes).
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
-use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, Membership, ReplicaId};
+use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, Membership, Parameters, ReplicaId};
 
-use crate::{get_hard_backlog_limit, select_largest, tuning::*};
+use crate::{get_hard_backlog_limit, get_max_payload_bytes, select_largest, tuning::*};
 
 /// The batches that a block could order for one lane.
 #[derive(Debug)]
@@ -83,15 +83,26 @@ fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
     demands.last().copied().unwrap_or(0)
 }
 
-/// Returns the part of `capacity_bytes` that a block may use. Only load at half of the members raises it above a
-/// third, so `f` members cannot raise it with filler.
-pub(crate) fn compute_budget(queues: &[LaneQueue], capacity_bytes: u64, member_count: usize) -> u64 {
+/// Returns the part of the capacity that any load gets: a third, but at least that of the default capacity. A lower
+/// capacity already limits filler to less.
+pub(crate) fn get_min_budget_rate(parameters: &Parameters) -> u64 {
+    let capacity = parameters.capacity_bytes_per_s;
+    capacity.min(capacity.max(Parameters::default().capacity_bytes_per_s) / BUDGET_FACTOR)
+}
+
+/// Returns the bytes that a block may carry after `interval`. Only load at half of the members raises that above the
+/// least budget, so `f` members cannot raise it with filler alone.
+pub(crate) fn compute_budget(queues: &[LaneQueue], interval: Duration, membership: &Membership) -> u64 {
+    let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
+    let to_bytes = |bytes_per_s: u64| (bytes_per_s as f64 * interval.as_secs_f64()) as u64;
     let mut demands = [0; MAX_MEMBERS];
     for queue in queues {
         demands[queue.previous.lane.get_owner().to_index()] += queue.get_bytes(queue.batches.len());
     }
     let median_bytes = select_largest(demands, member_count.div_ceil(2)).unwrap_or(0);
-    (BUDGET_FACTOR * member_count as u64 * median_bytes).clamp(capacity_bytes / BUDGET_FACTOR, capacity_bytes)
+    (BUDGET_FACTOR * member_count as u64 * median_bytes)
+        .clamp(to_bytes(get_min_budget_rate(parameters)), to_bytes(parameters.capacity_bytes_per_s))
+        .min(get_max_payload_bytes(parameters))
 }
 
 impl CutScheduler {

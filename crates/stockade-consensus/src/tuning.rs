@@ -30,7 +30,7 @@ pub(crate) const STARVED_BLOCK_COUNT: u64 = 2;
 
 /// An idle leader proposes an empty block this often, so that block time advances and messages expire.
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
-/// Load at fewer than half of the members gets this fraction of the capacity, and broad load this multiple of itself.
+/// Load at fewer than half of the members gets this fraction of a high capacity, and broad load this multiple of itself.
 pub(crate) const BUDGET_FACTOR: u64 = 3;
 /// While commits are slow, a block still gets this fraction of its budget, so that light lanes do not wait.
 pub(crate) const MIN_BUDGET_DIVISOR: u64 = 5;

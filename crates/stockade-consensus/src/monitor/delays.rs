@@ -10,10 +10,10 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_types::{Instant, LaneId, Parameters};
 
 use super::LaneFacts;
-use crate::{Context, Orderer, timing::get_transfer_time, tuning::*};
+use crate::{Context, Orderer, cut::get_min_budget_rate, timing::get_transfer_time, tuning::*};
 
 fn get_min_budget(parameters: &Parameters) -> u64 {
-    parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000 / BUDGET_FACTOR
+    get_min_budget_rate(parameters) * parameters.block_interval_ms / 1_000
 }
 
 /// The delays of one stage of the own main lane's batches.

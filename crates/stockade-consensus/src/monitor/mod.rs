@@ -18,7 +18,9 @@ use self::{
     delays::LeaderDelays,
     succession::{Departure, Succession},
 };
-use crate::{Context, Orderer, SuspicionKind, timing::get_transfer_time, tuning::*};
+use crate::{
+    Context, Orderer, SuspicionKind, cut::get_min_budget_rate, timing::get_transfer_time, tuning::*,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
@@ -248,9 +250,10 @@ impl LeaderMonitor {
 
     fn classify_cause(&self, context: &Context, leader: ReplicaId, cause: Cause) -> Departure {
         let (now, peer) = (context.now.instant, &context.peers[leader]);
-        let has_shut_down = !(peer.is_linked && peer.position.is_voter)
-            && !context.unfit_members.contains(leader)
-            && !self.succession.has_recent_predecessor(now);
+        let is_voting = peer.is_linked && peer.position.is_voter;
+        let has_shut_down = !(is_voting
+            || context.unfit_members.contains(leader)
+            || self.succession.has_recent_predecessor(now));
         match cause {
             Cause::AlmostSilent | Cause::Silent if has_shut_down => Departure::ShutDown,
 
@@ -294,8 +297,7 @@ impl LeaderMonitor {
         let omission_timeout = if self.delays.is_contended(context, orderer)
             || orderer.is_pipeline_full(context)
         {
-            progress_timeout
-                + Duration::from_millis(1_000 * BUDGET_FACTOR * round_bytes / parameters.capacity_bytes_per_s)
+            progress_timeout + Duration::from_millis(1_000 * round_bytes / get_min_budget_rate(parameters))
         } else {
             self.scale_timeout(
                 context,

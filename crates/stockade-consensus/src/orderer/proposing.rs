@@ -17,7 +17,7 @@ use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, voting::log_
 use crate::{
     BlockId, Context,
     cut::{CutScheduler, LaneQueue, compute_budget},
-    get_max_payload_bytes, get_pipeline_limit,
+    get_pipeline_limit,
     tuning::*,
 };
 
@@ -159,10 +159,7 @@ impl Orderer {
     }
 
     fn get_block_budget(&self, context: &Context, queues: &[LaneQueue], interval: Duration) -> u64 {
-        let parameters = context.get_parameters();
-        let capacity_bytes = (parameters.capacity_bytes_per_s as f64 * interval.as_secs_f64()) as u64;
-        let budget_bytes = compute_budget(queues, capacity_bytes, context.membership.thresholds.member_count)
-            .min(get_max_payload_bytes(parameters));
+        let budget_bytes = compute_budget(queues, interval, context.membership);
         // The window shrinks as the interval stretches, so that commits stay below about 1.5 times their normal time.
         let block_count = Self::get_normal_commit_time(context).div_duration_f64(interval);
         let window_bytes = (budget_bytes as f64
