@@ -31,6 +31,9 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // As in `stockade`, so that adversaries and honest members allocate alike: freed pages return to the kernel after a
+    // minute (four times this value in ms).
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
     let result = match Command::parse() {
         Command::Run(arguments) => commands::run_scenario(&arguments),
         Command::Merge(arguments) => commands::merge_measurements(&arguments),
