@@ -7,13 +7,12 @@
 
 mod engine;
 mod layout;
+mod stripes;
 mod symbol;
 
 use bytes::Bytes;
-use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
 use stockade_types::{Digest, ReplicaId, hash_inputs};
 
-use self::engine::CodingEngine;
 pub use self::{
     layout::Layout,
     symbol::{BodyId, Symbol, verify_paths},
@@ -49,13 +48,8 @@ impl CodedBody {
         let (body_bytes, layout) = (body.len(), Layout::new(relay_count, body.len())?);
         let Layout { source_count, symbol_bytes, .. } = layout;
         body.resize(source_count * symbol_bytes, 0);
-        let parity_count = layout.get_symbol_count() - source_count;
-        let mut encoder =
-            DefaultRateEncoder::new(source_count, parity_count, symbol_bytes, CodingEngine::new(), None)
-                .ok()?;
-        body.chunks(symbol_bytes).try_for_each(|data| encoder.add_original_shard(data)).ok()?;
-        let parity = encoder.encode().ok()?;
-        let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.recovery_iter()).collect();
+        let parity = stripes::compute_parity(layout, &body)?;
+        let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.chunks(symbol_bytes)).collect();
         Self::commit_to_symbols(source, relay_count, body_bytes, &data)
     }
 
@@ -88,26 +82,7 @@ impl CodedBody {
 /// Restores a body from at least `source_count` symbols of one [`BodyId`] with distinct indexes.
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
-    let Layout { source_count, symbol_bytes, .. } = layout;
-    let parity_count = layout.get_symbol_count() - source_count;
-    let mut decoder =
-        DefaultRateDecoder::new(source_count, parity_count, symbol_bytes, CodingEngine::new(), None).ok()?;
-    let mut parts = vec![None; source_count];
-    for symbol in symbols {
-        let (index, data) = (usize::from(symbol.index), symbol.get_data());
-        match index.checked_sub(source_count) {
-            Some(parity_index) => decoder.add_recovery_shard(parity_index, data).ok()?,
-            None => {
-                parts[index] = Some(data);
-                decoder.add_original_shard(index, data).ok()?
-            }
-        }
-    }
-    let restored = decoder.decode().ok()?;
-    let mut body = Vec::with_capacity(source_count * symbol_bytes);
-    for (index, part) in parts.into_iter().enumerate() {
-        body.extend_from_slice(part.or_else(|| restored.restored_original(index))?);
-    }
+    let mut body = stripes::restore_source(layout, symbols)?;
     body.truncate(id.body_bytes as usize);
     Some(body.into())
 }
