@@ -36,6 +36,22 @@ fn hash_nodes(children: &[[&Hash; 2]]) -> Vec<Hash> {
     hash_inputs("stockade/symbol-node", &[], &inputs).into_iter().map(truncate_digest).collect()
 }
 
+fn compute_parity(layout: Layout, source: &[u8]) -> Option<Vec<u8>> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
+        return Some(interpolator.compute_parity(source));
+    }
+    stripes::compute_parity(layout, source)
+}
+
+fn restore_source(layout: Layout, symbols: &[&Symbol]) -> Option<Vec<u8>> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(interpolator) = engine::interpolation::Interpolator::new(layout) {
+        return interpolator.restore_source(symbols);
+    }
+    stripes::restore_source(layout, symbols)
+}
+
 /// The symbols of one body. The relay of rank `i` gets the `i`-th run of `slice_length` symbols.
 #[derive(Clone, Debug)]
 pub struct CodedBody {
@@ -48,7 +64,7 @@ impl CodedBody {
         let (body_bytes, layout) = (body.len(), Layout::new(relay_count, body.len())?);
         let Layout { source_count, symbol_bytes, .. } = layout;
         body.resize(source_count * symbol_bytes, 0);
-        let parity = stripes::compute_parity(layout, &body)?;
+        let parity = compute_parity(layout, &body)?;
         let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.chunks(symbol_bytes)).collect();
         Self::commit_to_symbols(source, relay_count, body_bytes, &data)
     }
@@ -82,7 +98,7 @@ impl CodedBody {
 /// Restores a body from at least `source_count` symbols of one [`BodyId`] with distinct indexes.
 pub fn decode_body(symbols: &[&Symbol]) -> Option<Bytes> {
     let (id, layout) = symbols.first().map(|symbol| (symbol.body, symbol.layout))?;
-    let mut body = stripes::restore_source(layout, symbols)?;
+    let mut body = restore_source(layout, symbols)?;
     body.truncate(id.body_bytes as usize);
     Some(body.into())
 }

@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
+use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 
 use super::{Layout, Symbol, engine::CodingEngine};
 
@@ -24,7 +24,7 @@ pub(super) fn compute_parity(layout: Layout, source: &[u8]) -> Option<Vec<u8>> {
     let (mut parity, mut parts) = (vec![0; parity_count * symbol_bytes], (CodingEngine::new(), None));
     for columns in split_columns(layout) {
         let mut encoder =
-            DefaultRateEncoder::new(source_count, parity_count, columns.len(), parts.0, parts.1).ok()?;
+            HighRateEncoder::new(source_count, parity_count, columns.len(), parts.0, parts.1).ok()?;
         for data in source.chunks(symbol_bytes) {
             encoder.add_original_shard(&data[columns.clone()]).ok()?;
         }
@@ -47,7 +47,7 @@ pub(super) fn restore_source(layout: Layout, symbols: &[&Symbol]) -> Option<Vec<
             source[index * symbol_bytes..][columns.clone()].copy_from_slice(data);
         };
         let mut decoder =
-            DefaultRateDecoder::new(source_count, parity_count, columns.len(), parts.0, parts.1).ok()?;
+            HighRateDecoder::new(source_count, parity_count, columns.len(), parts.0, parts.1).ok()?;
         for symbol in symbols {
             let (index, data) = (usize::from(symbol.index), symbol.get_data().get(columns.clone())?);
             match index.checked_sub(source_count) {

@@ -13,7 +13,7 @@ use reed_solomon_simd::engine::{
 };
 
 /// Each pair of input and output byte of an element. 0 is the low byte.
-const BYTE_PAIRS: [(usize, usize); 4] = [(0, 0), (1, 1), (1, 0), (0, 1)];
+const BYTE_PAIRS: [(usize, usize); 4] = [(0, 0), (1, 1), (0, 1), (1, 0)];
 
 /// Indexed by a factor's byte and by that byte's value. The matrices of a factor are the XOR of two entries.
 static MATRICES: LazyLock<[[[u64; 4]; 256]; 2]> = LazyLock::new(|| {
@@ -44,7 +44,11 @@ pub(super) struct GfniEngine {
     matrices: &'static [[[u64; 4]; 256]; 2],
 }
 
-/// The matrices for a chunk, and for the chunk with its halves swapped.
+/// The sums for this many chunks fit the registers.
+pub(super) const WINDOW_CHUNKS: usize = 8;
+pub(super) type Window = [[u8; 64]; WINDOW_CHUNKS];
+
+/// The matrices for each half's contribution to the same half of the product, and to the other half.
 type Factor = [__m512i; 2];
 
 impl GfniEngine {
@@ -59,9 +63,42 @@ impl GfniEngine {
     #[inline]
     #[target_feature(enable = "avx512f")]
     fn load_factor(&self, factor: GfElement) -> Factor {
-        let [low, high] = [0, 1].map(|byte| self.matrices[byte][usize::from(factor.to_le_bytes()[byte])]);
-        let [a, b, c, d] = std::array::from_fn(|index| (low[index] ^ high[index]) as i64);
-        [_mm512_setr_epi64(a, a, a, a, b, b, b, b), _mm512_setr_epi64(c, c, c, c, d, d, d, d)]
+        let load_entry = |byte: usize| cast(self.matrices[byte][usize::from(factor.to_le_bytes()[byte])]);
+        let matrices = _mm512_castsi256_si512(_mm256_xor_si256(load_entry(0), load_entry(1)));
+        [
+            _mm512_permutexvar_epi64(_mm512_setr_epi64(0, 0, 0, 0, 1, 1, 1, 1), matrices),
+            _mm512_permutexvar_epi64(_mm512_setr_epi64(2, 2, 2, 2, 3, 3, 3, 3), matrices),
+        ]
+    }
+
+    /// Returns the sum of each input times its factor.
+    pub fn combine_windows(&self, inputs: &[&Window], factors: &[GfElement]) -> Window {
+        #[expect(
+            unsafe_code,
+            reason = "the standard library has no safe call of a `target_feature` function"
+        )]
+        // SAFETY: `new` has detected both features.
+        unsafe {
+            self.sum_products(inputs, factors)
+        }
+    }
+
+    #[target_feature(enable = "avx512f,gfni")]
+    fn sum_products(&self, inputs: &[&Window], factors: &[GfElement]) -> Window {
+        let mut sums = [[_mm512_setzero_si512(); 2]; WINDOW_CHUNKS];
+        for (input, &factor) in inputs.iter().zip(factors) {
+            let factor = self.load_factor(factor);
+            for (sums, chunk) in sums.iter_mut().zip(*input) {
+                for (sum, matrices) in sums.iter_mut().zip(factor) {
+                    *sum = _mm512_xor_si512(*sum, _mm512_gf2p8affine_epi64_epi8::<0>(cast(*chunk), matrices));
+                }
+            }
+        }
+        let mut output = [[0; 64]; WINDOW_CHUNKS];
+        for (chunk, sums) in output.iter_mut().zip(sums) {
+            *chunk = cast(add_swapped(sums));
+        }
+        output
     }
 
     /// Transforms `size` symbols from `start`, depth first, so that the lower levels work within the L1 cache.
@@ -125,11 +162,16 @@ impl GfniEngine {
 #[inline]
 #[target_feature(enable = "avx512f,gfni")]
 fn multiply_chunk(chunk: __m512i, [direct, crossed]: Factor) -> __m512i {
-    let swapped = _mm512_shuffle_i64x2::<0b01_00_11_10>(chunk, chunk);
-    _mm512_xor_si512(
+    add_swapped([
         _mm512_gf2p8affine_epi64_epi8::<0>(chunk, direct),
-        _mm512_gf2p8affine_epi64_epi8::<0>(swapped, crossed),
-    )
+        _mm512_gf2p8affine_epi64_epi8::<0>(chunk, crossed),
+    ])
+}
+
+#[inline]
+#[target_feature(enable = "avx512f")]
+fn add_swapped([direct, crossed]: [__m512i; 2]) -> __m512i {
+    _mm512_xor_si512(direct, _mm512_shuffle_i64x2::<0b01_00_11_10>(crossed, crossed))
 }
 
 #[expect(unsafe_code, reason = "the standard library has no safe call of a `target_feature` function")]

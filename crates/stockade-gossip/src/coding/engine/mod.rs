@@ -1,11 +1,13 @@
 //! The arithmetic behind `reed-solomon-simd`, adapted to bodies of a few hundred symbols.
 //!
-//! Invariant: every parity symbol and every restored symbol equals that of the library's default engine.
-//! Rationale: that engine evaluates the erasure locator at all 65,536 field elements in each decode, and multiplies
+//! Invariant: every parity symbol and every restored symbol equals that of the library's high-rate code.
+//! Rationale: its default engine evaluates the erasure locator at all 65,536 field elements in each decode, and multiplies
 //! through a table of 8 MiB. See `journal/coded-path-cpu.md`.
 
 #[cfg(target_arch = "x86_64")]
 mod gfni;
+#[cfg(target_arch = "x86_64")]
+pub(super) mod interpolation;
 
 use reed_solomon_simd::engine::{
     DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,
@@ -36,29 +38,25 @@ impl Engine for CodingEngine {
         self.0.mul(data, log_factor);
     }
 
-    /// Replaces each erasure flag at `i` with the sum of `log(i ^ j)` over the erased `j`, up to a constant.
-    ///
-    /// The decoder reads only the results within the smallest subspace that holds the source and the received symbols.
-    /// A fully erased coset of that subspace adds the same term to each of them, which the decoder cancels.
+    /// The high-rate decoder sets and reads only the first `used_size` elements.
     fn eval_poly(erasures: &mut [GfElement; GF_ORDER], used_size: usize) {
-        // The low-rate decoder passes `GF_ORDER`, and flags everything beyond its parity symbols.
-        let used_size = if used_size < GF_ORDER {
-            used_size
-        } else {
-            let chunks = erasures.as_chunks::<64>().0;
-            64 * chunks.iter().rposition(|chunk| *chunk != [1; 64]).map_or(1, |index| index + 1)
-        };
-        let size = used_size.next_power_of_two();
-        let [mut flags, mut logarithms] = [&*erasures, &*tables::get_exp_log().log]
-            .map(|values| values[..size].iter().map(|&value| i64::from(value)).collect::<Vec<_>>());
-        logarithms[0] = 0;
-        apply_walsh_transform(&mut flags);
-        apply_walsh_transform(&mut logarithms);
-        flags.iter_mut().zip(logarithms).for_each(|(flag, logarithm)| *flag *= logarithm);
-        apply_walsh_transform(&mut flags);
-        for (erasure, sum) in erasures.iter_mut().zip(flags) {
-            *erasure = ((sum >> size.ilog2()) % i64::from(GF_MODULUS)) as GfElement;
-        }
+        evaluate_locator(&mut erasures[..used_size.next_power_of_two()]);
+    }
+}
+
+/// Replaces each erasure flag at `i` with the sum of `log(i ^ j)` over the other erased `j`. The length must be a power
+/// of two, so that the sums are a convolution over a subspace of the field.
+fn evaluate_locator(erasures: &mut [GfElement]) {
+    let size = erasures.len();
+    let [mut flags, mut logarithms] = [&*erasures, &tables::get_exp_log().log[..size]]
+        .map(|values| values.iter().map(|&value| i64::from(value)).collect::<Vec<_>>());
+    logarithms[0] = 0;
+    apply_walsh_transform(&mut flags);
+    apply_walsh_transform(&mut logarithms);
+    flags.iter_mut().zip(logarithms).for_each(|(flag, logarithm)| *flag *= logarithm);
+    apply_walsh_transform(&mut flags);
+    for (erasure, sum) in erasures.iter_mut().zip(flags) {
+        *erasure = ((sum >> size.ilog2()) % i64::from(GF_MODULUS)) as GfElement;
     }
 }
 
@@ -76,21 +74,24 @@ fn apply_walsh_transform(values: &mut [i64]) {
 
 #[cfg(test)]
 mod tests {
-    use reed_solomon_simd::rate::{DefaultRateDecoder, DefaultRateEncoder, RateDecoder, RateEncoder};
+    use reed_solomon_simd::rate::{HighRateDecoder, HighRateEncoder, RateDecoder, RateEncoder};
 
     use super::*;
 
     #[test]
-    fn parity_equals_the_default_engines_and_restores_the_source_at_both_rates() {
+    fn parity_equals_the_default_engines_and_restores_the_source() {
         let mut random = fastrand::Rng::with_seed(1);
         let random_counts: Vec<_> = (0..150).map(|_| (random.usize(1..300), random.usize(1..300))).collect();
         let edge_counts = [(1, 1), (1, 126), (64, 64), (65, 64), (64, 65), (128, 1), (1365, 2730)];
         for (source_count, parity_count) in edge_counts.into_iter().chain(random_counts) {
             let mut symbols: Vec<Vec<u8>> =
                 (0..source_count).map(|_| (0..128).map(|_| random.u8(..)).collect()).collect();
-            let expected = reed_solomon_simd::encode(source_count, parity_count, &symbols).unwrap();
+            let mut reference =
+                HighRateEncoder::new(source_count, parity_count, 128, DefaultEngine::new(), None).unwrap();
+            symbols.iter().for_each(|symbol| reference.add_original_shard(symbol).unwrap());
+            let expected: Vec<_> = reference.encode().unwrap().recovery_iter().map(<[u8]>::to_vec).collect();
             let mut encoder =
-                DefaultRateEncoder::new(source_count, parity_count, 128, CodingEngine::new(), None).unwrap();
+                HighRateEncoder::new(source_count, parity_count, 128, CodingEngine::new(), None).unwrap();
             symbols.iter().for_each(|symbol| encoder.add_original_shard(symbol).unwrap());
             assert!(encoder.encode().unwrap().recovery_iter().eq(&expected), "{source_count}+{parity_count}");
             symbols.extend(expected);
@@ -101,7 +102,7 @@ mod tests {
                 [CodingEngine::new(), CodingEngine::new(), CodingEngine(Box::new(DefaultEngine::new()))]
             {
                 let mut decoder =
-                    DefaultRateDecoder::new(source_count, parity_count, 128, engine, None).unwrap();
+                    HighRateDecoder::new(source_count, parity_count, 128, engine, None).unwrap();
                 for &index in &indexes[..source_count] {
                     match index.checked_sub(source_count) {
                         Some(parity_index) => decoder.add_recovery_shard(parity_index, &symbols[index]),
