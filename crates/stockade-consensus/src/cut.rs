@@ -1,7 +1,7 @@
 //! Chooses the batches of a block, dividing its budget max-min fairly among lanes.
 //!
 //! Invariants:
-//! - A lane that asks for no more than its max-min share is never delayed by the others. The rest get equal bytes over
+//! - A light lane, as the [`Budget`] defines it, is never delayed by the others. The rest get equal bytes over
 //!   time (start-time fair queueing).
 //! - A body holds at most the budget and one batch, and the excess is taken from the next budgets. A large message
 //!   therefore travels with several blocks, and the last of them orders it.
@@ -10,9 +10,13 @@
 
 use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
 
-use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, MAX_MEMBERS, Membership, Parameters, ReplicaId};
+use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, Membership, ReplicaId};
 
-use crate::{get_hard_backlog_limit, get_max_payload_bytes, select_largest, tuning::*};
+use crate::{
+    budget::{Allowance, Budget},
+    get_hard_backlog_limit,
+    tuning::*,
+};
 
 /// The batches that a block could order for one lane.
 #[derive(Debug)]
@@ -57,6 +61,7 @@ pub(crate) struct CutScheduler {
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
     excess_bytes: u64,
+    budget: Budget,
 }
 
 impl Default for CutScheduler {
@@ -66,43 +71,9 @@ impl Default for CutScheduler {
             virtual_time: 0,
             carried_tips: [None; MAX_LANES],
             excess_bytes: 0,
+            budget: Budget::default(),
         }
     }
-}
-
-/// Returns the max-min fair share of `total_bytes`: what the smaller lanes do not need goes to the others.
-fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
-    demands.sort_unstable();
-    for (index, &demand) in demands.iter().enumerate() {
-        let share = total_bytes / (demands.len() - index) as u64;
-        if demand > share {
-            return share;
-        }
-        total_bytes -= demand;
-    }
-    demands.last().copied().unwrap_or(0)
-}
-
-/// Returns the part of the capacity that any load gets: a third, but at least that of the default capacity. A lower
-/// capacity already limits filler to less.
-pub(crate) fn get_min_budget_rate(parameters: &Parameters) -> u64 {
-    let capacity = parameters.capacity_bytes_per_s;
-    capacity.min(capacity.max(Parameters::default().capacity_bytes_per_s) / BUDGET_FACTOR)
-}
-
-/// Returns the bytes that a block may carry after `interval`. Only load at half of the members raises that above the
-/// least budget, so `f` members cannot raise it with filler alone.
-pub(crate) fn compute_budget(queues: &[LaneQueue], interval: Duration, membership: &Membership) -> u64 {
-    let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
-    let to_bytes = |bytes_per_s: u64| (bytes_per_s as f64 * interval.as_secs_f64()) as u64;
-    let mut demands = [0; MAX_MEMBERS];
-    for queue in queues {
-        demands[queue.previous.lane.get_owner().to_index()] += queue.get_bytes(queue.batches.len());
-    }
-    let median_bytes = select_largest(demands, member_count.div_ceil(2)).unwrap_or(0);
-    (BUDGET_FACTOR * member_count as u64 * median_bytes)
-        .clamp(to_bytes(get_min_budget_rate(parameters)), to_bytes(parameters.capacity_bytes_per_s))
-        .min(get_max_payload_bytes(parameters))
 }
 
 impl CutScheduler {
@@ -111,12 +82,14 @@ impl CutScheduler {
         LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);
     }
 
-    /// Returns one choice per queue. `backlog_bytes` is the level of the capacity's leaky bucket before the block.
+    /// Returns one choice per queue, for a block that follows its parent after `interval`. `backlog_bytes` is the level
+    /// of the capacity's leaky bucket before the block.
     pub fn choose_batches(
         &mut self,
         queues: &[LaneQueue],
-        budget_bytes: u64,
+        interval: Duration,
         backlog_bytes: u64,
+        is_congested: bool,
         membership: &Membership,
     ) -> Vec<LaneChoice> {
         let parameters = &membership.epoch.parameters;
@@ -127,10 +100,17 @@ impl CutScheduler {
         let mut choices: Vec<_> = (queues.iter().map(get_carried_count))
             .map(|count| LaneChoice { carried: count..count, ordered_count: 0 })
             .collect();
-        let demands: Vec<_> = (queues.iter().zip(&choices))
-            .map(|(queue, choice)| queue.get_bytes(queue.batches.len()) - queue.get_bytes(choice.carried.end))
-            .collect();
-        let share_bytes = compute_fair_share(demands.clone(), budget_bytes);
+        let list_bytes = |choices: &[LaneChoice],
+                          get_range: fn(&LaneQueue, &LaneChoice) -> (usize, usize)| {
+            let get_bytes = |(queue, choice): (&LaneQueue, &LaneChoice)| {
+                let (first, end) = get_range(queue, choice);
+                (queue.previous.lane, queue.get_bytes(end) - queue.get_bytes(first))
+            };
+            queues.iter().zip(choices).map(get_bytes).collect::<Vec<_>>()
+        };
+        let demands = list_bytes(&choices, |queue, choice| (choice.carried.end, queue.batches.len()));
+        let Allowance { total_bytes: budget_bytes, is_light } =
+            self.budget.plan_block(&demands, interval, membership);
         let mut advance_bytes: u64 = queues
             .iter()
             .zip(&choices)
@@ -143,7 +123,7 @@ impl CutScheduler {
 
         let create_turn = |(index, queue): (usize, &LaneQueue)| {
             let start_time = self.finish_times[queue.previous.lane.to_index()].max(self.virtual_time);
-            Reverse((demands[index] > share_bytes, start_time, index))
+            Reverse((!is_light[index], start_time, index))
         };
         let mut turns: BinaryHeap<_> = queues.iter().enumerate().map(create_turn).collect();
         while let Some(Reverse((is_heavy, start_time, index))) = turns.pop() {
@@ -182,6 +162,8 @@ impl CutScheduler {
             turns.push(Reverse((is_heavy, start_time + added_bytes, index)));
         }
         self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
+        let carried = list_bytes(&choices, |_, choice| (choice.carried.start, choice.carried.end));
+        self.budget.record_block(&carried, interval, used_bytes >= budget_bytes, is_congested);
         for (queue, choice) in queues.iter().zip(&choices) {
             self.carried_tips[queue.previous.lane.to_index()] =
                 choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());

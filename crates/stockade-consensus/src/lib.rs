@@ -25,6 +25,7 @@
 mod block_rules;
 mod block_store;
 mod body_store;
+mod budget;
 mod context;
 mod cut;
 mod dedup;

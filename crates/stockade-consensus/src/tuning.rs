@@ -32,8 +32,13 @@ pub(crate) const STARVED_BLOCK_COUNT: u64 = 2;
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
 /// Load at fewer than half of the members gets this fraction of a high capacity, and broad load this multiple of itself.
 pub(crate) const BUDGET_FACTOR: u64 = 3;
-/// While commits are slow, a block still gets this fraction of its budget, so that light lanes do not wait.
-pub(crate) const MIN_BUDGET_DIVISOR: u64 = 5;
+/// The blocks over which a member's demand is averaged, and the time over which a lane's carried rate is.
+pub(crate) const DEMAND_BLOCKS: u64 = 16;
+pub(crate) const CARRIED_RATE_DURATION: Duration = from_ms(4_000);
+/// Commits that take this much longer than the network explains show that hosts or links are overloaded.
+pub(crate) const CONGESTION_DELAY: Duration = from_ms(90);
+/// While they do, new load still gets this fraction of the budget.
+pub(crate) const MIN_SPARE_DIVISOR: u64 = 10;
 /// Time beyond the network delay and two block intervals in which a block normally becomes final.
 pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 /// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.

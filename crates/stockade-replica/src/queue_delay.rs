@@ -15,7 +15,8 @@ const DELAY_ALLOWANCE: Duration = Duration::from_millis(120);
 /// A longer time between two blocks is a stall, which is not caused by queueing.
 const MAX_GAP_INTERVALS: u32 = 4;
 const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
-/// The limit ends this long after the last refusal or late byte.
+/// The limit ends this long after the last byte that the leader held back. A refusal does not extend it, because its
+/// client then pauses, which lowers the limit and causes the next refusal.
 const LIMIT_LINGER: Duration = Duration::from_secs(1);
 /// A lane that is starved or nearly idle may still hold the largest message of a main lane.
 const MIN_LIMIT_BYTES: u64 = 32 << 10;
@@ -63,18 +64,20 @@ impl QueueDelay {
         }
         let Some(oldest) = self.samples.front() else { return };
         self.limit_bytes = proposed_offset.saturating_sub(oldest.proposed_offset).max(MIN_LIMIT_BYTES);
-        if is_old(oldest) && proposed_offset < oldest.admitted_offset {
+        let allowance = if now < self.limited_until { DELAY_ALLOWANCE / 3 } else { DELAY_ALLOWANCE };
+        let mut overdue = self
+            .samples
+            .iter()
+            .take_while(|sample| service_time - sample.service_time >= normal_wait + allowance);
+        if overdue.any(|sample| proposed_offset < sample.admitted_offset) {
             self.limited_until = now + LIMIT_LINGER;
         }
     }
 
     /// Returns whether a lane in which `waiting_bytes` wait for a proposal admits another message. Before any delay is
     /// measured, and beyond what was recently proposed, it holds at most `unmeasured_bytes`.
-    pub fn try_admit(&mut self, now: Instant, waiting_bytes: u64, unmeasured_bytes: u64) -> bool {
+    pub fn try_admit(&self, now: Instant, waiting_bytes: u64, unmeasured_bytes: u64) -> bool {
         let is_refused = now < self.limited_until && waiting_bytes >= self.limit_bytes;
-        if is_refused {
-            self.limited_until = now + LIMIT_LINGER;
-        }
         !is_refused && waiting_bytes < self.limit_bytes.max(unmeasured_bytes)
     }
 }

@@ -7,13 +7,13 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_types::{Instant, LaneId, Parameters};
+use stockade_types::{BATCH_CHARGE_BYTES, Instant, LaneId};
 
 use super::LaneFacts;
-use crate::{Context, Orderer, cut::get_min_budget_rate, timing::get_transfer_time, tuning::*};
+use crate::{Context, Orderer, budget::get_min_budget_rate, timing::get_transfer_time, tuning::*};
 
-fn get_min_budget(parameters: &Parameters) -> u64 {
-    get_min_budget_rate(parameters) * parameters.block_interval_ms / 1_000
+fn to_block_bytes(bytes_per_s: u64, context: &Context) -> u64 {
+    bytes_per_s * context.get_parameters().block_interval_ms / 1_000
 }
 
 /// The delays of one stage of the own main lane's batches.
@@ -76,6 +76,8 @@ pub(super) struct LeaderDelays {
     measured_at: Option<Instant>,
     /// The size of the largest block within about [`PEAK_LIFETIME`], and its time.
     largest_block: (u64, Instant),
+    /// Until when the leader may have reduced its budget because commits were slow.
+    congested_until: Instant,
 }
 
 impl Default for LeaderDelays {
@@ -85,6 +87,7 @@ impl Default for LeaderDelays {
             delivery: ExcessMeter::new(DELIVERY_LIMIT),
             measured_at: None,
             largest_block: (0, Instant::default()),
+            congested_until: Instant::default(),
         }
     }
 }
@@ -112,6 +115,9 @@ impl LeaderDelays {
         {
             self.largest_block = (orderer.get_largest_block_bytes(), now);
         }
+        if orderer.is_congested(context, Duration::ZERO) {
+            self.congested_until = now + CARRIED_RATE_DURATION;
+        }
         let (turnaround, delivery) = self.get_allowed_delays(context, orderer, facts, slack).unzip();
         self.turnaround.complete_samples(now, orderer.get_proposed_tip(lane).sequence, turnaround);
         if self.delivery.complete_samples(now, orderer.get_final_tip(lane).sequence, delivery) {
@@ -119,10 +125,13 @@ impl LeaderDelays {
         }
     }
 
-    /// Returns whether blocks are so large or slow that lanes may have to wait for their share of the budget.
-    pub fn is_contended(&self, context: &Context, orderer: &Orderer) -> bool {
-        self.largest_block.0 >= get_min_budget(context.get_parameters()) / 2
-            || orderer.get_paced_interval(context) > context.get_block_interval()
+    /// Returns the least bytes per second that waiting lanes share, if blocks are so large or slow that lanes may wait.
+    pub fn get_contended_rate(&self, context: &Context) -> Option<u64> {
+        let min_rate = get_min_budget_rate(context.get_parameters());
+        if context.now.instant < self.congested_until {
+            return Some(min_rate / MIN_SPARE_DIVISOR);
+        }
+        (self.largest_block.0 >= to_block_bytes(min_rate, context) / 2).then_some(min_rate / BUDGET_FACTOR)
     }
 
     /// Returns the allowed turnaround and time to delivery, or `None` while the own lane has to wait by the rules.
@@ -136,12 +145,11 @@ impl LeaderDelays {
         let (parameters, timing, interval) =
             (context.get_parameters(), context.timing, context.get_block_interval());
         // While the budget is contended, only a lane within an equal share never waits.
-        let lane_count = if self.is_contended(context, orderer) {
-            context.membership.thresholds.member_count as u64
-        } else {
-            2
-        };
-        let share_bytes = get_min_budget(parameters) / lane_count;
+        let share_rate =
+            self.get_contended_rate(context).map_or(get_min_budget_rate(parameters) / 2, |rate| {
+                rate / context.membership.thresholds.member_count as u64
+            });
+        let share_bytes = to_block_bytes(share_rate, context).max(2 * BATCH_CHARGE_BYTES);
         if facts.largest_block_demand > share_bytes || orderer.is_pipeline_full(context) {
             return None;
         }

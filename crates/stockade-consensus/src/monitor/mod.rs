@@ -19,7 +19,7 @@ use self::{
     succession::{Departure, Succession},
 };
 use crate::{
-    Context, Orderer, SuspicionKind, cut::get_min_budget_rate, timing::get_transfer_time, tuning::*,
+    Context, Orderer, SuspicionKind, budget::get_min_budget_rate, timing::get_transfer_time, tuning::*,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -293,18 +293,18 @@ impl LeaderMonitor {
             + 2 * orderer.get_paced_interval(context)
             + 6 * get_transfer_time(orderer.get_largest_block_bytes(), parameters);
         // In one round of fair queueing, each lane sends a batch within the least budget.
-        let round_bytes = 2 * (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
-        let omission_timeout = if self.delays.is_contended(context, orderer)
-            || orderer.is_pipeline_full(context)
-        {
-            progress_timeout + Duration::from_millis(1_000 * round_bytes / get_min_budget_rate(parameters))
-        } else {
-            self.scale_timeout(
-                context,
-                context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
-                    + 3 * context.get_block_interval(),
-            )
-        };
+        let round_bytes = (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
+        let full_rate = orderer.is_pipeline_full(context).then(|| get_min_budget_rate(parameters));
+        let omission_timeout =
+            if let Some(bytes_per_s) = self.delays.get_contended_rate(context).or(full_rate) {
+                progress_timeout + Duration::from_millis(1_000 * round_bytes / bytes_per_s)
+            } else {
+                self.scale_timeout(
+                    context,
+                    context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
+                        + 3 * context.get_block_interval(),
+                )
+            };
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
                 && !orderer.is_anchor(proposal)

@@ -128,6 +128,8 @@ pub struct Orderer {
     missing_block_since: Option<Instant>,
     /// The highest block that was decoded, or that could not have been.
     decoded_height: u64,
+    /// The time that the last final block of this view spent in the pipeline.
+    commit_time: Duration,
     views: views::ViewState,
     proposer: proposing::Proposer,
     /// Drained by the caller after each call.
@@ -149,6 +151,7 @@ impl Orderer {
             missing_block: None,
             missing_block_since: None,
             decoded_height: 0,
+            commit_time: Duration::ZERO,
             views: Default::default(),
             proposer: Default::default(),
             events: VecDeque::new(),
@@ -337,6 +340,13 @@ impl Orderer {
         self.pipeline.end.is_closed
             || self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH * 3 / 4
             || self.pipeline.get_stated_bytes() >= crate::get_pipeline_limit(context.get_parameters()) / 2
+    }
+
+    /// Returns whether blocks take longer from their arrival until they are final than two hops and `allowance` explain.
+    pub(crate) fn is_congested(&self, context: &Context, allowance: Duration) -> bool {
+        let oldest = self.pipeline.blocks.iter().find(|block| block.proposal.header.view == self.get_view());
+        oldest.map_or(Duration::ZERO, |block| context.now.instant - block.added_at).max(self.commit_time)
+            > context.timing.pacing_round_trip + CONGESTION_DELAY + allowance
     }
 
     /// Returns the time within which a block normally becomes final.

@@ -3,10 +3,9 @@
 //! Invariants:
 //! - The leader proposes only tips whose signatures it has verified, on a chain that it holds, so no owner can make
 //!   an honest leader's block invalid or unavailable.
-//! - The bytes above the final block stay near what the budget orders in a normal commit. Slow hosts or links
-//!   therefore slow the heaviest lanes instead of building a queue.
+//! - It stops at a bound on the blocks and bytes that are not final, below the voters' bound.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use stockade_types::{
     Batch, BlockHeader, FORMAT_VERSION, Instant, LaneId, LaneTip, MemberSet, Proposal, Reason, Signature,
@@ -16,7 +15,7 @@ use stockade_types::{
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, voting::log_body};
 use crate::{
     BlockId, Context,
-    cut::{CutScheduler, LaneQueue, compute_budget},
+    cut::{CutScheduler, LaneQueue},
     get_pipeline_limit,
     tuning::*,
 };
@@ -97,9 +96,15 @@ impl Orderer {
         let timestamp_ms = (context.clock.get_proposal_time_ms(context.now).saturating_sub(lateness_ms))
             .max(self.pipeline.end.get_earliest_timestamp(parameters));
         let mut backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
-        let budget_bytes = self.get_block_budget(context, &queues, interval);
-        let choices =
-            self.proposer.scheduler.choose_batches(&queues, budget_bytes, backlog_bytes, context.membership);
+        // The leader sees a commit one hop later after its proposal than a voter does.
+        let is_congested = self.is_congested(context, context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN);
+        let choices = self.proposer.scheduler.choose_batches(
+            &queues,
+            interval,
+            backlog_bytes,
+            is_congested,
+            context.membership,
+        );
 
         let lanes = || queues.iter().zip(&choices);
         let tips: Vec<_> =
@@ -156,18 +161,6 @@ impl Orderer {
             Some(LaneQueue { previous, batches, is_indivisible: false })
         });
         queues.collect()
-    }
-
-    fn get_block_budget(&self, context: &Context, queues: &[LaneQueue], interval: Duration) -> u64 {
-        let budget_bytes = compute_budget(queues, interval, context.membership);
-        // The window shrinks as the interval stretches, so that commits stay below about 1.5 times their normal time.
-        let block_count = Self::get_normal_commit_time(context).div_duration_f64(interval);
-        let window_bytes = (budget_bytes as f64
-            * block_count
-            * context.get_block_interval().div_duration_f64(interval)) as u64;
-        window_bytes
-            .saturating_sub(self.pipeline.get_stated_bytes())
-            .clamp(budget_bytes / MIN_BUDGET_DIVISOR, budget_bytes)
     }
 
     fn sign_proposal(

@@ -205,20 +205,8 @@ impl Orderer {
             BlockArtifact::Proposals { height, digest, count } => {
                 self.accept_proposals(context, BlockId { height, digest }, count, &body)
             }
-            // The holder may have a copy that a hostile leader altered, so nothing in it is blamable.
             BlockArtifact::Body { height, digest } => {
-                let block = BlockId { height, digest };
-                let body = BlockBody::decode(body)
-                    .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block);
-                // A body without its tips is no delivery, so a holder that omits batches loses its rank.
-                let has_tips = |orderer: &Self, proposal: &Proposal| {
-                    (0..proposal.header.cut.len())
-                        .all(|index| orderer.get_tip_signature(proposal, index).is_some())
-                };
-                Some(body.is_some_and(|body| {
-                    let proposal = body.proposal.clone();
-                    self.store_body(context, body) && has_tips(self, &proposal)
-                }))
+                self.accept_body(context, BlockId { height, digest }, body)
             }
             BlockArtifact::Batches { height, digest, ranges } => {
                 let (block, batches) = (BlockId { height, digest }, decode_ranges(context, &ranges, body)?);
@@ -237,6 +225,27 @@ impl Orderer {
                 )
             }
         }
+    }
+
+    /// A correct holder sends the named proposal, which it verified, and no batch or exactly those that the block
+    /// orders, in ascending order. So each is a tip, or the parent of the next one.
+    fn accept_body(&mut self, context: &Context, block: BlockId, encoding: Bytes) -> Option<bool> {
+        let BlockBody { proposal, batches } = BlockBody::decode(encoding)
+            .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block)?;
+        let (mut verified, mut parent) = (Vec::new(), None);
+        for encoding in batches.iter().rev() {
+            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
+            (parent == Some(batch.digest) || proposal.header.cut.contains(&batch.to_tip())).then_some(())?;
+            parent = Some(batch.header.parent);
+            verified.push(Arc::new(batch));
+        }
+        if !self.accept_proposal(context, proposal).ok()? {
+            return Some(true);
+        }
+        self.bodies.insert_batches(block, verified);
+        self.has_new_data = true;
+        self.update_pipeline(context);
+        Some(self.pipeline.find_index(block).is_none_or(|index| self.pipeline.blocks[index].body.is_ok()))
     }
 
     /// A correct holder sends at least the named proposal, and each further one is the parent of the previous one.

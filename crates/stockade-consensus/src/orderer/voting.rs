@@ -73,21 +73,15 @@ impl Orderer {
 
     /// Handles a decoded body. Nothing in it is blamable, since its source is not authenticated by a link.
     pub fn handle_body(&mut self, context: &Context, body: BlockBody) {
-        let block = BlockId::from(body.proposal.to_block_ref());
-        self.store_body(context, body);
-        if self.blocks.get_proposal(block).is_some() {
-            self.decoded_height = self.decoded_height.max(block.height);
-        }
-    }
-
-    /// Returns whether the proposal is valid and above the final block.
-    pub(super) fn store_body(&mut self, context: &Context, body: BlockBody) -> bool {
         let BlockBody { proposal, batches } = body;
         let block = BlockId::from(proposal.to_block_ref());
         let is_accepted = self.is_height_in_window(block.height)
             && self.accept_proposal(context, proposal.clone()) == Ok(true);
+        if self.blocks.get_proposal(block).is_some() {
+            self.decoded_height = self.decoded_height.max(block.height);
+        }
         if !is_accepted || batches.is_empty() || self.bodies.has_decoded_copy(block) {
-            return is_accepted;
+            return;
         }
         // Tiny messages are charged several times their size, so the length of the body does not bound its memory.
         let mut room_bytes =
@@ -104,7 +98,6 @@ impl Orderer {
             batches.iter().map_while(decode_batch).collect(),
         );
         self.has_new_data = true;
-        true
     }
 
     /// Verifies and stores a proposal. Returns whether its block is stored and above the final block.
