@@ -46,7 +46,7 @@ turn with empty data directories. One run each, before the coded data path.
 | Now | 4.0 to 5.0 s | 105 MB | 81,377 to 81,681 |
 
 In the new run one replica was killed with 976 blocks missing, and was ready 3.2 s after its restart. Both runs saved all
-300,000 messages. The rate over links with delay was not measured; the window allows 256 blocks per round trip.
+300,000 messages. On the coded path, with the machine overloaded, each was ready after 5.8 to 9.0 s. The rate over links with delay was not measured; the window allows 256 blocks per round trip.
 
 ## Related faults
 

@@ -44,3 +44,11 @@ service has the artifact: `cargo test --release -p stockade-key-value -- --ignor
 The floor for 2 MiB is 201 ms: twelve copies through the origin's 125 MB/s uplink cap. An artifact is one response, so
 at 40 members that floor is 650 ms, less whatever hedged requests take from relays. Fetching chunks from relays would
 lower it, at the cost of a round trip for a chunk list. Nothing was measured with added delay or loss.
+
+## An unreachable origin
+
+A member that was cut off from an origin got 28 of 54 artifacts, although all others relayed them. Relays advertise nothing
+during an overwrite, so the target fell back to the origin's advert from before the cut. The fetch for it counted the
+disconnected origin as a holder, and blocked the slot for 10 s. The target now stays at the accepted artifact, and only
+connected members are holders. In `withholding_artifacts.toml` at seven members and 100 messages/s, the all-honest p99 is
+397 ms (one run on an overloaded machine). Until a dead link times out after 5 s, the origin's old advert still prevails.
