@@ -326,8 +326,15 @@ impl OwnLanes {
             .map(|_| self.waiting.filter(|waiting| waiting.0 == sequence).unwrap_or((sequence, now)));
         let timeout = normal_wait + OVERDUE_MARGIN;
         if self.waiting.is_some_and(|(_, since)| now >= self.next_overdue_at.max(since + timeout)) {
+            // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
+            let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
+                && self.next_overdue_at > Instant::default();
             self.next_overdue_at = now + OVERDUE_INTERVAL;
-            let chain = encode_chain(self.senders[0].get_batches_after(sequence));
+            let chain = encode_chain(self.senders[0].get_batches_after(sequence).take(if is_repeated {
+                usize::MAX
+            } else {
+                1
+            }));
             context
                 .peers
                 .members
