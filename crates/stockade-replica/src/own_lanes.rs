@@ -317,7 +317,12 @@ impl OwnLanes {
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
         // One interval for the seal, and one for the block.
-        let normal_wait = context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
+        let mut normal_wait =
+            context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
+        if orderer.is_starved() {
+            // A proposal that has to be requested is seen late, although its batches did not wait.
+            normal_wait += 2 * context.timing.round_trip;
+        }
         let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
         self.queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());

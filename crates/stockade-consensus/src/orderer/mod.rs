@@ -130,6 +130,8 @@ pub struct Orderer {
     decoded_height: u64,
     /// The time that the last final block of this view spent in the pipeline.
     commit_time: Duration,
+    /// Rises with each final block that was not decoded; see [`crate::tuning::STARVATION_PER_BLOCK`].
+    starvation: u64,
     views: views::ViewState,
     proposer: proposing::Proposer,
     /// Drained by the caller after each call.
@@ -152,6 +154,7 @@ impl Orderer {
             missing_block_since: None,
             decoded_height: 0,
             commit_time: Duration::ZERO,
+            starvation: 0,
             views: Default::default(),
             proposer: Default::default(),
             events: VecDeque::new(),

@@ -90,6 +90,7 @@ impl Orderer {
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
         let (slice_timeout, is_starved, has_anchor) =
             (get_slice_timeout(context), self.is_starved(), self.has_anchor());
+        let decoders = self.select_decoders(context);
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
             let (preparers, committers) =
@@ -115,7 +116,14 @@ impl Orderer {
                 // The leader's link carries every new body, so it is asked last.
                 needs.extend(Need::for_body(
                     block,
-                    if is_advertised { committers } else { preparers }.without(leader),
+                    if is_advertised {
+                        committers
+                    } else if is_starved {
+                        decoders
+                    } else {
+                        preparers
+                    }
+                    .without(leader),
                 ));
             }
         }
@@ -123,8 +131,13 @@ impl Orderer {
     }
 
     /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
-    fn is_starved(&self) -> bool {
-        self.get_final_height() >= self.decoded_height + STARVED_BLOCK_COUNT
+    pub fn is_starved(&self) -> bool {
+        self.starvation > STARVATION_PER_BLOCK
+    }
+
+    /// Returns the members that committed the newest certified block in time. The other starved members did not.
+    fn select_decoders(&self, context: &Context) -> MemberSet {
+        context.peers.select_members(|peer| peer.commit_height >= self.get_certified_height())
     }
 
     fn is_next_block_prepared(&self, context: &Context) -> bool {
@@ -137,7 +150,7 @@ impl Orderer {
 
     /// A starved replica that gets no proposals either requests each with its body, in one round trip.
     fn collect_body_needs(&self, context: &Context) -> Vec<Need> {
-        let leader = self.get_leader(context.membership);
+        let (leader, decoders) = (self.get_leader(context.membership), self.select_decoders(context));
         let unknown = self.votes.get_prepared_blocks(self.pipeline.end.height).filter(
             |&(height, digest, preparers)| {
                 preparers.len() >= context.membership.thresholds.one_honest
@@ -146,7 +159,7 @@ impl Orderer {
         );
         let to_need = |(height, digest, preparers): (_, _, MemberSet)| Need {
             artifact: BlockArtifact::Body { height, digest },
-            holders: preparers.without(leader),
+            holders: (preparers & decoders).without(leader),
             expected_bytes: MAX_RESPONSE_BYTES / 4,
         };
         unknown.take(MAX_PIPELINE_DEPTH).map(to_need).collect()

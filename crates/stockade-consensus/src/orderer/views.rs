@@ -160,6 +160,7 @@ impl Orderer {
         };
         self.views.collector.discard_verified();
         (self.proposer, self.decoded_height) = (Default::default(), self.pipeline.end.height);
+        self.starvation = 0;
         (self.anchored_height, self.has_new_data) = (0, true);
     }
 

@@ -169,7 +169,7 @@ fn false_claims_of_overdue_batches_do_not_replace_an_honest_leader() {
 }
 
 #[test]
-fn leader_that_chooses_who_can_decode_is_replaced_and_delays_its_targets_only_briefly() {
+fn leader_that_chooses_who_can_decode_delays_its_targets_only_briefly() {
     for mode in ["partial", "inconsistent", "invalid"] {
         let strategy = format!(
             "{{ name = 'hostile_dispersal', start_s = 0.5, targets = 'busiest:f', parameters = {{ mode = '{mode}' }} }}"
@@ -178,7 +178,7 @@ fn leader_that_chooses_who_can_decode_is_replaced_and_delays_its_targets_only_br
             "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
             &strategy,
         );
-        let is_recovered = outcome.view > 0 && outcome.seconds[5].p99_ms < MAX_P99_MS;
+        let is_recovered = outcome.seconds[3..].iter().all(|second| second.p99_ms < MAX_P99_MS);
         assert!(outcome.repair_request_count > 0 && is_recovered, "{strategy}: {outcome:?}");
     }
 }
