@@ -4,7 +4,11 @@
 //! refused at once, so nothing queues without bound.
 //! Memory: the bounds of the lane writer and the lane senders.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, is_large_message};
@@ -45,8 +49,10 @@ pub(crate) struct OwnLanes {
     /// The bytes sealed in the main lane since `sealed_at`, and their recent peak with the sequence that ends it.
     interval_bytes: u64,
     peak_demand: (u64, u64),
-    /// The main lane's proposed sequence, and since when its next batch has been waiting for the leader.
-    waiting: Option<(u64, Instant)>,
+    /// The main lane's proposed sequence, and when it last changed.
+    advanced: (u64, Instant),
+    /// Each synced batch of the main lane that is not proposed, with the time at which this leader was first sent it.
+    unproposed: VecDeque<(u64, Instant)>,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
 }
@@ -58,7 +64,7 @@ fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
 /// Returns what a lane may hold before any delay is measured: the share of the capacity that the busiest lane of a
 /// skewed burst has, for a little over the time until its first proposal.
 fn get_unmeasured_limit(context: &Context) -> u64 {
-    let duration = context.timing.round_trip + 2 * context.get_block_interval() + OVERDUE_MARGIN;
+    let duration = context.timing.round_trip + 2 * context.get_block_interval() + 2 * OVERDUE_MARGIN;
     let bytes = (context.get_parameters().capacity_bytes_per_s as f64 / 3.0 * duration.as_secs_f64()) as u64;
     bytes
         .min(MAX_UNMEASURED_GROUP_BYTES / context.membership.thresholds.member_count as u64)
@@ -88,10 +94,11 @@ impl OwnLanes {
                 .filter(|batch| batch.verify_signature(context.membership))
                 .for_each(|batch| sender.push_batch(batch.clone()));
         }
+        self.restart_sending(context.now.instant);
     }
 
     pub fn stop_writing(&mut self) {
-        (self.writer, self.senders, self.waiting) = Default::default();
+        (self.writer, self.senders, self.unproposed) = Default::default();
     }
 
     pub fn get_signed_tips(&self) -> Option<[LaneTip; 2]> {
@@ -246,13 +253,14 @@ impl OwnLanes {
     }
 
     /// Returns `false` if the batch belongs to an incarnation that has ended.
-    pub fn publish_batch(&mut self, batch: &Synced<&Arc<Batch>>) -> bool {
+    pub fn publish_batch(&mut self, now: Instant, batch: &Synced<&Arc<Batch>>) -> bool {
         let index = usize::from(batch.header.lane.is_bulk());
         let is_current =
             self.writer.as_ref().is_some_and(|writer| writer.get_incarnation() == batch.header.incarnation);
         if is_current {
             self.synced_sequences[index] = batch.header.sequence;
             self.senders[index].push_batch(Arc::clone(batch));
+            self.unproposed.extend((index == 0).then_some((batch.header.sequence, now)));
         }
         is_current
     }
@@ -290,9 +298,11 @@ impl OwnLanes {
     }
 
     /// Call it when the leader, or the link to it, changes.
-    pub fn restart_sending(&mut self) {
+    pub fn restart_sending(&mut self, now: Instant) {
         self.senders.iter_mut().for_each(LaneSender::restart_sending);
-        (self.waiting, self.queue_delay) = Default::default();
+        self.queue_delay = QueueDelay::default();
+        self.unproposed =
+            self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
 
     /// A slow leader's margin would delay the batches for a minute.
@@ -326,11 +336,18 @@ impl OwnLanes {
         let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
         self.queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
-        let next_batch = self.senders[0].get_batch(sequence + 1).filter(|_| leader != context.id);
-        self.waiting = next_batch
-            .map(|_| self.waiting.filter(|waiting| waiting.0 == sequence).unwrap_or((sequence, now)));
-        let timeout = normal_wait + OVERDUE_MARGIN;
-        if self.waiting.is_some_and(|(_, since)| now >= self.next_overdue_at.max(since + timeout)) {
+        self.unproposed.retain(|&(published_sequence, _)| published_sequence > sequence);
+        if sequence != self.advanced.0 {
+            self.advanced = (sequence, now);
+        }
+        // A lane that has just advanced is being served, however old its next batch is.
+        let is_overdue = |&(_, published_at): &(u64, Instant)| {
+            now >= (published_at + normal_wait).max(self.advanced.1 + 2 * interval) + OVERDUE_MARGIN
+        };
+        if leader != context.id
+            && now >= self.next_overdue_at
+            && self.unproposed.front().is_some_and(is_overdue)
+        {
             // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
             let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
                 && self.next_overdue_at > Instant::default();
@@ -355,6 +372,7 @@ impl OwnLanes {
             .iter_mut()
             .zip(final_tips)
             .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
+        self.unproposed.retain(|&(sequence, _)| sequence > final_tips[0].sequence);
         self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
     }
 }

@@ -18,8 +18,8 @@ const MIN_SAMPLE_INTERVAL: Duration = Duration::from_millis(5);
 /// The limit ends this long after the last byte that the leader held back. A refusal does not extend it, because its
 /// client then pauses, which lowers the limit and causes the next refusal.
 const LIMIT_LINGER: Duration = Duration::from_secs(1);
-/// A lane that is starved or nearly idle may still hold the largest message of a main lane.
-const MIN_LIMIT_BYTES: u64 = 32 << 10;
+/// A lane that is starved or nearly idle may still hold one full batch, which is what an overdue chain carries.
+const MIN_LIMIT_BYTES: u64 = stockade_types::MAX_BATCH_BODY_BYTES as u64;
 
 #[derive(Clone, Copy, Debug)]
 struct Sample {

@@ -25,7 +25,7 @@ pub(crate) const MIN_RECORD_SPACING: Duration = from_ms(100);
 pub(crate) const MAX_UNMEASURED_GROUP_BYTES: u64 = 96 << 20;
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
 /// Added to the round trip and two block intervals, the wait after which an owner shows its batch to all members.
-pub(crate) const OVERDUE_MARGIN: Duration = from_ms(100);
+pub(crate) const OVERDUE_MARGIN: Duration = from_ms(50);
 /// An owner does that at most once in this time. The members spread their relays of a full batch over the same time,
 /// and of a smaller one in proportion, so that an honest leader gets only the first few copies of a large batch.
 pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);

@@ -302,7 +302,7 @@ impl LeaderMonitor {
                 self.scale_timeout(
                     context,
                     context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
-                        + 3 * context.get_block_interval(),
+                        + 2 * context.get_block_interval(),
                 )
             };
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {

@@ -32,7 +32,7 @@ impl Replica {
         self.conduct.reset_link(peer);
         self.catch_up.reset_link(self.group.now.instant, peer, is_connected);
         if peer == self.get_leader() {
-            self.own_lanes.restart_sending();
+            self.own_lanes.restart_sending(self.group.now.instant);
             self.overdue.clear_batches();
         }
     }

@@ -363,7 +363,7 @@ impl Replica {
         self.gossip.set_leader(self.get_leader());
         self.monitor.start_view(self.group.now.instant);
         self.statuses.start_view();
-        self.own_lanes.restart_sending();
+        self.own_lanes.restart_sending(self.group.now.instant);
         self.overdue.clear_batches();
         self.collect_own_batches();
         std::mem::take(&mut self.early_bodies).into_iter().for_each(|body| self.handle_body(body));
@@ -374,7 +374,7 @@ impl Replica {
     fn publish_effect(&mut self, effect: Synced<Effect>) {
         if let Some(batch) =
             effect.select_part(|effect| if let Effect::OwnBatch(batch) = effect { Some(batch) } else { None })
-            && self.own_lanes.publish_batch(&batch)
+            && self.own_lanes.publish_batch(self.group.now.instant, &batch)
         {
             self.statuses.push_batch(&batch);
             self.collect_own_batch(Arc::clone(&batch));
