@@ -142,6 +142,8 @@ fn run_command() -> anyhow::Result<ExitCode> {
 }
 
 fn main() -> ExitCode {
+    // Free pages return to the kernel after four times this many ms. With the default of 4 s, a steady load refaults them.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 15_000);
     run_command().unwrap_or_else(|error| {
         output::print_progress(output::format_error(&error));
         ExitCode::FAILURE
