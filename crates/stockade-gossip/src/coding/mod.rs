@@ -17,6 +17,7 @@ pub use self::{
     layout::Layout,
     symbol::{BodyId, Symbol, verify_paths},
 };
+use crate::tuning::PACKET_SYMBOL_BYTES;
 
 const HASH_BYTES: usize = 10;
 type Hash = [u8; HASH_BYTES];
@@ -25,9 +26,15 @@ fn truncate_digest(digest: Digest) -> Hash {
     std::array::from_fn(|index| digest.0[index])
 }
 
-fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]>) -> Vec<Hash> {
-    let inputs: Vec<_> = leaves.map(|data| [data, &[]]).collect();
-    hash_inputs("stockade/symbol", &[], &inputs).into_iter().map(truncate_digest).collect()
+/// Hashes packet-sized symbols with SHA-256, 16 at a time, and larger ones with BLAKE3, which is parallel within one
+/// input. The layout fixes a symbol's size, and so its hash function.
+fn hash_leaves<'a>(leaves: impl Iterator<Item = &'a [u8]> + Clone) -> Vec<Hash> {
+    let is_small = |data: &[u8]| data.len() <= PACKET_SYMBOL_BYTES;
+    let inputs: Vec<_> = leaves.clone().filter(|data| is_small(data)).map(|data| [data, &[]]).collect();
+    let mut small_digests = hash_inputs("stockade/symbol", &[], &inputs).into_iter();
+    let hash_leaf =
+        |data| if is_small(data) { small_digests.next() } else { Some(Digest(blake3::hash(data).into())) };
+    leaves.filter_map(hash_leaf).map(truncate_digest).collect()
 }
 
 /// Hashes each pair of a left and a right child.
@@ -108,7 +115,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn any_sufficient_subset_restores_the_body() {
+    fn any_sufficient_subset_restores_the_body_and_altered_symbols_fail() {
         let mut random = fastrand::Rng::with_seed(1);
         for (relay_count, body_bytes) in [(3, 1), (12, 61_563), (39, 4_097), (127, 200), (12, 1_500_001)] {
             let body: Vec<u8> = (0..body_bytes).map(|_| random.u8(..)).collect();
@@ -118,6 +125,9 @@ mod tests {
             let (first, source_count) = (symbols[0], symbols[0].layout.source_count);
             assert_eq!(Symbol::decode(first.frame.clone()).as_ref(), Some(first));
             assert_eq!(Symbol::decode(first.frame.slice(..first.frame.len() - 1)), None);
+            let mut altered = first.frame.to_vec();
+            *altered.last_mut().unwrap() ^= 1;
+            assert_eq!(verify_paths(&[&Symbol::decode(altered.into()).unwrap(), first]), [false, true]);
             for _ in 0..2 {
                 assert!(decode_body(&symbols[..source_count]).unwrap() == body);
                 assert_eq!(decode_body(&symbols[..source_count - 1]), None);

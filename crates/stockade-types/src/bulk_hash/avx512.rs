@@ -58,7 +58,6 @@ impl GroupHasher {
         if block_count < MIN_PARALLELISM * block_counts.into_iter().max()? {
             return None;
         }
-        self.padded_inputs.clear();
         self.padded_inputs.resize(block_count * BLOCK_BYTES, 0);
         let (mut unused, mut lanes) = (self.padded_inputs.as_mut_slice(), [&[][..]; LANE_COUNT]);
         for (lane, [first, second]) in inputs.enumerate() {
@@ -67,6 +66,7 @@ impl GroupHasher {
             for part in [&self.prefix, first, second, &[0x80]] {
                 unwritten.split_off_mut(..part.len())?.copy_from_slice(part);
             }
+            unwritten.fill(0);
             *unwritten.last_chunk_mut()? = (8 * lengths[lane] as u64).to_be_bytes();
             lanes[lane] = padded.as_chunks().0;
         }
