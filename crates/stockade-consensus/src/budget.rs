@@ -9,7 +9,7 @@
 
 use std::time::Duration;
 
-use stockade_types::{LaneId, MAX_LANES, MAX_MEMBERS, Membership, Parameters};
+use stockade_types::{LaneId, MAX_BATCH_BODY_BYTES, MAX_LANES, MAX_MEMBERS, Membership, Parameters};
 
 use crate::{get_max_payload_bytes, select_largest, tuning::*};
 
@@ -24,8 +24,8 @@ pub(crate) fn get_min_budget_rate(parameters: &Parameters) -> u64 {
 #[derive(Debug)]
 pub(crate) struct Allowance {
     pub total_bytes: u64,
-    /// For each demand, whether it is served before the lanes that have to queue.
-    pub is_light: Vec<bool>,
+    /// For each demand, the bytes that are served before the fair queue.
+    pub light_bytes: Vec<u64>,
 }
 
 #[derive(Debug)]
@@ -80,38 +80,49 @@ impl Budget {
             .min(get_max_payload_bytes(parameters));
 
         // Steady lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
-        let (mut is_light, mut steady_bytes) = (vec![false; demands.len()], 0);
+        let (mut light_bytes, mut steady_bytes) = (vec![0; demands.len()], 0);
         let mut smallest_first: Vec<_> = demands.iter().enumerate().collect();
         smallest_first.sort_by_key(|(_, demand)| demand.1);
         for (index, &(lane, bytes)) in smallest_first {
-            is_light[index] = bytes <= BUDGET_FACTOR * to_bytes(self.carried_rates[lane.to_index()])
-                && steady_bytes + bytes <= budget_bytes - budget_bytes / BUDGET_FACTOR;
-            steady_bytes += if is_light[index] { bytes } else { 0 };
+            // An owner that answers busy keeps its backlog short, and can clear it at a multiple of its rate.
+            let rate = self.carried_rates[lane.to_index()];
+            if bytes <= (rate * STEADY_BACKLOG.as_secs_f64()) as u64 + 2 * MAX_BATCH_BODY_BYTES as u64 {
+                let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
+                light_bytes[index] = bytes.min(BUDGET_FACTOR * to_bytes(rate)).min(room_bytes);
+                steady_bytes += light_bytes[index];
+            }
         }
         let spare_bytes =
             ((budget_bytes as f64 * self.spare_fraction) as u64).min(budget_bytes - steady_bytes);
-        let others = demands.iter().zip(&is_light).filter(|(_, is_steady)| !**is_steady);
-        let share_bytes = compute_fair_share(others.map(|(demand, _)| demand.1).collect(), spare_bytes);
-        is_light.iter_mut().zip(demands).for_each(|(is_light, demand)| *is_light |= demand.1 <= share_bytes);
-        Allowance { total_bytes: steady_bytes + spare_bytes, is_light }
+        let remainders = demands.iter().zip(&light_bytes).map(|(demand, light_bytes)| demand.1 - light_bytes);
+        let share_bytes = compute_fair_share(remainders.collect(), spare_bytes);
+        for (light_bytes, &(_, bytes)) in light_bytes.iter_mut().zip(demands) {
+            if bytes - *light_bytes <= share_bytes {
+                *light_bytes = bytes;
+            }
+        }
+        Allowance { total_bytes: steady_bytes + spare_bytes, light_bytes }
     }
 
-    /// Records the bytes that a block carried per lane, whether more were waiting, and whether commits are slow.
+    /// Records the bytes that a block carried per lane, and whether more were waiting. `slowdown` is the time of
+    /// commits as a multiple of what is normal.
     pub fn record_block(
         &mut self,
         carried: &[(LaneId, u64)],
         interval: Duration,
         is_limiting: bool,
-        is_congested: bool,
+        slowdown: f64,
     ) {
         // Unused room returns slowly, so that filler gains little by pausing.
+        let is_congested = slowdown > 1.0;
         let factor = if is_congested {
-            0.7
+            1.0 / slowdown
         } else if is_limiting {
-            1.1
+            1.2
         } else {
-            1.01
+            1.02
         };
+        let factor = factor.powf(interval.div_duration_f64(CONGESTION_DELAY));
         self.spare_fraction = (self.spare_fraction * factor).clamp(1.0 / MIN_SPARE_DIVISOR as f64, 1.0);
         if !is_congested {
             let weight = interval.div_duration_f64(CARRIED_RATE_DURATION).min(1.0);
@@ -153,13 +164,16 @@ mod tests {
     fn slow_commits_shrink_only_the_load_that_is_new() {
         let (membership, mut budget) = (TestGroup::new(13).membership, Budget::default());
         let honest = [60_000, 2_000, 2_000];
-        (0..250).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, false, false));
+        (0..250).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, false, 0.8));
         let demands = to_demands(honest.into_iter().chain([2_000_000; 4]));
-        (0..50).for_each(|_| budget.record_block(&demands, INTERVAL, true, true));
+        (0..50).for_each(|_| budget.record_block(&demands, INTERVAL, true, 1.5));
         let allowance = budget.plan_block(&demands, INTERVAL, &membership);
-        assert_eq!(allowance.is_light, [true, true, true, false, false, false, false]);
+        assert_eq!(allowance.light_bytes, [60_000, 2_000, 2_000, 0, 0, 0, 0]);
         assert_eq!(allowance.total_bytes, 64_000 + FLOOR_BYTES / MIN_SPARE_DIVISOR);
-        (0..40).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, true, false));
-        assert_eq!(budget.plan_block(&demands, INTERVAL, &membership).total_bytes, FLOOR_BYTES);
+        // A lane that has fallen behind keeps more than its rate, or it would never become light again.
+        let delayed = to_demands([600_000].into_iter().chain([2_000_000; 6]));
+        assert!(budget.plan_block(&delayed, INTERVAL, &membership).light_bytes[0] > 120_000);
+        (0..40).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, true, 0.8));
+        assert!(budget.plan_block(&demands, INTERVAL, &membership).total_bytes >= FLOOR_BYTES);
     }
 }

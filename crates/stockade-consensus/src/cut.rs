@@ -1,7 +1,7 @@
 //! Chooses the batches of a block, dividing its budget max-min fairly among lanes.
 //!
 //! Invariants:
-//! - A light lane, as the [`Budget`] defines it, is never delayed by the others. The rest get equal bytes over
+//! - A lane's light bytes, which the [`Budget`] sets, are never delayed by other lanes. The rest get equal bytes over
 //!   time (start-time fair queueing).
 //! - A body holds at most the budget and one batch, and the excess is taken from the next budgets. A large message
 //!   therefore travels with several blocks, and the last of them orders it.
@@ -89,7 +89,7 @@ impl CutScheduler {
         queues: &[LaneQueue],
         interval: Duration,
         backlog_bytes: u64,
-        is_congested: bool,
+        slowdown: f64,
         membership: &Membership,
     ) -> Vec<LaneChoice> {
         let parameters = &membership.epoch.parameters;
@@ -109,7 +109,7 @@ impl CutScheduler {
             queues.iter().zip(choices).map(get_bytes).collect::<Vec<_>>()
         };
         let demands = list_bytes(&choices, |queue, choice| (choice.carried.end, queue.batches.len()));
-        let Allowance { total_bytes: budget_bytes, is_light } =
+        let Allowance { total_bytes: budget_bytes, light_bytes } =
             self.budget.plan_block(&demands, interval, membership);
         let mut advance_bytes: u64 = queues
             .iter()
@@ -121,11 +121,18 @@ impl CutScheduler {
         let reserved_room = 2 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000;
         let mut used_bytes = self.excess_bytes;
 
-        let create_turn = |(index, queue): (usize, &LaneQueue)| {
-            let start_time = self.finish_times[queue.previous.lane.to_index()].max(self.virtual_time);
-            Reverse((!is_light[index], start_time, index))
+        // Turns are taken in ascending order: a lane's light bytes first, then by virtual start time.
+        let create_turn = |index: usize, choice: &LaneChoice, start_time: u64| {
+            let (queue, next_count) = (&queues[index], queues[index].round_up(choice.carried.end + 1));
+            let is_heavy =
+                queue.get_bytes(next_count) - queue.get_bytes(choice.carried.start) > light_bytes[index];
+            Reverse((is_heavy, start_time, index))
         };
-        let mut turns: BinaryHeap<_> = queues.iter().enumerate().map(create_turn).collect();
+        let get_start_time =
+            |queue: &LaneQueue| self.finish_times[queue.previous.lane.to_index()].max(self.virtual_time);
+        let mut turns: BinaryHeap<_> = (0..queues.len())
+            .map(|index| create_turn(index, &choices[index], get_start_time(&queues[index])))
+            .collect();
         while let Some(Reverse((is_heavy, start_time, index))) = turns.pop() {
             let (queue, choice) = (&queues[index], &mut choices[index]);
             let (first, message_end) = (choice.carried.end, queue.round_up(choice.ordered_count + 1));
@@ -159,11 +166,11 @@ impl CutScheduler {
                 self.virtual_time = start_time;
                 self.finish_times[queue.previous.lane.to_index()] = start_time + added_bytes;
             }
-            turns.push(Reverse((is_heavy, start_time + added_bytes, index)));
+            turns.push(create_turn(index, choice, start_time + if is_heavy { added_bytes } else { 0 }));
         }
         self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
         let carried = list_bytes(&choices, |_, choice| (choice.carried.start, choice.carried.end));
-        self.budget.record_block(&carried, interval, used_bytes >= budget_bytes, is_congested);
+        self.budget.record_block(&carried, interval, used_bytes >= budget_bytes, slowdown);
         for (queue, choice) in queues.iter().zip(&choices) {
             self.carried_tips[queue.previous.lane.to_index()] =
                 choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());

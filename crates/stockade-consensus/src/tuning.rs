@@ -37,6 +37,8 @@ pub(crate) const BUDGET_FACTOR: u64 = 3;
 /// The blocks over which a member's demand is averaged, and the time over which a lane's carried rate is.
 pub(crate) const DEMAND_BLOCKS: u64 = 16;
 pub(crate) const CARRIED_RATE_DURATION: Duration = from_ms(4_000);
+/// A lane keeps its carried rate while its backlog is at most this long at that rate.
+pub(crate) const STEADY_BACKLOG: Duration = from_ms(2_000);
 /// Commits that take this much longer than the network explains show that hosts or links are overloaded.
 pub(crate) const CONGESTION_DELAY: Duration = from_ms(90);
 /// While they do, new load still gets this fraction of the budget.

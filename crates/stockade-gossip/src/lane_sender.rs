@@ -19,7 +19,7 @@ pub struct LaneSender {
     streamed_sequence: u64,
     acknowledged_sequence: u64,
     acknowledged_at: Instant,
-    /// The batch that was sent a second time in datagrams.
+    /// The batches up to this one were sent a second time.
     repeated_sequence: u64,
 }
 
@@ -54,8 +54,8 @@ impl LaneSender {
 
     /// Passes the due batches to `send_batch`, which returns `false` without credit. Returns when to call again.
     ///
-    /// `timeout` is the time within which the leader normally acknowledges a batch. After it, the first unacknowledged
-    /// batch is repeated, and after another one, all are sent on a stream.
+    /// `timeout` is the time within which the leader normally acknowledges a batch. After it, the unacknowledged
+    /// batches are repeated, and after another one, they are sent on a stream.
     pub fn send_batches(
         &mut self,
         now: Instant,
@@ -63,16 +63,9 @@ impl LaneSender {
         mut send_batch: impl FnMut(Channel, &Batch) -> bool,
     ) -> Option<Instant> {
         let mut is_streaming = false;
-        if self.get_resend_deadline(timeout).is_some_and(|deadline| deadline <= now)
-            && let Some((&sequence, (batch, sent_at))) =
-                self.batches.range_mut(self.acknowledged_sequence + 1..).next()
-        {
-            if sequence > self.streamed_sequence.max(self.repeated_sequence) {
-                send_batch(Channel::Protected, batch);
-                (self.repeated_sequence, *sent_at) = (sequence, now);
-            } else {
-                (self.sent_sequence, is_streaming) = (self.acknowledged_sequence, true);
-            }
+        if self.get_resend_deadline(timeout).is_some_and(|deadline| deadline <= now) {
+            is_streaming = self.acknowledged_sequence < self.streamed_sequence.max(self.repeated_sequence);
+            (self.repeated_sequence, self.sent_sequence) = (self.sent_sequence, self.acknowledged_sequence);
         }
         let mut unpaced_bytes = 0;
         for (&sequence, (batch, sent_at)) in

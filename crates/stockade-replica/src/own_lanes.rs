@@ -53,6 +53,8 @@ pub(crate) struct OwnLanes {
     advanced: (u64, Instant),
     /// Each synced batch of the main lane that is not proposed, with the time at which this leader was first sent it.
     unproposed: VecDeque<(u64, Instant)>,
+    /// The bulk lane's proposed sequence, and since when its next message has waited while blocks had room.
+    bulk_waiting: Option<(u64, Instant)>,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
 }
@@ -133,6 +135,7 @@ impl OwnLanes {
         let [unordered_bytes, _] = self.get_unordered_bytes(context, orderer);
         LaneFacts {
             has_unordered_batches: unordered_bytes > 0,
+            omitted_since: self.bulk_waiting.map(|(_, since)| since + BULK_OMISSION_DELAY),
             largest_block_demand: self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS),
             ..LaneFacts::default()
         }
@@ -279,7 +282,7 @@ impl OwnLanes {
     ) -> Option<Instant> {
         let leader = Some(orderer.get_leader(context.membership)).filter(|&leader| leader != context.id)?;
         // The acknowledgement leaves with the leader's next status.
-        let timeout = context.get_round_trip(leader)
+        let timeout = context.get_round_trip(leader).max(context.peers[leader].status_round_trip)
             + 3 * orderer.get_paced_interval(context) / 2
             + 2 * context.timing.processing_delay;
         let send_batches = |sender: &mut LaneSender| {
@@ -300,7 +303,7 @@ impl OwnLanes {
     /// Call it when the leader, or the link to it, changes.
     pub fn restart_sending(&mut self, now: Instant) {
         self.senders.iter_mut().for_each(LaneSender::restart_sending);
-        self.queue_delay = QueueDelay::default();
+        (self.queue_delay, self.bulk_waiting) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
@@ -322,7 +325,13 @@ impl OwnLanes {
     }
 
     /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batches to all members.
-    pub fn record_proposed_block(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
+    pub fn record_proposed_block(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        is_contended: bool,
+    ) {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
@@ -340,10 +349,24 @@ impl OwnLanes {
         if sequence != self.advanced.0 {
             self.advanced = (sequence, now);
         }
-        // A lane that has just advanced is being served, however old its next batch is.
+        // A lane that advances is being served, unless it falls far behind while blocks have room. While they have none,
+        // showing batches to all members would add to the load.
         let is_overdue = |&(_, published_at): &(u64, Instant)| {
-            now >= (published_at + normal_wait).max(self.advanced.1 + 2 * interval) + OVERDUE_MARGIN
+            let (age, idle_time) = (now - published_at, now - self.advanced.1);
+            age >= normal_wait + OVERDUE_MARGIN
+                && if is_contended {
+                    idle_time >= 2 * OVERDUE_INTERVAL
+                } else {
+                    idle_time >= 2 * interval + OVERDUE_MARGIN || age >= normal_wait + OVERDUE_INTERVAL
+                }
         };
+        let bulk_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
+        let is_bulk_waiting = !is_contended && self.senders[1].get_batch(bulk_sequence + 1).is_some();
+        self.bulk_waiting = self
+            .bulk_waiting
+            .filter(|waiting| waiting.0 == bulk_sequence)
+            .or(Some((bulk_sequence, now)))
+            .filter(|_| is_bulk_waiting);
         if leader != context.id
             && now >= self.next_overdue_at
             && self.unproposed.front().is_some_and(is_overdue)

@@ -46,7 +46,8 @@ impl Readiness {
         let has_lapsed = group.now.instant >= self.quorum_until;
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
-        let is_eligible = group.now.instant < self.quorum_until && lag_blocks <= MAX_READY_LAG_BLOCKS;
+        let is_eligible = group.now.instant < self.quorum_until
+            && lag_blocks <= MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms;
         self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
             self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
         });

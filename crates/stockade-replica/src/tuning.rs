@@ -30,10 +30,13 @@ pub(crate) const OVERDUE_MARGIN: Duration = from_ms(50);
 /// and of a smaller one in proportion, so that an honest leader gets only the first few copies of a large batch.
 pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);
 
+/// A large message counts as omitted once it has waited this long while blocks had room.
+pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
+
 /// The replica is ready while a quorum has echoed a status that it sent within this time.
 pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);
-/// The replica is ready while it is at most this far behind.
-pub(crate) const MAX_READY_LAG_BLOCKS: u64 = 64;
+/// The replica is ready while the blocks that it lacks span at most this time.
+pub(crate) const MAX_READY_LAG_MS: u64 = 2_560;
 pub(crate) const REJOIN_REQUEST_INTERVAL: Duration = from_ms(500);
 /// A replica that has lost one of its own unordered batches for this long starts a new incarnation.
 pub(crate) const OWN_LANE_GAP_TIMEOUT: Duration = from_ms(10_000);

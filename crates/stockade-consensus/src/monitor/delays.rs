@@ -115,7 +115,7 @@ impl LeaderDelays {
         {
             self.largest_block = (orderer.get_largest_block_bytes(), now);
         }
-        if orderer.is_congested(context, Duration::ZERO) {
+        if orderer.get_slowdown(context, Duration::ZERO) > 1.0 {
             self.congested_until = now + CARRIED_RATE_DURATION;
         }
         let (turnaround, delivery) = self.get_allowed_delays(context, orderer, facts, slack).unzip();

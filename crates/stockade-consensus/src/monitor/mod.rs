@@ -52,7 +52,7 @@ impl fmt::Display for Cause {
                 "the leader proposes this replica's batches late, or its bodies do not arrive"
             }
             Self::SlowDelivery => "this replica's batches become final late",
-            Self::OmittedLane => "the leader omits a batch that this replica has handed to it",
+            Self::OmittedLane => "the leader omits a batch that this replica has sent to it",
             Self::UnclosedEpoch => "the leader does not close the epoch",
             Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
             Self::Joined => "other members persistently accuse the leader",
@@ -90,7 +90,7 @@ pub struct LaneFacts {
     pub has_unordered_batches: bool,
     /// The most bytes that the own main lane has sealed within one block interval, among its unordered batches.
     pub largest_block_demand: u64,
-    /// When this replica handed the leader another member's batch that is still not proposed.
+    /// Since when the leader has omitted another member's batch that this replica handed to it, or an own large message.
     pub omitted_since: Option<Instant>,
     /// The members against which this replica holds a proof.
     pub convicted: MemberSet,
@@ -113,8 +113,9 @@ pub struct LeaderMonitor {
     /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
     failed_view_count: u32,
     failed_view_decay_at: Instant,
-    /// Since when each member has accused the leader; indexed by replica id.
-    accusing_since: [Option<Instant>; MAX_MEMBERS],
+    /// For how long each member has recently accused the leader, indexed by replica id, and when that was updated.
+    accusing_times: [Duration; MAX_MEMBERS],
+    accusers_updated_at: Instant,
     /// The previous leader, if it was slow, and when it is reported provided that its successor is not.
     slow_leader: Option<(ReplicaId, Instant)>,
 }
@@ -134,13 +135,19 @@ impl LeaderMonitor {
             closing_since: None,
             failed_view_count: 0,
             failed_view_decay_at: now,
-            accusing_since: [None; MAX_MEMBERS],
+            accusing_times: [Duration::ZERO; MAX_MEMBERS],
+            accusers_updated_at: now,
             slow_leader: None,
         }
     }
 
     pub fn get_suspicion(&self) -> Suspicion {
         self.suspicion
+    }
+
+    /// Returns whether blocks are so large or slow that a correct leader may make lanes wait.
+    pub fn is_contended(&self, context: &Context) -> bool {
+        self.delays.get_contended_rate(context).is_some()
     }
 
     /// Returns what the previous leader was suspected of when its view ended.
@@ -157,7 +164,7 @@ impl LeaderMonitor {
     pub fn start_view(&mut self, now: Instant) {
         (self.suspicion, self.delays) = Default::default();
         (self.progress_at, self.waiting_since, self.closing_since) = (now, Some(now), None);
-        (self.has_view_progress, self.accusing_since) = (false, [None; MAX_MEMBERS]);
+        (self.has_view_progress, self.accusing_times) = (false, [Duration::ZERO; MAX_MEMBERS]);
         self.failed_view_decay_at = now + PEAK_LIFETIME;
     }
 
@@ -201,7 +208,7 @@ impl LeaderMonitor {
     }
 
     pub fn reset_member(&mut self, member: ReplicaId) {
-        self.accusing_since[member.to_index()] = None;
+        self.accusing_times[member.to_index()] = Duration::ZERO;
         self.succession.reset_member(member);
         self.slow_leader.take_if(|(leader, _)| *leader == member);
     }
@@ -356,10 +363,17 @@ impl LeaderMonitor {
     fn select_persistent_accusers(&mut self, context: &Context, view: u64) -> MemberSet {
         let (now, accusing) =
             (context.now.instant, select_suspecting_members(context, view, SuspicionKind::Accusation));
+        let elapsed = (now - std::mem::replace(&mut self.accusers_updated_at, now)).min(SILENCE_TIMEOUT);
+        // The time drains slowly, so a leader cannot evade it by pausing between its delays.
         let is_persistent = |member: &ReplicaId| {
-            let since = &mut self.accusing_since[member.to_index()];
-            *since = since.or(Some(now)).filter(|_| accusing.contains(*member));
-            since.is_some_and(|since| now - since >= JOIN_DELAY)
+            let (time, is_accusing) =
+                (&mut self.accusing_times[member.to_index()], accusing.contains(*member));
+            *time = if is_accusing {
+                (*time + elapsed).min(JOIN_DELAY)
+            } else {
+                time.saturating_sub(elapsed / 10)
+            };
+            is_accusing && *time >= JOIN_DELAY
         };
         context.membership.members.iter().filter(is_persistent).collect()
     }

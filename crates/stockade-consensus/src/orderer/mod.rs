@@ -345,11 +345,13 @@ impl Orderer {
             || self.pipeline.get_stated_bytes() >= crate::get_pipeline_limit(context.get_parameters()) / 2
     }
 
-    /// Returns whether blocks take longer from their arrival until they are final than two hops and `allowance` explain.
-    pub(crate) fn is_congested(&self, context: &Context, allowance: Duration) -> bool {
+    /// Returns the time from a block's arrival until it is final, as a multiple of what two hops and `allowance` explain.
+    pub(crate) fn get_slowdown(&self, context: &Context, allowance: Duration) -> f64 {
         let oldest = self.pipeline.blocks.iter().find(|block| block.proposal.header.view == self.get_view());
-        oldest.map_or(Duration::ZERO, |block| context.now.instant - block.added_at).max(self.commit_time)
-            > context.timing.pacing_round_trip + CONGESTION_DELAY + allowance
+        oldest
+            .map_or(Duration::ZERO, |block| context.now.instant - block.added_at)
+            .max(self.commit_time)
+            .div_duration_f64(context.timing.pacing_round_trip + CONGESTION_DELAY + allowance)
     }
 
     /// Returns the time within which a block normally becomes final.

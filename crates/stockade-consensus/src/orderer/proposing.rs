@@ -97,12 +97,12 @@ impl Orderer {
             .max(self.pipeline.end.get_earliest_timestamp(parameters));
         let mut backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
         // The leader sees a commit one hop later after its proposal than a voter does.
-        let is_congested = self.is_congested(context, context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN);
+        let slowdown = self.get_slowdown(context, context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN);
         let choices = self.proposer.scheduler.choose_batches(
             &queues,
             interval,
             backlog_bytes,
-            is_congested,
+            slowdown,
             context.membership,
         );
 

@@ -65,7 +65,9 @@ impl Orderer {
             return Ok(());
         }
         let (block, tip_count) = (proposal.to_block_ref().into(), proposal.header.cut.len());
-        if self.accept_proposal(context, proposal)? && tip_signatures.len() == tip_count {
+        // The leader of an earlier view could echo the current leader's block with other signatures.
+        let is_current = proposal.view == self.get_view();
+        if self.accept_proposal(context, proposal)? && is_current && tip_signatures.len() == tip_count {
             self.bodies.set_tip_signatures(block, tip_signatures);
         }
         Ok(())

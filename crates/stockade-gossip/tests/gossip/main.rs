@@ -2,5 +2,8 @@
 
 mod fetcher;
 mod fetcher_model;
+mod lanes;
+mod network;
+mod slices;
 mod token_bucket;
 mod withholding;

@@ -161,12 +161,12 @@ impl Replica {
     fn watch_leader(&mut self) {
         if self.group.is_in_newest_epoch(&self.orderer) {
             let context = self.group.to_context();
-            let omitted_since = self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip);
-            self.monitor.watch_leader(
-                &context,
-                &self.orderer,
-                &LaneFacts { omitted_since, ..self.get_lane_facts() },
+            let (relayed_at, facts) = (
+                self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
+                self.get_lane_facts(),
             );
+            let omitted_since = relayed_at.into_iter().chain(facts.omitted_since).min();
+            self.monitor.watch_leader(&context, &self.orderer, &LaneFacts { omitted_since, ..facts });
         }
     }
 
@@ -334,7 +334,12 @@ impl Replica {
                         Vote::from_proposal(&proposal),
                     );
                     let (context, facts) = (self.group.to_context(), self.get_lane_facts());
-                    self.own_lanes.record_proposed_block(&context, &self.orderer, &mut self.gossip);
+                    self.own_lanes.record_proposed_block(
+                        &context,
+                        &self.orderer,
+                        &mut self.gossip,
+                        self.monitor.is_contended(&context),
+                    );
                     self.monitor.measure_delays(&context, &self.orderer, &facts);
                     let proofs =
                         self.conduct.compare_tips(&self.group, &self.orderer, &mut self.gossip, &proposal);
