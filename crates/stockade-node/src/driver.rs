@@ -13,7 +13,7 @@ use std::{
 use stockade_replica::{Admission, Input, Output, Protocol};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, Transport, Waker};
-use stockade_types::{EpochChain, Instant, LogRecord, Member, Now, ReplicaId};
+use stockade_types::{EpochChain, Instant, Member, Now, ReplicaId};
 
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
@@ -274,9 +274,6 @@ impl<P: Protocol> Driver<P> {
                 self.writer.repair_block(repaired.block, repaired.batches);
             }
             Output::Append(record) => {
-                if let LogRecord::Batch(batch) = &record {
-                    self.transport.record_new_data(batch.encoding.len());
-                }
                 self.writer.append(record);
             }
             Output::Sync { token, signing_state } => {

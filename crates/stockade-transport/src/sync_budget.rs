@@ -1,7 +1,6 @@
 //! The budget of the `Repair` and `Sync` channels, which shrinks while this host is short of CPU.
 //!
 //! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
-//! That minimum grows with the group's load, which is what the members may really lack.
 //! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
 //! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
 //! the lowest round trip and a quorum waits for the highest. Measurements: `journal/floods.md`.
@@ -19,7 +18,6 @@ const MIN_BYTES_PER_S: f64 = 3_000_000.0;
 const MIN_RATE_DIVISOR: f64 = 10.0;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
-const LOAD_TIME_CONSTANT: Duration = Duration::from_millis(250);
 
 pub(crate) struct SyncBudget {
     bucket: TokenBucket,
@@ -29,8 +27,6 @@ pub(crate) struct SyncBudget {
     adjusted_at: Instant,
     /// Bytes sent since `adjusted_at`.
     sent_bytes: usize,
-    /// The bytes of new batches, each decaying with [`LOAD_TIME_CONSTANT`].
-    new_data_bytes: f64,
 }
 
 impl SyncBudget {
@@ -43,7 +39,6 @@ impl SyncBudget {
             max_loop_delay: limits.max_queue_delay * 2 / 5,
             adjusted_at: now,
             sent_bytes: 0,
-            new_data_bytes: 0.0,
         }
     }
 
@@ -56,21 +51,12 @@ impl SyncBudget {
         self.sent_bytes += size_bytes;
     }
 
-    pub fn record_new_data(&mut self, size_bytes: usize) {
-        self.new_data_bytes += size_bytes as f64;
-    }
-
     /// Halves the rate after a slow iteration of the event loop that sent responses, and raises it otherwise.
     ///
     /// `loop_delay` is the time from when the iteration was due until it ended.
     pub fn record_iteration(&mut self, loop_delay: Duration, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted_at, now));
-        self.new_data_bytes *= (-elapsed.div_duration_f64(LOAD_TIME_CONSTANT)).exp();
-        // Hostile lanes can skip `f` members, and each of the `f + 1` honest holders then relays up to two copies.
-        let relayed_bytes_per_s =
-            2.0 * (self.new_data_bytes / LOAD_TIME_CONSTANT.as_secs_f64()) - MIN_BYTES_PER_S;
-        let min_bytes_per_s =
-            MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR).max(relayed_bytes_per_s);
+        let min_bytes_per_s = MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR);
         let bytes_per_s = if std::mem::take(&mut self.sent_bytes) > 0 && loop_delay > self.max_loop_delay {
             self.bytes_per_s / 2.0
         } else {
@@ -87,18 +73,7 @@ mod tests {
 
     /// Sends all that the budget allows for one second of iterations, and returns the megabytes.
     fn send_for_one_second(budget: &mut SyncBudget, now: &mut Instant, loop_delay_ms: u64) -> usize {
-        send_with_new_data(budget, now, loop_delay_ms, 0)
-    }
-
-    /// Like [`send_for_one_second`], and records new data at `new_bytes_per_s`.
-    fn send_with_new_data(
-        budget: &mut SyncBudget,
-        now: &mut Instant,
-        loop_delay_ms: u64,
-        new_bytes_per_s: usize,
-    ) -> usize {
         let sizes_bytes = (0..200).map(|_| {
-            budget.record_new_data(new_bytes_per_s / 200);
             *now += Duration::from_millis(5);
             let size_bytes = budget.get_available_bytes(*now) as usize;
             budget.charge_bytes(size_bytes);
@@ -122,19 +97,5 @@ mod tests {
         let mut budget = SyncBudget::new(&Limits::default(), now);
         (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), now));
         assert_eq!(send_for_one_second(&mut budget, &mut now, 1), 30);
-    }
-
-    /// The minimum is twice the rate of new data less 3 MB/s, within 3 MB/s and the configured 30 MB/s.
-    #[test]
-    fn minimum_rate_follows_the_rate_of_new_data() {
-        let mut now = Instant::now();
-        let mut budget = SyncBudget::new(&Limits::default(), now);
-        for (new_bytes_per_s, expected_megabytes) in
-            [(1_000_000, 3), (10_000_000, 16), (50_000_000, 30), (0, 3)]
-        {
-            // The first two seconds cover the change of the moving average.
-            let megabytes = [(); 3].map(|()| send_with_new_data(&mut budget, &mut now, 5, new_bytes_per_s));
-            assert_eq!(megabytes[2], expected_megabytes, "new_bytes_per_s={new_bytes_per_s}");
-        }
     }
 }

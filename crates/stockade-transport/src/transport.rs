@@ -168,11 +168,6 @@ impl Transport {
         }
     }
 
-    /// Notes new data that members may lack. `Repair` and `Sync` keep a rate that can supply it, even while CPU is short.
-    pub fn record_new_data(&mut self, size_bytes: usize) {
-        self.scheduler.sync_budget.record_new_data(size_bytes);
-    }
-
     /// Raises `max_frame_bytes` on all links. A lower value is ignored.
     pub fn raise_max_frame_bytes(&mut self, max_frame_bytes: usize) {
         self.context.limits.max_frame_bytes = self.context.limits.max_frame_bytes.max(max_frame_bytes);
