@@ -86,3 +86,29 @@ The library scans the digits of every key's scalar, including the zero ones of a
 At 4,000 messages/s the profile is flat. The event loop takes 65 to 70%, the storage writer 15 to 17% and the API 14 to 18%. The
 largest entries are context switches (12%), curve25519 (7%) and allocation (7%, of which the copy of each received frame is 1%).
 Fewer wake-ups and syncs per block would gain more than any arithmetic.
+
+## Whole replicas
+
+`wan40.toml` with 13 replicas for 18 s, alternating, at load 68 to 77. The later build also has the other changes of those hours,
+among them symbols of 960 instead of 832 bytes.
+
+| Build | Cores per replica | User CPU, ms per s | Largest RSS, MiB |
+|---|---|---|---|
+| Before (`76ed24e`) | 0.192, 0.186, 0.191 | 156, 169, 164 | 58, 58, 60 |
+| After (`0890a7c` or its parent) | 0.177, 0.167, 0.167 | 142, 143, 140 | 55, 54, 54 |
+
+In the second minute of a longer run, the median replica had 29 page faults per second and ended with 37 MiB.
+
+`saturation13.toml` for 10 s, at 200,000 messages/s offered. **The target was not reached in any run**, and other work used much of
+the machine in each, so these are single runs that rank the builds only roughly:
+
+| Build | Load before the run | Saved/s | Cores per replica |
+|---|---|---|---|
+| Before | 27 | 82,917 | 0.71 |
+| With stripes | 24 | 151,342 | 0.90 |
+| With interpolation | 17 | 190,543 | 0.96 |
+| With BLAKE3 | 95 | 62,595 and 49,447 | 0.32 and 0.25 (starved) |
+
+The event loop takes two thirds of a replica there. With interpolation, the replica's largest entries were SHA-256 (10.5%), copies (8.6%)
+and AES (6.3%). The transforms still appear, so some blocks have over 128 source symbols; most likely they are just below
+`MAX_PACKET_BODY_BYTES`, where a body costs about four times as much per byte to decode as on streams. A lower limit was not tried.
