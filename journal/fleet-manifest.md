@@ -26,3 +26,9 @@ within which a quorum of entry replicas has its receipt, so that `f` liars could
 line, that statistic ignored the far end, which is what sets p99. The ranking now uses the worst entry replica, names it,
 and offers `--exclude`. A link counts with the larger of its two ends' reports; two colluders can still fake the link
 between themselves.
+
+## Scale
+
+With 60 groups of 13 to 40 members on 100 hosts, a debug build took 0.2 s for one host's `keygen`, 2.3 s for `create` and
+0.7 s for one host's `apply`. The units pass `systemd-analyze verify`, but have not run under systemd. The disk estimate's
+116 bytes per message come from 40,000 messages of 512 B at n = 13, which grew the log by 629 bytes each.

@@ -41,11 +41,25 @@ Looking for siblings found three more.
 - A replacement initialized with the documented command had no TLS, service or retention. Requiring `--settings-from`
   would have broken every group that needs none, so `replica init` asks the members and refuses only a real difference.
 
+Both checks count a member only once it has the retained history. With 40 s of retention, 200 messages/s and a slow sync
+rate, a script drained, stopped, wiped and restarted each of four members with no other waiting. The second to fourth
+`drain` waited 8, 9 and 15 s. Every member ended with more than 40 s of history, and all 20,473 messages were saved.
+
 What remains: a member can fail just after the last check, and an automatic removal can lower the quorum so that an open
 proposal is adopted without a further approval.
 
 ## Parameter limits
 
 The format's ranges cannot be narrowed, since old group files must open. The command line refuses new values outside
-narrower limits, and lets an unchanged value pass. The unit no longer runs `config check` before a start: the check now
+narrower limits, and lets an unchanged value pass. One run each on loopback, n = 4, debug build, with 20 small messages/s
+and one of 2 MiB:
+
+| Parameter | View changes | 2 MiB message | p99 of the others |
+|---|---|---|---|
+| `block_interval_ms = 1000` (refused) | 1 | 1.2 s | 1,766 ms |
+| `block_interval_ms = 500` | 0 | 0.3 s | 527 ms |
+| `capacity_bytes_per_s = 100000` (refused) | 5 | expired | 3,850 ms |
+| `capacity_bytes_per_s = 1000000` | 0 | 5.6 s | 73 ms |
+
+The unit no longer runs `config check` before a start: the check now
 includes advice, such as the uplink rule, and a running deployment must still restart after an upgrade.

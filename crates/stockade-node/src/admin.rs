@@ -56,7 +56,7 @@ pub struct DrainReport {
     pub unordered_bytes: u64,
     /// Votes beyond the quorum that remain without this replica. Negative if the group needs its vote.
     pub spare_vote_count: i64,
-    /// The other members that are not voting, are draining, or have violated the protocol.
+    /// The other members that are not voting, lack retained history, are draining, or have violated the protocol.
     pub uncounted_members: Vec<ReplicaId>,
     /// Height of this replica's newest delivered block.
     #[serde(default)]
@@ -69,7 +69,7 @@ pub struct DrainReport {
 impl DrainReport {
     /// Returns whether an operation may rely on `peer` for a quorum.
     pub fn is_counted(peer: &PeerStatus) -> bool {
-        peer.is_voting() && !peer.is_draining && !peer.has_violated_protocol
+        peer.is_voting() && peer.has_retained_history && !peer.is_draining && !peer.has_violated_protocol
     }
 
     fn from_snapshot(snapshot: &NodeSnapshot) -> Self {

@@ -15,8 +15,9 @@ use stockade_replica::{PeerStatus, Role};
 use stockade_types::{Class, Membership, ReplicaId};
 
 use super::{
-    Causes, REQUEST_TIMEOUT, Verdict, View, Views, collect_views, escape_text, format_ids, select_agreed,
-    select_attested,
+    Causes, REQUEST_TIMEOUT, Verdict, View, Views, collect_views, escape_text,
+    fillers::{list_fillers, measure_ordered_rates},
+    format_ids, select_agreed, select_attested,
 };
 use crate::{
     client::{TlsOptions, parse_seconds, query_groups},
@@ -147,6 +148,9 @@ pub(super) struct Diagnosis {
     /// Empty if the group makes progress and has a quorum.
     pub blockers: Vec<String>,
     pub likely_attackers: Vec<ReplicaId>,
+    /// Members whose lanes use up the capacity, with filler or with their clients' load.
+    pub likely_fillers: Vec<ReplicaId>,
+    ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
     pub findings: Vec<Finding>,
     sanctions: Vec<Sanction>,
     pub disputes: Vec<Dispute>,
@@ -294,7 +298,10 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let notes =
         after.iter().filter_map(|(&id, view)| Some((id, describe_own_state(view, height.unwrap_or(0))?)));
     let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
+    let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
+    let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
     let is_degraded = !absent.is_empty()
+        || !likely_fillers.is_empty()
         || !sanctions.is_empty()
         || findings.iter().any(|finding| finding.is_confirmed)
         || after.values().any(has_warning);
@@ -305,6 +312,8 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
             verdict => verdict,
         },
         causes,
+        likely_fillers,
+        ordered_bytes_per_s,
         name: membership.epoch.name.clone(),
         epoch: membership.epoch.number,
         member_count: thresholds.member_count,
@@ -334,6 +343,9 @@ impl Diagnosis {
         reasons.extend((!self.causes.is_empty()).then(|| self.causes.to_string()));
         if !self.likely_attackers.is_empty() {
             reasons.push(format!("likely attackers {}", format_ids(&self.likely_attackers)));
+        }
+        if !self.likely_fillers.is_empty() {
+            reasons.push(format!("likely fillers {}", format_ids(&self.likely_fillers)));
         }
         if reasons.is_empty() {
             let (voter_count, member_count) = (self.voters.len(), self.member_count);
@@ -382,8 +394,11 @@ impl fmt::Display for Diagnosis {
             [replica] => format!("replica {replica} {note}"),
             _ => format!("each of replicas {} {note}", format_ids(replicas)),
         });
+        let fillers = (self.likely_fillers.iter())
+            .map(|replica| format!("replica {replica} orders {} bytes/s", self.ordered_bytes_per_s[replica]));
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
+            ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),

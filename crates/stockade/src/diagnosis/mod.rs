@@ -4,10 +4,11 @@
 //! `f + 1` witnesses, so at least one is honest. Text from a member is escaped before it reaches the terminal.
 
 mod doctor;
+mod fillers;
 mod leader_order;
 mod peers;
 #[cfg(test)]
-mod tests;
+pub mod tests;
 mod verdict;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -56,6 +57,13 @@ struct LinkCounters {
 impl View {
     fn find_peer(&self, replica: ReplicaId) -> Option<&PeerStatus> {
         self.status.peers.iter().find(|peer| peer.replica == replica)
+    }
+
+    fn get_ordered_bytes(&self, replica: ReplicaId) -> Option<u64> {
+        match replica == self.status.replica {
+            true => Some(self.status.ordered_bytes),
+            false => Some(self.find_peer(replica)?.ordered_bytes),
+        }
     }
 
     fn get_link(&self, replica: ReplicaId) -> LinkCounters {

@@ -47,6 +47,8 @@ pub(super) struct PeerRow {
     request_count: Option<u64>,
     pub stalled_request_count: Option<u64>,
     hedged_request_count: Option<u64>,
+    /// Charged bytes that the log has ordered from the member's lanes.
+    ordered_bytes: Option<u64>,
     /// From the member to its observer, and back.
     received_bytes: Option<u64>,
     sent_bytes: Option<u64>,
@@ -81,13 +83,14 @@ pub(super) fn build_row(views: &Views, replica: ReplicaId, witness_count: usize)
         request_count: select_peer(|peer| peer.request_count),
         stalled_request_count: select_peer(|peer| peer.stalled_request_count),
         hedged_request_count: select_peer(|peer| peer.hedged_request_count),
+        ordered_bytes: select_peer(|peer| peer.ordered_bytes),
         received_bytes: select_link(|link| link.received_bytes),
         sent_bytes: select_link(|link| link.sent_bytes),
     }
 }
 
 /// The heading and the field of each column.
-const COLUMNS: [(&str, &str); 13] = [
+const COLUMNS: [(&str, &str); 14] = [
     ("REPLICA", "replica"),
     ("STATE", "state"),
     ("VOTING", "is_voting"),
@@ -100,6 +103,7 @@ const COLUMNS: [(&str, &str); 13] = [
     ("REQUESTS", "request_count"),
     ("STALLS", "stalled_request_count"),
     ("HEDGES", "hedged_request_count"),
+    ("ORDERED_BYTES", "ordered_bytes"),
     ("BYTES_IN", "received_bytes"),
 ];
 

@@ -12,30 +12,35 @@ use super::{
 
 const MEMBER_COUNT: usize = 7;
 
+/// Returns the status document of a healthy member.
+pub fn create_status(observer: usize, height: u64) -> Value {
+    let create_peer = |replica| {
+        json!({
+            "replica": replica, "is_connected": true, "is_voter": true, "is_draining": false, "has_retained_history": true,
+            "has_violated_protocol": false, "silence_ms": 5, "round_trip_ms": 1.0, "height": height,
+            "vote_lag_blocks": 0, "rejected_frame_count": 0, "request_count": 0, "stalled_request_count": 0,
+            "hedged_request_count": 0,
+        })
+    };
+    json!({
+        "replica": observer, "role": "voter", "is_ready": true, "is_draining": false, "epoch": 0, "view": 0,
+        "leader": 0, "height": height, "certified_height": height, "group_height": height, "block_timestamp_ms": 0, "message_count": 0,
+        "live_message_count": 0, "has_restored_messages": false, "unordered_bytes": 0, "suspicion": null,
+        "is_caught_up": true, "links": [], "complaints": [],
+        "sanctions": [], "is_space_low": false, "damaged_block_count": 0,
+        "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),
+        "members": (0..MEMBER_COUNT).map(|replica| json!({"replica": replica, "state": "active"})).collect::<Vec<_>>(),
+    })
+}
+
 /// Builds the views of `observers`. `edit_view` gets each observer's index and its healthy view.
 fn create_views(
     observers: std::ops::Range<usize>,
     height: u64,
     edit_view: impl Fn(usize, &mut Value),
 ) -> Views {
-    let create_peer = |replica| {
-        json!({
-            "replica": replica, "is_connected": true, "is_voter": true, "is_draining": false,
-            "has_violated_protocol": false, "silence_ms": 5, "round_trip_ms": 1.0, "height": height,
-            "vote_lag_blocks": 0, "rejected_frame_count": 0, "request_count": 0, "stalled_request_count": 0,
-            "hedged_request_count": 0,
-        })
-    };
     let views = observers.map(|observer| {
-        let mut view = json!({
-            "replica": observer, "role": "voter", "is_ready": true, "is_draining": false, "epoch": 0, "view": 0,
-            "leader": 0, "height": height, "certified_height": height, "group_height": height, "block_timestamp_ms": 0, "message_count": 0,
-            "live_message_count": 0, "has_restored_messages": false, "unordered_bytes": 0, "suspicion": null,
-            "links": [], "complaints": [],
-            "sanctions": [], "is_space_low": false, "damaged_block_count": 0,
-            "peers": (0..MEMBER_COUNT).map(create_peer).collect::<Vec<_>>(),
-            "members": (0..MEMBER_COUNT).map(|replica| json!({"replica": replica, "state": "active"})).collect::<Vec<_>>(),
-        });
+        let mut view = create_status(observer, height);
         edit_view(observer, &mut view);
         (ReplicaId::from_index(observer), serde_json::from_value(view).unwrap())
     });
@@ -192,4 +197,24 @@ fn central_members_lead_first_although_distant_members_claim_to_be_near() {
     // commit votes after 90 ms. Its batch needs 30 ms to the leader.
     let estimates = rank_members_on_line(None, &[]);
     assert_eq!(estimates.iter().find(|estimate| estimate.replica.to_index() == 3).unwrap().worst_ms, 120.0);
+}
+
+#[test]
+fn names_fillers_but_not_the_hot_entry_replica_of_a_broad_load() {
+    let find_fillers = |get_rate: fn(usize, usize) -> u64| -> Vec<_> {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            view["block_timestamp_ms"] = json!(1000);
+            view["ordered_bytes"] = json!(get_rate(observer, observer));
+            (0..MEMBER_COUNT)
+                .for_each(|peer| view["peers"][peer]["ordered_bytes"] = json!(get_rate(observer, peer)));
+        });
+        diagnose_views(&views).likely_fillers.iter().map(|replica| replica.to_index()).collect()
+    };
+    assert_eq!(find_fillers(|_, member| if member >= 5 { 4_300_000 } else { 400_000 }), [5, 6]);
+    // A tenfold burst, one light entry replica, and two liars.
+    assert!(find_fillers(|_, member| 9_000_000 / (member as u64 + 1)).is_empty());
+    assert!(find_fillers(|_, member| if member == 0 { 2_000_000 } else { 0 }).is_empty());
+    assert!(
+        find_fillers(|observer, member| if observer >= 5 && member == 0 { u64::MAX } else { 0 }).is_empty()
+    );
 }

@@ -10,8 +10,23 @@ use stockade_types::{Epoch, Member, Membership};
 
 use crate::diagnosis::format_ids;
 
-/// `status` is the view of one replica, normally the signer's own.
-pub fn check_next_quorum(current: &Epoch, next: &Membership, status: &ReplicaStatus) -> anyhow::Result<()> {
+/// The status document of one replica, normally the signer's own.
+#[derive(serde::Deserialize)]
+pub struct Observation {
+    #[serde(flatten)]
+    pub status: ReplicaStatus,
+    /// A replica of release 0.1.0 does not report it.
+    is_caught_up: Option<bool>,
+}
+
+/// A peer must have reached `min_height`, the observer's height when the check began.
+pub fn check_next_quorum(
+    current: &Epoch,
+    next: &Membership,
+    observation: &Observation,
+    min_height: u64,
+) -> anyhow::Result<()> {
+    let Observation { status, is_caught_up } = observation;
     if current.members == next.epoch.members {
         return Ok(());
     }
@@ -22,10 +37,10 @@ pub fn check_next_quorum(current: &Epoch, next: &Membership, status: &ReplicaSta
         })
     };
     let is_available = |member: &&Member| match member.replica == status.replica {
-        true => status.role == Role::Voter && !status.is_draining,
-        false => {
-            status.peers.iter().any(|peer| peer.replica == member.replica && DrainReport::is_counted(peer))
-        }
+        true => status.role == Role::Voter && !status.is_draining && *is_caught_up != Some(false),
+        false => status.peers.iter().any(|peer| {
+            peer.replica == member.replica && peer.height >= min_height && DrainReport::is_counted(peer)
+        }),
     };
     let (unchanged, changed): (Vec<_>, Vec<_>) = next.epoch.members.iter().partition(is_unchanged);
     let (available, unavailable): (Vec<_>, Vec<_>) = unchanged.into_iter().partition(is_available);
@@ -43,4 +58,37 @@ pub fn check_next_quorum(current: &Epoch, next: &Membership, status: &ReplicaSta
         format_members(&unavailable),
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+    use crate::diagnosis::tests::create_status;
+
+    #[test]
+    fn counts_only_voters_with_the_history_that_are_not_draining() {
+        let current = TestGroup::new(7).membership.epoch.clone();
+        let mut next = current.clone();
+        next.members[5..].iter_mut().for_each(|member| member.incarnation = 1);
+        let next = Membership::new(current.compute_digest(), next).unwrap();
+        let is_accepted = |pointer: &str, value: Value| {
+            let mut status = create_status(0, 10);
+            *status.pointer_mut(pointer).unwrap() = value;
+            check_next_quorum(&current, &next, &serde_json::from_value(status).unwrap(), 10).is_ok()
+        };
+        assert!(is_accepted("/peers/6/is_connected", json!(false)));
+        for (pointer, value) in [
+            ("/peers/4/is_connected", json!(false)),
+            ("/peers/4/height", json!(9)),
+            ("/peers/4/is_draining", json!(true)),
+            ("/peers/4/has_retained_history", json!(false)),
+            ("/is_draining", json!(true)),
+            ("/is_caught_up", json!(false)),
+        ] {
+            assert!(!is_accepted(pointer, value), "{pointer}");
+        }
+    }
 }

@@ -20,6 +20,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{
     client::{ClientOptions, TlsOptions, check_member},
+    diagnosis::escape_text,
     options::parse_replica_id,
     output::OutputFormat,
 };
@@ -128,17 +129,27 @@ async fn choose_replica(
         return Ok(replica);
     }
     let members = client.get_epochs().get_newest().members;
-    let mut first_voter = None;
+    let (mut first_voter, mut reasons) = (None, String::new());
     for replica in preferred.into_iter().chain(members.iter().filter(|&replica| Some(replica) != preferred)) {
-        let status = client.get_status(replica).await.unwrap_or_default();
+        let status = match client.get_status(replica).await {
+            Ok(status) => status,
+            Err(error) => {
+                reasons += &format!("\n{error}");
+                continue;
+            }
+        };
         if status["is_ready"] == true {
             return Ok(replica);
         }
+        reasons += &format!(
+            "\nreplica {replica}: {}",
+            escape_text(status["problem"]["message"].as_str().unwrap_or("not ready"))
+        );
         first_voter =
             first_voter.or((status["role"] == "voter" && status["is_draining"] == false).then_some(replica));
     }
     let Some(replica) = first_voter else {
-        bail!("none of the {} members is ready; a change needs a running quorum", members.len())
+        bail!("none of the {} members is ready; a change needs a running quorum{reasons}", members.len())
     };
     Ok(replica)
 }

@@ -19,7 +19,7 @@ use stockade_types::{
 
 use super::{
     append_approvers,
-    availability::check_next_quorum,
+    availability::{Observation, check_next_quorum},
     changes::{Preview, build_preview},
     choose_replica, fetch_report, find_adoption, find_proposal,
 };
@@ -213,10 +213,13 @@ impl Signer {
             check_host_limits(&self.config, &next).context("the new epoch exceeds this replica's limits")?;
         }
         let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+        let mut first_height = None;
         loop {
-            let status = serde_json::from_value(self.client.get_status(self.entry_replica).await?)
-                .with_context(|| format!("replica {} sent a malformed status", self.entry_replica))?;
-            match check_next_quorum(&current.epoch, &next, &status) {
+            let observation: Observation =
+                serde_json::from_value(self.client.get_status(self.entry_replica).await?)
+                    .with_context(|| format!("replica {} sent a malformed status", self.entry_replica))?;
+            let min_height = *first_height.get_or_insert(observation.status.height);
+            match check_next_quorum(&current.epoch, &next, &observation, min_height) {
                 Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
                 result => return result,
             }

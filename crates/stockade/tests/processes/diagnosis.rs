@@ -3,12 +3,14 @@
 use std::{
     fs::{self, File},
     process::Stdio,
+    sync::atomic::{AtomicBool, Ordering},
+    time::Instant,
 };
 
 use nix::sys::signal::Signal;
 
 use crate::harness::{
-    Group, REPLICA_COUNT, assert_command_fails, create_command, create_request, run_command,
+    Group, REPLICA_COUNT, TIMEOUT, assert_command_fails, create_command, create_request, run_command,
     run_json_command, wait_until,
 };
 
@@ -73,4 +75,29 @@ fn suggested_leader_order_moves_a_distant_leader_last_and_can_be_applied() {
     wait_until("the first entry leads", || {
         group.get(1, "/v1/status").1["leader"] == suggestion["leader_order"][0]
     });
+}
+
+#[test]
+fn doctor_names_the_member_that_uses_up_the_capacity() {
+    let group = Group::start("--parameter capacity_bytes_per_s=1_000_000");
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        for _ in 0..8 {
+            scope.spawn(|| {
+                let deadline = Instant::now() + TIMEOUT;
+                while !is_finished.load(Ordering::Relaxed) && Instant::now() < deadline {
+                    group.post_message(2, &create_request(&[0; 20_000]));
+                }
+            });
+        }
+        wait_until("doctor names replica 2", || {
+            let output = create_command(group.get_path(), "doctor --group group.toml --interval-s 1")
+                .output()
+                .unwrap();
+            String::from_utf8_lossy(&output.stdout).lines().next().unwrap().contains("likely fillers 2")
+        });
+        is_finished.store(true, Ordering::Relaxed);
+    });
+    let peers = run_json_command(group.get_path(), "peers --group group.toml");
+    assert!(peers["peers"][2]["ordered_bytes"].as_u64() > Some(100_000), "{peers}");
 }

@@ -95,8 +95,8 @@ fn replacement_member_cannot_silently_lack_the_service() {
     let (path, mut sockets) = (&group.get_path().to_owned(), Vec::new());
     // No service listens, so the members vote but are not ready. A change must be possible in that state too.
     (0..3).for_each(|replica| group.start_replica(replica));
-    wait_until("blocks are final", || {
-        (0..3).all(|replica| group.get(replica, "/v1/status").1["height"].as_u64() > Some(0))
+    wait_until("only the service is missing", || {
+        (0..3).all(|replica| group.get(replica, "/v1/status").1["problem"]["cause"] == "service_unavailable")
     });
     group.adopt_changes(&format!("--replace {}", describe_new_member(&group, 3, &mut sockets)), 3);
     wait_until("the epoch is stored", || {
