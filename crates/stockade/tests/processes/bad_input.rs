@@ -9,10 +9,10 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::json;
 use stockade_node::{NodeConfig, read_key_file};
-use stockade_transport::{Event, Limits, PeerConfig, Transport, TransportConfig};
+use stockade_transport::{Event, Limits, PeerConfig, Transport, TransportConfig, TransportError};
 use stockade_types::{MAX_PAYLOAD_BYTES, WIRE_VERSION};
 
-use crate::harness::{Group, TIMEOUT, assert_command_fails, create_request, run_command};
+use crate::harness::{Group, TIMEOUT, assert_command_fails, create_request, run_command, wait_until};
 
 #[test]
 fn bad_requests_are_refused_and_save_nothing() {
@@ -77,15 +77,23 @@ fn run_names_each_mistake_and_leaves_the_running_replica_intact() {
 /// Takes the address and id of replica 3 with `secret_key`, and returns whether a member accepts a link.
 fn try_to_connect(group: &Group, secret_key: [u8; 32], timeout: Duration) -> bool {
     let config = NodeConfig::read_from(&group.get_path().join("replica-3/config.toml")).unwrap();
-    let mut transport = Transport::bind(TransportConfig {
-        local_id: config.replica,
-        secret_key,
-        group_id: config.group_id.0,
-        wire_version: WIRE_VERSION,
-        listen_address: config.peer_listen_address,
-        limits: Limits::default(),
-    })
-    .unwrap();
+    // A process that a concurrent test is spawning holds the previous call's socket until it executes its program.
+    let mut bound = None;
+    wait_until("the peer address is free", || {
+        match Transport::bind(TransportConfig {
+            local_id: config.replica,
+            secret_key,
+            group_id: config.group_id.0,
+            wire_version: WIRE_VERSION,
+            listen_address: config.peer_listen_address,
+            limits: Limits::default(),
+        }) {
+            Err(TransportError::AddressInUse { .. }) => {}
+            result => bound = Some(result.unwrap()),
+        }
+        bound.is_some()
+    });
+    let mut transport = bound.unwrap();
     let members = group.read_epochs().get_newest().epoch.members.clone().into_iter();
     let peers = members.map(|member| PeerConfig {
         id: member.replica,
