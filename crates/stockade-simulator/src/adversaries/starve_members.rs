@@ -1,7 +1,8 @@
-//! Colluders choose the same `f` victims in each view. They give them no slice and no response, also as the leader, so
+//! Colluders choose the same `f` victims in each view. They give them no slice and no complete response, also as the leader, so
 //! that only the other members can decode. In some views they also withhold proposals or votes, or fall silent.
 
-use stockade_replica::wire::{Control, Frame};
+use stockade_replica::wire::{BlockBody, Control, Frame};
+use stockade_types::encode;
 
 use super::{Context, Outgoing, Strategy};
 
@@ -18,6 +19,12 @@ impl Strategy for StarveMembers {
         let is_victim = honest_members.contains(&outgoing.peer);
         let [withholds_proposals, withholds_votes, is_silent] = [2, 2, 4].map(|odds| rng.u8(..odds) == 0);
         match &mut frame {
+            Frame::Response { body: Some(encoding), .. }
+                if is_victim && let Some(mut body) = BlockBody::decode(encoding.clone()) =>
+            {
+                body.batches.drain(..body.batches.len() / 2);
+                *encoding = encode(&body).into();
+            }
             Frame::Symbol(_) | Frame::Response { .. } if is_victim || is_silent => return,
             Frame::Control { body: Control::Proposal(_), .. } if is_victim && withholds_proposals => return,
             Frame::Control { body: Control::Status(status), .. }

@@ -4,7 +4,7 @@
 //! reach the voting rules. The simulator's checkers and the recovery at the end are the oracle.
 //! Memory: [`POOL_SIZE`] of each kind of value.
 
-use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, sync::Arc, time::Duration};
 
 use arbitrary::{Result, Unstructured};
 use bytes::Bytes;
@@ -16,7 +16,7 @@ use stockade_replica::{
 };
 use stockade_types::{
     Batch, BatchContent, BlockHeader, BlockRef, Digest, HistoryRequest, LaneId, LaneTip, MemberSet, Message,
-    ReplicaId, SecretKey, encode,
+    Proposal, ReplicaId, SecretKey, encode,
 };
 
 use super::{draw_near, governance::draw_record, mutate_bytes};
@@ -156,6 +156,13 @@ impl HostileMember {
         let tips = header.cut.iter().filter_map(|tip| self.find_batch(tip.digest));
         let batches: Vec<_> = tips.flat_map(|tip| self.list_ancestors(tip).take(3)).collect();
         Ok(LeaderBlock::new(&self.key, draw_near(input, header.view)?, header, &batches))
+    }
+
+    /// Returns this member's signature of the known header with `digest`.
+    fn find_proposal(&self, digest: Digest) -> Option<Arc<Proposal>> {
+        let observed = self.observed.borrow();
+        let header = observed.headers.iter().find(|header| header.compute_digest() == digest)?;
+        Some(sign_proposal(&self.key, header.view, header.clone()))
     }
 
     fn find_batch(&self, digest: Digest) -> Option<&Batch> {
@@ -303,7 +310,12 @@ impl HostileMember {
 
     fn create_response(&self, request_id: u64, artifact: Artifact) -> Frame {
         let body = match artifact {
-            Artifact::Block(BlockArtifact::Body { .. }) => None,
+            Artifact::Block(BlockArtifact::Body { digest, .. }) => {
+                self.find_proposal(digest).map(|proposal| {
+                    let batches = self.batches.iter().take(3).map(|batch| batch.encoding.clone()).collect();
+                    encode(&BlockBody { proposal, batches })
+                })
+            }
             Artifact::Block(BlockArtifact::Batches { ranges, .. }) => {
                 let encode_range = |range: &BatchRange| {
                     let chain = self
@@ -316,9 +328,7 @@ impl HostileMember {
                 Some(ranges.iter().flat_map(encode_range).collect())
             }
             Artifact::Block(BlockArtifact::Proposals { digest, .. }) => {
-                let observed = self.observed.borrow();
-                let header = observed.headers.iter().find(|header| header.compute_digest() == digest);
-                header.map(|header| encode(&vec![sign_proposal(&self.key, header.view, header.clone())]))
+                self.find_proposal(digest).map(|proposal| encode(&vec![proposal]))
             }
             Artifact::Sync(request) => {
                 let disk = self.simulation.get_disk(self.host);
@@ -338,6 +348,7 @@ impl HostileMember {
         let artifacts = [
             Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
+            Artifact::Block(BlockArtifact::Body { height, digest }),
             Artifact::Sync(HistoryRequest::Headers { first_height: height }.into()),
             Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
             Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),
