@@ -317,7 +317,12 @@ impl OwnLanes {
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
         // One interval for the seal, and one for the block.
-        let normal_wait = context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
+        let mut normal_wait =
+            context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
+        if orderer.is_starved() {
+            // A proposal that has to be requested is seen late, although its batches did not wait.
+            normal_wait += 2 * context.timing.round_trip;
+        }
         let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
         self.queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
@@ -326,8 +331,15 @@ impl OwnLanes {
             .map(|_| self.waiting.filter(|waiting| waiting.0 == sequence).unwrap_or((sequence, now)));
         let timeout = normal_wait + OVERDUE_MARGIN;
         if self.waiting.is_some_and(|(_, since)| now >= self.next_overdue_at.max(since + timeout)) {
+            // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
+            let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
+                && self.next_overdue_at > Instant::default();
             self.next_overdue_at = now + OVERDUE_INTERVAL;
-            let chain = encode_chain(self.senders[0].get_batches_after(sequence));
+            let chain = encode_chain(self.senders[0].get_batches_after(sequence).take(if is_repeated {
+                usize::MAX
+            } else {
+                1
+            }));
             context
                 .peers
                 .members

@@ -90,6 +90,7 @@ impl Orderer {
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
         let (slice_timeout, is_starved, has_anchor) =
             (get_slice_timeout(context), self.is_starved(), self.has_anchor());
+        let decoders = self.select_decoders(context);
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
             let (preparers, committers) =
@@ -115,7 +116,14 @@ impl Orderer {
                 // The leader's link carries every new body, so it is asked last.
                 needs.extend(Need::for_body(
                     block,
-                    if is_advertised { committers } else { preparers }.without(leader),
+                    if is_advertised {
+                        committers
+                    } else if is_starved {
+                        decoders
+                    } else {
+                        preparers
+                    }
+                    .without(leader),
                 ));
             }
         }
@@ -123,8 +131,13 @@ impl Orderer {
     }
 
     /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
-    fn is_starved(&self) -> bool {
-        self.get_final_height() >= self.decoded_height + STARVED_BLOCK_COUNT
+    pub fn is_starved(&self) -> bool {
+        self.starvation > STARVATION_PER_BLOCK
+    }
+
+    /// Returns the members that committed the newest certified block in time. The other starved members did not.
+    fn select_decoders(&self, context: &Context) -> MemberSet {
+        context.peers.select_members(|peer| peer.commit_height >= self.get_certified_height())
     }
 
     fn is_next_block_prepared(&self, context: &Context) -> bool {
@@ -137,7 +150,7 @@ impl Orderer {
 
     /// A starved replica that gets no proposals either requests each with its body, in one round trip.
     fn collect_body_needs(&self, context: &Context) -> Vec<Need> {
-        let leader = self.get_leader(context.membership);
+        let (leader, decoders) = (self.get_leader(context.membership), self.select_decoders(context));
         let unknown = self.votes.get_prepared_blocks(self.pipeline.end.height).filter(
             |&(height, digest, preparers)| {
                 preparers.len() >= context.membership.thresholds.one_honest
@@ -146,7 +159,7 @@ impl Orderer {
         );
         let to_need = |(height, digest, preparers): (_, _, MemberSet)| Need {
             artifact: BlockArtifact::Body { height, digest },
-            holders: preparers.without(leader),
+            holders: (preparers & decoders).without(leader),
             expected_bytes: MAX_RESPONSE_BYTES / 4,
         };
         unknown.take(MAX_PIPELINE_DEPTH).map(to_need).collect()
@@ -205,20 +218,8 @@ impl Orderer {
             BlockArtifact::Proposals { height, digest, count } => {
                 self.accept_proposals(context, BlockId { height, digest }, count, &body)
             }
-            // The holder may have a copy that a hostile leader altered, so nothing in it is blamable.
             BlockArtifact::Body { height, digest } => {
-                let block = BlockId { height, digest };
-                let body = BlockBody::decode(body)
-                    .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block);
-                // A body without its tips is no delivery, so a holder that omits batches loses its rank.
-                let has_tips = |orderer: &Self, proposal: &Proposal| {
-                    (0..proposal.header.cut.len())
-                        .all(|index| orderer.get_tip_signature(proposal, index).is_some())
-                };
-                Some(body.is_some_and(|body| {
-                    let proposal = body.proposal.clone();
-                    self.store_body(context, body) && has_tips(self, &proposal)
-                }))
+                self.accept_body(context, BlockId { height, digest }, body)
             }
             BlockArtifact::Batches { height, digest, ranges } => {
                 let (block, batches) = (BlockId { height, digest }, decode_ranges(context, &ranges, body)?);
@@ -237,6 +238,27 @@ impl Orderer {
                 )
             }
         }
+    }
+
+    /// A correct holder sends the named proposal, which it verified, and no batch or exactly those that the block
+    /// orders, in ascending order. So each is a tip, or the parent of the next one.
+    fn accept_body(&mut self, context: &Context, block: BlockId, encoding: Bytes) -> Option<bool> {
+        let BlockBody { proposal, batches } = BlockBody::decode(encoding)
+            .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block)?;
+        let (mut verified, mut parent) = (Vec::new(), None);
+        for encoding in batches.iter().rev() {
+            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
+            (parent == Some(batch.digest) || proposal.header.cut.contains(&batch.to_tip())).then_some(())?;
+            parent = Some(batch.header.parent);
+            verified.push(Arc::new(batch));
+        }
+        if !self.accept_proposal(context, proposal).ok()? {
+            return Some(true);
+        }
+        self.bodies.insert_batches(block, verified);
+        self.has_new_data = true;
+        self.update_pipeline(context);
+        Some(self.pipeline.find_index(block).is_none_or(|index| self.pipeline.blocks[index].body.is_ok()))
     }
 
     /// A correct holder sends at least the named proposal, and each further one is the parent of the previous one.
