@@ -96,6 +96,11 @@ impl Budget {
         Allowance { total_bytes: steady_bytes + spare_bytes, is_light }
     }
 
+    /// Returns whether new load gets no more than its least fraction.
+    pub fn is_at_minimum(&self) -> bool {
+        self.spare_fraction <= 1.0 / MIN_SPARE_DIVISOR as f64
+    }
+
     /// Records the bytes that a block carried per lane, whether more were waiting, and whether commits are slow.
     pub fn record_block(
         &mut self,

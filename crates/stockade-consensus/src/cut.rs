@@ -77,6 +77,10 @@ impl Default for CutScheduler {
 }
 
 impl CutScheduler {
+    pub fn is_budget_at_minimum(&self) -> bool {
+        self.budget.is_at_minimum()
+    }
+
     /// Records that the last choices for `owner`'s lanes did not travel.
     pub fn discard_choices(&mut self, owner: ReplicaId) {
         LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);

@@ -5,7 +5,7 @@
 //!   an honest leader's block invalid or unavailable.
 //! - It stops at a bound on the blocks and bytes that are not final, below the voters' bound.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use stockade_types::{
     Batch, BlockHeader, FORMAT_VERSION, Instant, LaneId, LaneTip, MemberSet, Proposal, Reason, Signature,
@@ -25,6 +25,23 @@ pub(super) struct Proposer {
     scheduler: CutScheduler,
     /// The start of the block interval in which the last block was proposed.
     interval_start: Instant,
+    /// The mean time by which commits exceed what the network explains, and the part of it that new load does not cause.
+    mean_excess: Duration,
+    inherent_excess: Duration,
+}
+
+impl Proposer {
+    /// An excess that outlasts the least budget has another cause, such as slow disks, and refusing load cannot end it.
+    fn record_excess(&mut self, excess: Duration, interval: Duration) {
+        let weight = interval.div_duration_f64(PEAK_LIFETIME).min(1.0);
+        self.mean_excess = self.mean_excess.mul_f64(1.0 - weight) + excess.mul_f64(weight);
+        let rise = if self.scheduler.is_budget_at_minimum() {
+            CONGESTION_DELAY.mul_f64(weight)
+        } else {
+            Duration::ZERO
+        };
+        self.inherent_excess = self.mean_excess.min(self.inherent_excess + rise);
+    }
 }
 
 /// Returns the owners of the batches whose signatures are invalid.
@@ -97,7 +114,12 @@ impl Orderer {
             .max(self.pipeline.end.get_earliest_timestamp(parameters));
         let mut backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
         // The leader sees a commit one hop later after its proposal than a voter does.
-        let is_congested = self.is_congested(context, context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN);
+        let allowance = context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN;
+        self.proposer.record_excess(
+            self.commit_time.saturating_sub(context.timing.pacing_round_trip + allowance),
+            interval,
+        );
+        let is_congested = self.is_congested(context, allowance + self.proposer.inherent_excess);
         let choices = self.proposer.scheduler.choose_batches(
             &queues,
             interval,

@@ -50,3 +50,15 @@ fn filler_gets_a_third_of_the_capacity_and_does_not_delay_light_lanes() -> TestR
     assert_eq!(get_highest_view(&simulation), 0);
     Ok(())
 }
+
+/// Every commit is slow, whatever the block's size.
+#[test]
+fn slow_disks_do_not_reduce_the_budget() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.disk.sync_latency = Duration::from_millis(20)..=Duration::from_millis(60);
+    let mut simulation = start_steady_group(config)?;
+    run_load(&mut simulation, &[1, 2, 3], 30_000, 75)?;
+    let latency = run_load(&mut simulation, &[1, 2, 3], 30_000, 25)?;
+    assert!(latency < Duration::from_secs(1), "latency={latency:?}");
+    Ok(())
+}
