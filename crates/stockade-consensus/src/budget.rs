@@ -104,6 +104,11 @@ impl Budget {
         Allowance { total_bytes: steady_bytes + spare_bytes, light_bytes }
     }
 
+    /// Returns whether new load gets no more than its least fraction.
+    pub fn is_at_minimum(&self) -> bool {
+        self.spare_fraction <= 1.0 / MIN_SPARE_DIVISOR as f64
+    }
+
     /// Records the bytes that a block carried per lane, and whether more were waiting. `slowdown` is the time of
     /// commits as a multiple of what is normal.
     pub fn record_block(
