@@ -3,7 +3,8 @@
 //! Invariant: duplicated frames never wait for it. The rate falls when the lowest round trip of a whole round exceeds the
 //! path's minimum by `max_queue_delay`, or when loss is far above random loss. Datagrams, control and batch
 //! frames have their own rate, with a higher threshold, so the background streams yield first and keep a minimum rate.
-//! Measurements: `journal/transport-congestion.md`.
+//! A queue that another flow's burst caused does not lower the rate beyond its duration; see [`Episode`].
+//! Measurements: `journal/transport-congestion.md` and `journal/catch-up-rate.md`.
 
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,8 @@ const URGENT_FACTOR: u32 = 4;
 const BASE_GAIN_PER_RTT: f64 = 0.01;
 /// Long enough to pass the previous congested rate at the base gain.
 const SLOW_PROBE_RTT_COUNT: f64 = 20.0;
+/// A sender that writes this fraction of its rate is limited by the rate.
+const BUSY_FRACTION: f64 = 0.75;
 const URGENT_BURST: Duration = Duration::from_millis(25);
 const MIN_URGENT_BURST_BYTES: f64 = 256.0 * 1024.0;
 const MIN_BACKGROUND_BURST_BYTES: f64 = 8.0 * 1024.0;
@@ -53,6 +56,7 @@ impl Pacer {
             max_queue_delay: factor * limits.max_queue_delay,
             previous_queue_delay: Duration::ZERO,
             hold_until: now,
+            episode: None,
             probe_rtt_count: 0.0,
             round_bytes: 0,
             is_limiting: false,
@@ -98,6 +102,25 @@ impl Pacer {
     }
 }
 
+/// Consecutive rounds with a queue, from the first congestion signal. One round is a poor sample of the capacity,
+/// because slices leave in bursts, so the decrease is revised when the queue has drained.
+struct Episode {
+    /// Sums over the rounds of the capacity times the duration, and of the duration.
+    capacity_bytes: f64,
+    duration: Duration,
+    /// `None` if the sender was partly idle, since its own burst may then have caused the queue.
+    undo: Option<Undo>,
+}
+
+/// The controller's state before an [`Episode`].
+struct Undo {
+    /// No decrease can affect a round that starts earlier. A queue that has drained by then had another cause.
+    deadline: Instant,
+    bytes_per_s: f64,
+    congested_bytes_per_s: f64,
+    probe_rtt_count: f64,
+}
+
 struct RateController {
     bytes_per_s: f64,
     min_bytes_per_s: f64,
@@ -108,6 +131,7 @@ struct RateController {
     previous_queue_delay: Duration,
     /// Until then, measurements still reflect the rate before the last decrease.
     hold_until: Instant,
+    episode: Option<Episode>,
     /// Round trips spent probing since the last decrease.
     probe_rtt_count: f64,
     round_bytes: usize,
@@ -124,11 +148,16 @@ impl RateController {
         let written_bytes_per_s = std::mem::take(&mut self.round_bytes) as f64 / round.duration.as_secs_f64();
         let is_limiting = std::mem::take(&mut self.is_limiting);
         let previous_queue_delay = std::mem::replace(&mut self.previous_queue_delay, round.queue_delay);
+        let is_congested = round.queue_delay > self.max_queue_delay || round.has_heavy_loss;
+        if is_congested && self.episode.is_none() {
+            self.start_episode(round, written_bytes_per_s, now);
+        }
+        self.update_episode(round, capacity_bytes_per_s, now);
         if now < self.hold_until {
             return;
         }
         let feedback_delay = round.base_rtt + round.queue_delay + MIN_ROUND;
-        if round.queue_delay > self.max_queue_delay || round.has_heavy_loss {
+        if is_congested {
             let is_draining = round.queue_delay < previous_queue_delay.mul_f64(0.9) && !round.has_heavy_loss;
             if is_draining || written_bytes_per_s < self.min_bytes_per_s / 2.0 {
                 return;
@@ -149,6 +178,34 @@ impl RateController {
         }
         self.bytes_per_s = self.bytes_per_s.clamp(self.min_bytes_per_s, self.max_bytes_per_s);
         self.bucket.set_rate(self.bytes_per_s, self.burst_duration, self.min_burst_bytes);
+    }
+
+    fn start_episode(&mut self, round: &Round, written_bytes_per_s: f64, now: Instant) {
+        let undo = (written_bytes_per_s >= BUSY_FRACTION * self.bytes_per_s).then_some(Undo {
+            deadline: now + round.base_rtt + round.queue_delay,
+            bytes_per_s: self.bytes_per_s,
+            congested_bytes_per_s: self.congested_bytes_per_s,
+            probe_rtt_count: self.probe_rtt_count,
+        });
+        self.episode = Some(Episode { capacity_bytes: 0.0, duration: Duration::ZERO, undo });
+    }
+
+    /// Adds `round` to the current episode, or ends the episode if the queue has drained.
+    fn update_episode(&mut self, round: &Round, capacity_bytes_per_s: f64, now: Instant) {
+        let Some(mut episode) = self.episode.take() else { return };
+        if round.queue_delay > self.max_queue_delay / 2 || round.has_heavy_loss {
+            episode.capacity_bytes += capacity_bytes_per_s * round.duration.as_secs_f64();
+            episode.duration += round.duration;
+            self.episode = Some(episode);
+        } else if let Some(undo) = episode.undo.filter(|undo| now <= undo.deadline + round.duration) {
+            self.bytes_per_s = undo.bytes_per_s;
+            self.congested_bytes_per_s = undo.congested_bytes_per_s;
+            self.probe_rtt_count = undo.probe_rtt_count;
+            self.hold_until = now;
+        } else {
+            let mean_bytes_per_s = episode.capacity_bytes / episode.duration.as_secs_f64();
+            self.congested_bytes_per_s = self.congested_bytes_per_s.max(mean_bytes_per_s);
+        }
     }
 
     /// Returns quickly to just below the congested rate, crosses it slowly, and accelerates if no queue forms.
@@ -235,3 +292,6 @@ impl PathMonitor {
         &self.last_round
     }
 }
+
+#[cfg(test)]
+mod tests;
