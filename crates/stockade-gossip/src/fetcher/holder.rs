@@ -54,6 +54,8 @@ pub(super) struct Request<K> {
     pub key: K,
     pub urgency: Urgency,
     pub expected_bytes: u64,
+    /// The expected bytes of this response and of those that the holder had to send first.
+    pub queued_bytes: u64,
     /// Whether the response is subject to the queueing delay of large transfers.
     pub is_bulk: bool,
     pub was_advertised: bool,

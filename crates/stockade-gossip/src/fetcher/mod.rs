@@ -196,8 +196,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             Outcome::Delivered => {
                 holder.record_delivery(now, &request);
                 if request.is_bulk {
-                    let until =
-                        self.latency.record_bulk_delivery(now, request.sent_at, request.expected_bytes);
+                    let until = self.latency.record_bulk_delivery(now, &request);
                     for peer in self.connected.iter() {
                         self.holders[peer.to_index()].postpone_bulk_timers(request.sent_at, until);
                     }

@@ -214,20 +214,24 @@ impl<K: Ord + Clone> Fetcher<K> {
         let retransmission_count =
             u32::from(may_retransmit) * if holder.get_tier(now) == Tier::Untested { 1 } else { 2 };
         let retransmission_delay = retransmission_count * self.latency.cap_round_trip(holder.round_trip);
+        let timely_requests = holder.requests.iter().filter(|request| !request.is_overdue);
+        let queued_bytes =
+            expected_bytes + timely_requests.map(|request| request.expected_bytes).sum::<u64>();
         holder.requests.push(Request {
             id,
             key: key.clone(),
             urgency,
             expected_bytes,
+            queued_bytes,
             is_bulk: is_bulk(&need.spec),
             was_advertised: holders.contains(peer),
             sent_at: now,
             overdue_at: now
                 + retransmission_delay
-                + self.latency.get_hedge_delay(holder.round_trip, &need.spec),
+                + self.latency.get_hedge_delay(holder.round_trip, &need.spec, queued_bytes),
             stalled_at: now
                 + retransmission_delay
-                + self.latency.get_stall_delay(holder.round_trip, &need.spec),
+                + self.latency.get_stall_delay(holder.round_trip, &need.spec, queued_bytes),
             is_overdue: false,
             is_answered: false,
         });

@@ -307,3 +307,25 @@ fn replica_that_is_behind_replaces_each_refused_large_request_with_one_request()
         answer_request(&mut fetcher, (refusal_count + 1) * 100, requests[0], Outcome::Missing);
     }
 }
+
+/// The holder sends one chunk of the usual size in 150 ms, and its responses in order.
+#[test]
+fn holder_with_a_constant_rate_is_not_stalled_by_a_large_chunk() {
+    let mut fetcher = create_fetcher(1, 1);
+    let usual_spec =
+        FetchSpec { expected_bytes: 512 << 10, ..create_spec(create_set(0..1), Urgency::Background) };
+    for key in 0..20 {
+        let request = request_keys(&mut fetcher, 150 * u64::from(key), key..key + 1, usual_spec)[0];
+        answer_request(&mut fetcher, 150 * u64::from(key + 1), request, Outcome::Delivered);
+    }
+    let large_spec = FetchSpec { expected_bytes: 2 << 20, ..usual_spec };
+    fetcher.set_needs(at_ms(3000), [(20, large_spec), (21, usual_spec)]);
+    let requests = drain_requests(&mut fetcher, 3000);
+    assert_eq!(requests.len(), 2);
+    for (request, time_ms) in requests.into_iter().zip([3600, 3750]) {
+        assert!(drain_requests(&mut fetcher, time_ms).is_empty());
+        answer_request(&mut fetcher, time_ms, request, Outcome::Delivered);
+    }
+    let counters = fetcher.get_counters(PEER);
+    assert_eq!((counters.hedged_request_count, counters.stalled_request_count), (0, 0));
+}
