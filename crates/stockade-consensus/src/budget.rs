@@ -79,6 +79,9 @@ impl Budget {
             .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
             .min(get_max_payload_bytes(parameters));
 
+        // A low capacity is not shrunk further than the default one is.
+        let min_spare_bytes =
+            to_bytes((get_min_budget_rate(&Parameters::default()) / MIN_SPARE_DIVISOR) as f64);
         // Steady lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
         let (mut is_light, mut steady_bytes) = (vec![false; demands.len()], 0);
         let mut smallest_first: Vec<_> = demands.iter().enumerate().collect();
@@ -88,8 +91,9 @@ impl Budget {
                 && steady_bytes + bytes <= budget_bytes - budget_bytes / BUDGET_FACTOR;
             steady_bytes += if is_light[index] { bytes } else { 0 };
         }
-        let spare_bytes =
-            ((budget_bytes as f64 * self.spare_fraction) as u64).min(budget_bytes - steady_bytes);
+        let spare_bytes = ((budget_bytes as f64 * self.spare_fraction) as u64)
+            .max(min_spare_bytes)
+            .min(budget_bytes - steady_bytes);
         let others = demands.iter().zip(&is_light).filter(|(_, is_steady)| !**is_steady);
         let share_bytes = compute_fair_share(others.map(|(demand, _)| demand.1).collect(), spare_bytes);
         is_light.iter_mut().zip(demands).for_each(|(is_light, demand)| *is_light |= demand.1 <= share_bytes);
