@@ -116,6 +116,8 @@ pub struct Gossip<A> {
     members: MemberSet,
     /// The only source whose slices are forwarded.
     leader: ReplicaId,
+    /// The members to which no slices are forwarded.
+    lagging: MemberSet,
     limits: Limits,
     /// Both are indexed by replica id.
     links: Vec<Option<Link>>,
@@ -136,6 +138,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             id,
             members,
             leader: id,
+            lagging: MemberSet::EMPTY,
             limits,
             links: (0..MAX_MEMBERS).map(|_| None).collect(),
             quotas: (0..MAX_MEMBERS).map(|_| Quotas::new(&limits)).collect(),
@@ -166,6 +169,11 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     pub fn set_leader(&mut self, leader: ReplicaId) {
         self.leader = leader;
+    }
+
+    /// Names the members that claim to be too far behind to use new bodies. They need their downlink to catch up.
+    pub fn set_lagging(&mut self, lagging: MemberSet) {
+        self.lagging = lagging;
     }
 
     /// Starts a new link or ends the link. Frames of the old link would be violations on the new one, and are dropped.
@@ -336,7 +344,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         let Some((_, mut symbols)) = self.unforwarded.take() else { return };
         symbols.retain(|symbol| symbol.body.source == self.leader);
         self.forwarded_count += symbols.len() as u64;
-        for peer in self.members.without(self.id).without(self.leader).iter() {
+        for peer in (self.members - self.lagging).without(self.id).without(self.leader).iter() {
             self.send_symbols(peer, &symbols);
         }
     }

@@ -13,6 +13,11 @@ use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
 use crate::{Role, UnreadyCause, group::Group, tuning::*};
 
+/// Returns the number of blocks by which a ready replica may lag.
+pub(crate) fn get_max_ready_lag(group: &Group) -> u64 {
+    MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms
+}
+
 #[derive(Debug)]
 pub(crate) struct Readiness {
     /// Until when each peer's newest echo counts; indexed by replica id.
@@ -46,8 +51,7 @@ impl Readiness {
         let has_lapsed = group.now.instant >= self.quorum_until;
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
-        let is_eligible = group.now.instant < self.quorum_until
-            && lag_blocks <= MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms;
+        let is_eligible = group.now.instant < self.quorum_until && lag_blocks <= get_max_ready_lag(group);
         self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
             self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
         });

@@ -38,6 +38,16 @@ fn withholding_or_corrupting_slices_costs_no_decoder_and_no_send() {
 }
 
 #[test]
+fn a_lagging_member_still_relays_its_slice_and_gets_no_others() {
+    let (mut network, lagging) = (Network::new(4), ReplicaId::from_index(3));
+    network.members.iter_mut().for_each(|member| member.set_lagging([lagging].into_iter().collect()));
+    network.disseminate_body(&create_body(30_000, 0), |_, frame| Some(frame));
+    let count_symbols = |receiver: usize, sender| network.members[receiver].get_symbol_count(sender);
+    assert!(count_symbols(3, SOURCE) > 0 && count_symbols(1, lagging) > 0);
+    assert_eq!(count_symbols(3, ReplicaId::from_index(1)), 0);
+}
+
+#[test]
 fn only_the_leader_gets_slices_forwarded_and_f_members_get_nothing_decoded() {
     let mut network = Network::new(13);
     let forger = ReplicaId::from_index(1);

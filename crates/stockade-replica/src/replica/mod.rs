@@ -27,7 +27,7 @@ use crate::{
     group::Group,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
-    readiness::Readiness,
+    readiness::{Readiness, get_max_ready_lag},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
     status_sender::{StatusContent, StatusSender},
@@ -124,6 +124,9 @@ impl Replica {
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
         self.update_role();
+        // A member that lags by this much is not ready, so it reports nobody for the slices that it lacks.
+        let min_height = self.orderer.get_final_height().saturating_sub(get_max_ready_lag(&self.group));
+        self.gossip.set_lagging(self.group.peers.select_members(|peer| peer.position.height < min_height));
         self.watch_leader();
         let is_ready = self.get_unready_cause(now).is_none();
         let slow_leader =
