@@ -79,6 +79,9 @@ impl Budget {
             .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
             .min(get_max_payload_bytes(parameters));
 
+        // A low capacity is not shrunk further than the default one is.
+        let min_spare_bytes =
+            to_bytes((get_min_budget_rate(&Parameters::default()) / MIN_SPARE_DIVISOR) as f64);
         // Steady lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
         let (mut light_bytes, mut steady_bytes) = (vec![0; demands.len()], 0);
         let mut smallest_first: Vec<_> = demands.iter().enumerate().collect();
@@ -92,8 +95,9 @@ impl Budget {
                 steady_bytes += light_bytes[index];
             }
         }
-        let spare_bytes =
-            ((budget_bytes as f64 * self.spare_fraction) as u64).min(budget_bytes - steady_bytes);
+        let spare_bytes = ((budget_bytes as f64 * self.spare_fraction) as u64)
+            .max(min_spare_bytes)
+            .min(budget_bytes - steady_bytes);
         let remainders = demands.iter().zip(&light_bytes).map(|(demand, light_bytes)| demand.1 - light_bytes);
         let share_bytes = compute_fair_share(remainders.collect(), spare_bytes);
         for (light_bytes, &(_, bytes)) in light_bytes.iter_mut().zip(demands) {
