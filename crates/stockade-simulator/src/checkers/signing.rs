@@ -191,7 +191,8 @@ impl FrameCheck<'_> {
         };
         // A hostile leader's body may hold a batch in this host's lane that the host never signed. A batch of an
         // incarnation that has ended was first sent inside a body.
-        let statement = batch.to_statement();
+        let (statement, own_member) =
+            (batch.to_statement(), self.epochs.get_newest().epoch.get_member(self.host.replica));
         let slot = Slot::Batch {
             lane: statement.lane,
             incarnation: statement.incarnation,
@@ -199,6 +200,7 @@ impl FrameCheck<'_> {
         };
         if self.signer.digests.get(&slot) == Some(&batch.digest)
             || (self.is_response && self.synced.incarnation != Some(statement.incarnation))
+            || own_member.is_some_and(|member| member.incarnation > statement.incarnation)
             || !self.host.public_key.verify_statement(
                 self.epochs.get_group_id(),
                 &statement,
