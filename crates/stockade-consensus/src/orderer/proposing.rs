@@ -119,12 +119,12 @@ impl Orderer {
             self.commit_time.saturating_sub(context.timing.pacing_round_trip + allowance),
             interval,
         );
-        let is_congested = self.is_congested(context, allowance + self.proposer.inherent_excess);
+        let slowdown = self.get_slowdown(context, allowance + self.proposer.inherent_excess);
         let choices = self.proposer.scheduler.choose_batches(
             &queues,
             interval,
             backlog_bytes,
-            is_congested,
+            slowdown,
             context.membership,
         );
 

@@ -27,7 +27,7 @@ use crate::{
     group::Group,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
-    readiness::Readiness,
+    readiness::{Readiness, get_max_ready_lag},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
     status_sender::{StatusContent, StatusSender},
@@ -124,6 +124,9 @@ impl Replica {
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
         self.update_role();
+        // A member that lags by this much is not ready, so it reports nobody for the slices that it lacks.
+        let min_height = self.orderer.get_final_height().saturating_sub(get_max_ready_lag(&self.group));
+        self.gossip.set_lagging(self.group.peers.select_members(|peer| peer.position.height < min_height));
         self.watch_leader();
         let is_ready = self.get_unready_cause(now).is_none();
         let slow_leader =
@@ -161,12 +164,12 @@ impl Replica {
     fn watch_leader(&mut self) {
         if self.group.is_in_newest_epoch(&self.orderer) {
             let context = self.group.to_context();
-            let omitted_since = self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip);
-            self.monitor.watch_leader(
-                &context,
-                &self.orderer,
-                &LaneFacts { omitted_since, ..self.get_lane_facts() },
+            let (relayed_at, facts) = (
+                self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
+                self.get_lane_facts(),
             );
+            let omitted_since = relayed_at.into_iter().chain(facts.omitted_since).min();
+            self.monitor.watch_leader(&context, &self.orderer, &LaneFacts { omitted_since, ..facts });
         }
     }
 
@@ -334,7 +337,12 @@ impl Replica {
                         Vote::from_proposal(&proposal),
                     );
                     let (context, facts) = (self.group.to_context(), self.get_lane_facts());
-                    self.own_lanes.record_proposed_block(&context, &self.orderer, &mut self.gossip);
+                    self.own_lanes.record_proposed_block(
+                        &context,
+                        &self.orderer,
+                        &mut self.gossip,
+                        self.monitor.is_contended(&context),
+                    );
                     self.monitor.measure_delays(&context, &self.orderer, &facts);
                     let proofs =
                         self.conduct.compare_tips(&self.group, &self.orderer, &mut self.gossip, &proposal);
