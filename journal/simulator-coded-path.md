@@ -41,6 +41,22 @@ Random seeds found two, and reading found the rest. No seed violated agreement o
 | Each batch in its own frame, with its own signature check | Not built. 13 owners could spend a relay's quota at the leader, which would then omit what it was handed |
 | One frame with a chain of at most one batch's charge, ordered whole | Chosen. One signature check, and the test's lane stays under 2 s. In a group without other load it took 2.3 s, because an owner looks only when a block arrives |
 
+### A budget that slow disks shrank
+
+A later change let slow commits shrink new load to a tenth of the budget. 29 of 5,000 seeds then failed, all at a capacity
+of 1 MB/s, and most of those examined had syncs of up to 40 ms: every commit counted as slow, whatever its size. The
+default parameters had the same fault (7 members, 4,000 messages/s of 512 B, 4 s, simulated).
+
+| Mean sync | p99 and refusals before | With the leader learning the excess that outlasts the least budget |
+|---|---|---|
+| 1 ms | 262 ms, none | 262 ms, none |
+| 25 ms | 3,380 ms, 6,270 | 458 ms, none |
+| 40 ms | 3,564 ms, 6,525 | 599 ms, none |
+
+That fixed 27 of the seeds. The other two had sporadic slow commits, and passed once a low capacity was no longer shrunk
+below the default's 1.07 MB/s. Adding the hosts' processing delay to the threshold was not tried, because a shortage of
+CPU raises it too, and that is the case which the rule exists for. The effect on filler on such hosts was not measured.
+
 ## Model check
 
 The voting model now lets any anchor be prepared again, which raises three views at height 2 from 9.0 to 24.5 million
@@ -65,6 +81,8 @@ Each of the nine weakened rules has a counterexample at the first bound.
 - The flood test expects 254 rejected tags of 256, because a member that does not lead drops two kinds of batch unread.
 - A valid header gets prepare votes without its body, so the tests of unavailable data now assert that no commit vote
   follows.
+- The signing checker does not decode bodies, so it took a leader's later sends of its own old batches for first sends. It
+  now skips batches of an ended incarnation.
 - The steady-state check allows a hostile leader 1.6 s more, which is two rounds of overdue batches.
 
 ## Planted bugs
