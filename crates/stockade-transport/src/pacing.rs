@@ -18,6 +18,12 @@ const BASE_GAIN_PER_RTT: f64 = 0.01;
 const SLOW_PROBE_RTT_COUNT: f64 = 20.0;
 /// A sender that writes this fraction of its rate is limited by the rate.
 const BUSY_FRACTION: f64 = 0.75;
+/// The fraction of the congested rate to which the rate returns quickly.
+const RECOVERY_FRACTION: f64 = 0.9;
+/// Longer than the burst of a large body's slices, and than the interval between acknowledgements.
+const PEAK_TIME_CONSTANT: Duration = Duration::from_millis(250);
+/// The peak rate covers two periods, so it follows a slower path within 8 s.
+const PEAK_PERIOD: Duration = Duration::from_secs(4);
 const URGENT_BURST: Duration = Duration::from_millis(25);
 const MIN_URGENT_BURST_BYTES: f64 = 256.0 * 1024.0;
 const MIN_BACKGROUND_BURST_BYTES: f64 = 8.0 * 1024.0;
@@ -57,6 +63,7 @@ impl Pacer {
             previous_queue_delay: Duration::ZERO,
             hold_until: now,
             episode: None,
+            peak: PeakRate { smoothed_bytes_per_s: 0.0, period_bytes_per_s: [0.0; 2], period_end: now },
             probe_rtt_count: 0.0,
             round_bytes: 0,
             is_limiting: false,
@@ -121,6 +128,30 @@ struct Undo {
     probe_rtt_count: f64,
 }
 
+/// The highest smoothed rate that the path has recently delivered.
+struct PeakRate {
+    smoothed_bytes_per_s: f64,
+    /// Highest value of each period, newest first.
+    period_bytes_per_s: [f64; 2],
+    period_end: Instant,
+}
+
+impl PeakRate {
+    fn record_rate(&mut self, bytes_per_s: f64, duration: Duration, now: Instant) {
+        let weight = duration.div_duration_f64(PEAK_TIME_CONSTANT).min(1.0);
+        self.smoothed_bytes_per_s += weight * (bytes_per_s - self.smoothed_bytes_per_s);
+        if now >= self.period_end {
+            self.period_bytes_per_s = [0.0, self.period_bytes_per_s[0]];
+            self.period_end = now + PEAK_PERIOD;
+        }
+        self.period_bytes_per_s[0] = self.period_bytes_per_s[0].max(self.smoothed_bytes_per_s);
+    }
+
+    fn get_bytes_per_s(&self) -> f64 {
+        self.period_bytes_per_s[0].max(self.period_bytes_per_s[1])
+    }
+}
+
 struct RateController {
     bytes_per_s: f64,
     min_bytes_per_s: f64,
@@ -132,6 +163,7 @@ struct RateController {
     /// Until then, measurements still reflect the rate before the last decrease.
     hold_until: Instant,
     episode: Option<Episode>,
+    peak: PeakRate,
     /// Round trips spent probing since the last decrease.
     probe_rtt_count: f64,
     round_bytes: usize,
@@ -152,6 +184,7 @@ impl RateController {
         if is_congested && self.episode.is_none() {
             self.start_episode(round, written_bytes_per_s, now);
         }
+        self.peak.record_rate(capacity_bytes_per_s, round.duration, now);
         self.update_episode(round, capacity_bytes_per_s, now);
         if now < self.hold_until {
             return;
@@ -197,20 +230,26 @@ impl RateController {
             episode.capacity_bytes += capacity_bytes_per_s * round.duration.as_secs_f64();
             episode.duration += round.duration;
             self.episode = Some(episode);
-        } else if let Some(undo) = episode.undo.filter(|undo| now <= undo.deadline + round.duration) {
+            return;
+        }
+        if let Some(undo) = episode.undo.filter(|undo| now <= undo.deadline + round.duration) {
             self.bytes_per_s = undo.bytes_per_s;
             self.congested_bytes_per_s = undo.congested_bytes_per_s;
             self.probe_rtt_count = undo.probe_rtt_count;
-            self.hold_until = now;
         } else {
             let mean_bytes_per_s = episode.capacity_bytes / episode.duration.as_secs_f64();
             self.congested_bytes_per_s = self.congested_bytes_per_s.max(mean_bytes_per_s);
         }
+        // Without this bound, frequent episodes would lower the rate faster than probing raises it.
+        let peak_bytes_per_s = self.peak.get_bytes_per_s();
+        self.congested_bytes_per_s = self.congested_bytes_per_s.max(peak_bytes_per_s);
+        self.bytes_per_s = self.bytes_per_s.max(RECOVERY_FRACTION * peak_bytes_per_s);
+        self.hold_until = now;
     }
 
     /// Returns quickly to just below the congested rate, crosses it slowly, and accelerates if no queue forms.
     fn increase_rate(&mut self, rtt_count: f64, is_probing: bool) {
-        let recovery_bytes_per_s = 0.9 * self.congested_bytes_per_s;
+        let recovery_bytes_per_s = RECOVERY_FRACTION * self.congested_bytes_per_s;
         if self.bytes_per_s < recovery_bytes_per_s {
             self.bytes_per_s = (self.bytes_per_s * (1.0 + rtt_count)).min(recovery_bytes_per_s);
             return;
