@@ -1,6 +1,7 @@
 //! The budget of the `Repair` and `Sync` channels, which shrinks while this host is short of CPU.
 //!
 //! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
+//! With fewer than ten peers the fraction is larger, so that the holders together still offer the configured rate.
 //! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
 //! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
 //! the lowest round trip and a quorum waits for the highest. Measurements: `journal/floods.md`.
@@ -15,7 +16,7 @@ use crate::{
 
 /// Ten holders at this rate still exceed a tenfold burst of a group's load.
 const MIN_BYTES_PER_S: f64 = 3_000_000.0;
-const MIN_RATE_DIVISOR: f64 = 10.0;
+const MAX_RATE_DIVISOR: usize = 10;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
 
@@ -54,9 +55,10 @@ impl SyncBudget {
     /// Halves the rate after a slow iteration of the event loop that sent responses, and raises it otherwise.
     ///
     /// `loop_delay` is the time from when the iteration was due until it ended.
-    pub fn record_iteration(&mut self, loop_delay: Duration, now: Instant) {
+    pub fn record_iteration(&mut self, loop_delay: Duration, peer_count: usize, now: Instant) {
         let elapsed = now.saturating_duration_since(std::mem::replace(&mut self.adjusted_at, now));
-        let min_bytes_per_s = MIN_BYTES_PER_S.max(self.max_bytes_per_s / MIN_RATE_DIVISOR);
+        let divisor = peer_count.clamp(1, MAX_RATE_DIVISOR) as f64;
+        let min_bytes_per_s = MIN_BYTES_PER_S.max(self.max_bytes_per_s / divisor);
         let bytes_per_s = if std::mem::take(&mut self.sent_bytes) > 0 && loop_delay > self.max_loop_delay {
             self.bytes_per_s / 2.0
         } else {
@@ -77,7 +79,7 @@ mod tests {
             *now += Duration::from_millis(5);
             let size_bytes = budget.get_available_bytes(*now) as usize;
             budget.charge_bytes(size_bytes);
-            budget.record_iteration(Duration::from_millis(loop_delay_ms), *now);
+            budget.record_iteration(Duration::from_millis(loop_delay_ms), 12, *now);
             size_bytes
         });
         sizes_bytes.sum::<usize>() / 1_000_000
@@ -92,10 +94,21 @@ mod tests {
     }
 
     #[test]
+    fn three_holders_together_keep_the_configured_rate() {
+        let now = Instant::now();
+        let mut budget = SyncBudget::new(&Limits::default(), now);
+        for _ in 0..10 {
+            budget.charge_bytes(1);
+            budget.record_iteration(Duration::from_millis(50), 3, now);
+        }
+        assert_eq!(budget.bytes_per_s, 10_000_000.0);
+    }
+
+    #[test]
     fn slow_iterations_that_sent_no_response_keep_the_rate() {
         let mut now = Instant::now();
         let mut budget = SyncBudget::new(&Limits::default(), now);
-        (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), now));
+        (0..10).for_each(|_| budget.record_iteration(Duration::from_millis(50), 12, now));
         assert_eq!(send_for_one_second(&mut budget, &mut now, 1), 30);
     }
 }

@@ -243,7 +243,7 @@ impl Transport {
         let mut ready_tokens = std::mem::take(&mut self.ready_tokens);
         let is_immediate = self.last_pass_bytes >= AMORTIZED_PASS_BYTES;
         let now = Instant::now();
-        self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, now);
+        self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
         self.iteration_due_at =
             self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
         let mut now = Instant::now();
