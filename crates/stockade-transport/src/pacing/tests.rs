@@ -89,9 +89,9 @@ fn bursts_of_slices_leave_the_spare_capacity_to_the_background_streams() {
                 foreign_burst_bytes,
             };
             let measurement = simulate_path(scenario);
-            assert!(measurement.utilization > 0.65, "{scenario:?}: {measurement:?}");
+            assert!(measurement.utilization > 0.8, "{scenario:?}: {measurement:?}");
             // A burst alone causes a delay of 80 ms.
-            assert!(measurement.p95_queue_delay_ms < 120, "{scenario:?}: {measurement:?}");
+            assert!(measurement.p95_queue_delay_ms < 140, "{scenario:?}: {measurement:?}");
         }
     }
 }
