@@ -58,6 +58,8 @@ pub(crate) struct Link {
     pub session: Session,
     pub pacer: Pacer,
     pub monitor: PathMonitor,
+    /// The recent queueing delay that most links share. The uplink's pacer reacts to it, so this link's does not.
+    pub uplink_queue_delay: Duration,
     /// For each stream, the virtual time of the scheduler at which the link's last grant ended.
     pub served_bytes: [u64; STREAM_COUNT],
     queues: [FrameQueue; STREAM_COUNT],
@@ -93,6 +95,7 @@ impl Link {
         Self {
             pacer: Pacer::new(MIN_LINK_BYTES_PER_S, limits.peer_bytes_per_s, limits, now),
             monitor: PathMonitor::new(connection.min_rtt(), now),
+            uplink_queue_delay: Duration::ZERO,
             served_bytes: [0; STREAM_COUNT],
             queues: Default::default(),
             opened_stream_count: 0,
@@ -315,7 +318,9 @@ impl Link {
         });
         if rtt_sample.is_some_and(|rtt| self.monitor.record_rtt(rtt, now)) {
             let totals = self.get_totals();
-            self.pacer.handle_round(self.monitor.finish_round(totals, now), now);
+            let mut round = *self.monitor.finish_round(totals, now);
+            round.queue_delay = round.queue_delay.saturating_sub(self.uplink_queue_delay);
+            self.pacer.handle_round(&round, now);
         }
     }
 

@@ -38,6 +38,8 @@ pub(crate) fn create_budget(bytes_per_s: u64, now: Instant) -> TokenBucket {
 pub(crate) struct Scheduler {
     pacer: Pacer,
     round_start: Instant,
+    /// Of the last rounds, newest first. Together they cover the rounds of the links, which are not aligned.
+    queue_delays: [Duration; 3],
     pub sync_budget: SyncBudget,
     /// For each stream, the virtual time at which its last grant started.
     virtual_bytes: [u64; STREAM_COUNT],
@@ -52,6 +54,7 @@ impl Scheduler {
         Self {
             pacer: Pacer::new(MIN_UPLINK_BYTES_PER_S, limits.uplink_bytes_per_s, limits, now),
             round_start: now,
+            queue_delays: Default::default(),
             sync_budget: SyncBudget::new(limits, now),
             virtual_bytes: [0; STREAM_COUNT],
             next_datagram_index: 0,
@@ -191,7 +194,7 @@ impl Scheduler {
         total_bytes
     }
 
-    fn finish_round(&mut self, peers: &[Peer], now: Instant) {
+    fn finish_round(&mut self, peers: &mut [Peer], now: Instant) {
         let duration = now - std::mem::replace(&mut self.round_start, now);
         let mut rounds: Vec<&Round> =
             peers.iter().filter_map(|peer| peer.link.as_ref()?.monitor.get_current_round(now)).collect();
@@ -206,6 +209,12 @@ impl Scheduler {
             uplink_round.base_rtt = rounds[rounds.len() / 2].base_rtt;
         }
         self.pacer.handle_round(&uplink_round, now);
+        self.queue_delays.rotate_right(1);
+        self.queue_delays[0] = uplink_round.queue_delay;
+        let queue_delay = self.queue_delays.into_iter().fold(Duration::ZERO, Duration::max);
+        for link in peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
+            link.uplink_queue_delay = queue_delay;
+        }
     }
 }
 
