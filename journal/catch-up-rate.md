@@ -37,7 +37,7 @@ Time from the restart until the replica is ready. Single runs on a busy shared m
 | Undo, mean capacity, timers that follow a holder's queue | never | | | |
 | Minimum sync rate of 30 MB/s over all holders | never (3 runs with further variants) | | | |
 | Peak delivery rate | 10 s, 14 s | never (2 runs) | never | never (2 runs) |
-| Links ignore the delay that most links share | | never | 7 s | 10 s |
+| Links ignore the delay that most links share | 9 s | never | 7 s | 10 s |
 | The leader also skips a lagging member (an experiment) | 8 s | 7 s | | |
 
 The simulation approved the second row, which failed on real processes: its sender is always busy, and it has no second pacer.
