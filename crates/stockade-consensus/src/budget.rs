@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - `f` members cannot raise the budget above its floor, because it follows the demand of the median member.
-//! - While commits are slow, only load that is new shrinks. A lane that asks for about what the group has been carrying
-//!   for it is served first, so filler gets what the hosts can spare.
+//! - While commits are slow, only new load at a minority shrinks. A lane that asks for about what the group has been
+//!   carrying for it is served first, so filler gets what the hosts can spare.
 //!
 //! Memory: one value per member and per lane.
 
@@ -57,6 +57,19 @@ fn compute_fair_share(mut demands: Vec<u64>, mut total_bytes: u64) -> u64 {
     demands.last().copied().unwrap_or(0)
 }
 
+fn sum_by_member(demands: &[(LaneId, u64)]) -> [u64; MAX_MEMBERS] {
+    let mut member_demands = [0; MAX_MEMBERS];
+    demands.iter().for_each(|(lane, bytes)| member_demands[lane.get_owner().to_index()] += bytes);
+    member_demands
+}
+
+/// Returns the bytes that the median member's demand justifies for the whole group, with room for skew.
+fn compute_broad_bytes(member_demands: [u64; MAX_MEMBERS], member_count: usize) -> u64 {
+    BUDGET_FACTOR
+        * member_count as u64
+        * select_largest(member_demands, member_count.div_ceil(2)).unwrap_or(0)
+}
+
 impl Budget {
     /// Returns the allowance of a block that follows its parent after `interval`. `demands` are the waiting bytes.
     pub fn plan_block(
@@ -68,14 +81,12 @@ impl Budget {
         let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
         let to_bytes = |bytes_per_s: f64| (bytes_per_s * interval.as_secs_f64()) as u64;
         let capacity_bytes = to_bytes(parameters.capacity_bytes_per_s as f64);
-        let mut member_demands = [0; MAX_MEMBERS];
-        demands.iter().for_each(|(lane, bytes)| member_demands[lane.get_owner().to_index()] += bytes);
+        let mut member_demands = sum_by_member(demands);
         for (mean, demand) in self.mean_demands.iter_mut().zip(&mut member_demands) {
             *mean = (*mean * (DEMAND_BLOCKS - 1) + (*demand).min(capacity_bytes)) / DEMAND_BLOCKS;
             *demand = (*mean).max(*demand);
         }
-        let median_bytes = select_largest(member_demands, member_count.div_ceil(2)).unwrap_or(0);
-        let budget_bytes = (BUDGET_FACTOR * member_count as u64 * median_bytes)
+        let budget_bytes = compute_broad_bytes(member_demands, member_count)
             .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
             .min(get_max_payload_bytes(parameters));
 
@@ -95,11 +106,15 @@ impl Budget {
                 steady_bytes += light_bytes[index];
             }
         }
+        let remainders: Vec<_> =
+            demands.iter().zip(&light_bytes).map(|(&(lane, bytes), light)| (lane, bytes - light)).collect();
+        // New load at most members is a burst of the clients, which `f` members cannot imitate.
         let spare_bytes = ((budget_bytes as f64 * self.spare_fraction) as u64)
             .max(min_spare_bytes)
+            .max(compute_broad_bytes(sum_by_member(&remainders), member_count))
             .min(budget_bytes - steady_bytes);
-        let remainders = demands.iter().zip(&light_bytes).map(|(demand, light_bytes)| demand.1 - light_bytes);
-        let share_bytes = compute_fair_share(remainders.collect(), spare_bytes);
+        let share_bytes =
+            compute_fair_share(remainders.iter().map(|(_, bytes)| *bytes).collect(), spare_bytes);
         for (light_bytes, &(_, bytes)) in light_bytes.iter_mut().zip(demands) {
             if bytes - *light_bytes <= share_bytes {
                 *light_bytes = bytes;
@@ -179,6 +194,10 @@ mod tests {
         let allowance = budget.plan_block(&demands, INTERVAL, &membership);
         assert_eq!(allowance.light_bytes, [60_000, 2_000, 2_000, 0, 0, 0, 0]);
         assert_eq!(allowance.total_bytes, 64_000 + FLOOR_BYTES / MIN_SPARE_DIVISOR);
+        assert_eq!(
+            budget.plan_block(&to_demands([70_000; 13]), INTERVAL, &membership).total_bytes,
+            1_280_000
+        );
         // A lane that has fallen behind keeps more than its rate, or it would never become light again.
         let delayed = to_demands([600_000].into_iter().chain([2_000_000; 6]));
         assert!(budget.plan_block(&delayed, INTERVAL, &membership).light_bytes[0] > 120_000);
