@@ -17,6 +17,7 @@ use stockade_types::{
 
 use crate::{
     group::Group,
+    readiness::get_max_ready_lag,
     tuning::*,
     wire::{Control, Gossip},
 };
@@ -77,8 +78,10 @@ impl Conduct {
         }
     }
 
-    pub fn reset_member(&mut self, member: ReplicaId) {
-        self.members[member.to_index()] = Observations::default();
+    /// The new incarnation owes no vote up to `final_height`.
+    pub fn reset_member(&mut self, member: ReplicaId, final_height: u64) {
+        self.members[member.to_index()] =
+            Observations { excused_height: final_height, ..Observations::default() };
     }
 
     pub fn reset_link(&mut self, member: ReplicaId) {
@@ -188,13 +191,13 @@ impl Conduct {
         }
     }
 
-    /// Once per watch interval, returns the members to report. A replica that is not ready excuses all of them.
+    /// Once per watch interval, returns the members to report. Without `can_observe`, all of them are excused.
     pub fn watch_members(
         &mut self,
         group: &Group,
         orderer: &Orderer,
         gossip: &Gossip,
-        is_ready: bool,
+        can_observe: bool,
     ) -> Vec<(ReplicaId, Reason)> {
         let (now, height) = (group.now.instant, orderer.get_final_height());
         if now - self.watched_at < WATCH_INTERVAL {
@@ -212,7 +215,7 @@ impl Conduct {
                 gossip.get_holder_counters(member),
                 &mut self.members[member.to_index()],
             );
-            let is_excused = !is_ready || !peer.is_responsive(now) || !peer.position.is_voter;
+            let is_excused = !can_observe || !peer.is_responsive(now) || !peer.position.is_voter;
             let counts = (observations.forwarded_count, gossip.get_symbol_count(member));
             let previous = std::mem::replace(&mut observations.watched_counts, counts);
             // The leader gets no slices, and a member that got none from the leader claims none.
@@ -221,6 +224,12 @@ impl Conduct {
                 && 4 * counts.1.saturating_sub(previous.1) < counts.0.wrapping_sub(previous.0).into();
             observations.skipped_interval_count =
                 if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
+            // A leader can deliver so late that every block is final before a member can vote. That member suspects it.
+            // One that catches up cannot vote either.
+            let is_lagging = peer.position.height < height.saturating_sub(get_max_ready_lag(group));
+            if is_lagging || peer.position.suspected_until > peer.position.view {
+                observations.excused_height = height;
+            }
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
             if is_excused {
                 (observations.excused_height, observations.stall_baseline) = (height, stall_excess);

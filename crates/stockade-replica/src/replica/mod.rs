@@ -128,12 +128,14 @@ impl Replica {
         let min_height = self.orderer.get_final_height().saturating_sub(get_max_ready_lag(&self.group));
         self.gossip.set_lagging(self.group.peers.select_members(|peer| peer.position.height < min_height));
         self.watch_leader();
-        let is_ready = self.get_unready_cause(now).is_none();
+        // What a replica misses while it suspects the leader may be the leader's doing.
+        let can_observe =
+            self.get_unready_cause(now).is_none() && self.monitor.get_suspicion().cause.is_none();
         let slow_leader =
             self.monitor.poll_slow_leader(now.instant).map(|leader| (leader, Reason::SlowLeading));
         for (member, reason) in self
             .conduct
-            .watch_members(&self.group, &self.orderer, &self.gossip, is_ready)
+            .watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
             .into_iter()
             .chain(slow_leader)
         {

@@ -133,6 +133,24 @@ fn reports_no_member_that_the_leader_gives_no_slice() -> TestResult {
     Ok(())
 }
 
+/// Hosts 5 and 6 get no proposal and no slice from the colluders, so every block is final before they can vote.
+#[test]
+fn reports_no_member_whose_votes_the_leader_prevents() -> TestResult {
+    let starve_victims = create_editor(|_, peer, mut frame| {
+        get_status_mut(&mut frame).into_iter().for_each(|status| status.position.suspected_until = 0);
+        if peer.to_index() >= 5 && is_block_frame(&frame) { Vec::new() } else { vec![frame] }
+    });
+    let mut simulation = start_steady_group(create_config(Some(starve_victims), [0, 1]))?;
+    // Without a body from any holder, the victims get each block only as history.
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        !(sender >= 5 && is_repair_request(frame) || receiver >= 5 && matches!(frame, Frame::Symbol(_)))
+    });
+    run_load(&mut simulation, &[3, 5, 6], 200, 500)?;
+    assert_eq!(simulation.get_status(3).unwrap().view, 0);
+    assert_eq!(get_reported_members(&simulation, [0, 1], Reason::MissingVotes), MemberSet::EMPTY);
+    Ok(())
+}
+
 /// The leader withholds the slices of hosts 4 to 6, and its colluder relays only to the hosts up to 4. Those certify
 /// on time, while hosts 5 and 6 must fetch every body before they can issue receipts.
 #[test]
