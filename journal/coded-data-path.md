@@ -35,3 +35,19 @@ changes nothing that an honest member does, because any quorum's slices decode.
 - **That a repeated header needs no second signature check.** A former leader could then replace the lane signatures of the
   current proposal. Found by reading.
 
+## Gains and costs
+
+[Performance](../docs/performance.md) has the alternating runs of both paths, and [small-hosts.md](small-hosts.md) those on one-core hosts.
+
+| Condition | Against the lane path |
+|---|---|
+| One-core hosts | All-honest p99 of 0.5 s instead of 4 to 10 s. Under the three failures every message is saved, instead of under half |
+| `f` members silent, with 0.2 or 1% loss | Ratio 0.97 to 0.99 instead of 1.17 to 1.27, and no honest leader replaced |
+| CPU at 13 members | 1 to 16% less, and 32% less with a hot entry replica |
+| All-honest p99 at 13 members, eight regions, 300 Mbit/s, 2 MiB messages | Equal within the noise |
+| Filler | 1.32 instead of 1.46 |
+| Bursts | Twice the packets. p99 of 485 and 541 ms instead of 467 to 1,516; one run refused a quarter of the messages, [since fixed](small-hosts.md#filler-how-much-should-a-block-carry) |
+| A leader that starves `f` members | **Worse:** 1.45 instead of 1.07, and it stays leader |
+| Hostile lanes | 1.07 instead of 1.02 |
+
+The coded path is kept: it loses only where the attacker leads, and it is the only one that works on small hosts.

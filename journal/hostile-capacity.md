@@ -4,7 +4,7 @@
 
 **Method.** The per-block trace of [attacks](attacks.md#forty-real-members-tracing-each-slow-block), with the duration of each loop iteration and
 `fdatasync` added. Figures are single real runs at n = 40, in ms, and show whether an event is gone. Steal time moved between 0 and 22% within
-minutes, and the runs above 5% are left out. [Performance](../docs/performance.md#under-attack) has the final table.
+minutes, and the runs above 5% are left out. [Performance](lane-path-figures.md#under-attack) has the final table.
 
 ## What was kept
 

@@ -25,3 +25,11 @@ accused of each. Figures are simulated p99 ratios at `n = 13`, for the group and
 | Censoring | 2.67 at the victim, once | The overdue path takes three round trips before suspicion | None known |
 
 One honest leader was replaced, and one demoted, in runs on a machine with a load average of 70 on 32 cores.
+
+## A starving leader got its victims demoted
+
+On real processes, all four victims were demoted for `missing_votes` after 400 blocks, in each of three runs: every block was final
+before they held it. The simulated sweeps reported only latency and had not shown it. The independent check found two siblings, a member that
+rejoins and members that catch up after a partition. Votes are now not expected from a member that claims to lag or to suspect the
+leader, and a replica that suspects the leader makes no statistical report about the others. A hostile member can avoid this demotion by making
+such a claim; it could already do so by voting late.

@@ -5,7 +5,7 @@ Every scripted attack with heavy skipping lanes withheld its votes, which makes 
 optimistic. At 0.7 MB/s per lane or more, `cc4f143` kept its victims behind for as long as the attack lasted: 2 to 23 times the p99 in simulation, and 720 ms on 13 real processes.
 
 **Method.** Simulated runs of 14 to 25 s with a trace of the leader's view of each lane, then real ones with the time and size of each response. Figures are p99 in ms from single runs with 1% loss.
-[Performance](../docs/performance.md#under-attack) has the final ones.
+[Performance](lane-path-figures.md#under-attack) has the final ones.
 
 ## In the simulator
 
