@@ -38,14 +38,15 @@ Time from the restart until the replica is ready. Single runs on a busy shared m
 | Minimum sync rate of 30 MB/s over all holders | never (3 runs with further variants) | | | |
 | Peak delivery rate | 10 s, 14 s | never (2 runs) | never | never (2 runs) |
 | Links ignore the delay that most links share | 9 s | never | 7 s | 10 s |
-| The leader also skips a lagging member (an experiment) | 8 s | 7 s | | |
+| The leader also skips a lagging member | 8 s | 7 s | | |
 
 The simulation approved the second row, which failed on real processes: its sender is always busy, and it has no second pacer.
 
+With four replicas the leader sends three times the body, so this load nearly fills its uplink, and the last change is needed.
+It costs one relay, as when the member is down.
+
 **Not solved.**
 
-- With four replicas the leader sends three times the body, so this load nearly fills its uplink. Catch-up then depends on
-  the leader not sending the lagging member's slice. The cost of that would be one relay fewer, as when the member is down.
 - With the default `uplink_bytes_per_s`, the leader's bursts overflow a 50 ms queue, it loses up to half of its datagrams in some
   seconds, and leaders change, also while the replica is down. The uplink's pacer sees only delay. Letting it react to heavy loss
   on most links helped in some runs and not in others, so it was left out.

@@ -30,8 +30,9 @@ changes nothing that an honest member does, because any quorum's slices decode.
 - **That a timer could tell a lost body from a late one.** On busy hosts bodies were late, every member requested whole
   bodies, and the repairs made the hosts busier. See [small-hosts.md](small-hosts.md).
 - **That slices are harmless to a member that is behind.** They filled its downlink, so that on 300 Mbit/s links it never
-  caught up ([the check](promise-check-coded-path.md#the-slow-catch-up)). Members now forward no slices to a peer that claims to
-  lag by more than a ready replica may. It still relays its own slice, and a false claim harms only the claimer.
+  caught up ([the check](promise-check-coded-path.md#the-slow-catch-up)). A peer that claims to
+  lag by more than a ready replica may now gets no slices; a false claim harms only the claimer. That alone was
+  [not enough](catch-up-rate.md).
 - **That a repeated header needs no second signature check.** A former leader could then replace the lane signatures of the
   current proposal. Found by reading.
 

@@ -116,7 +116,7 @@ pub struct Gossip<A> {
     members: MemberSet,
     /// The only source whose slices are forwarded.
     leader: ReplicaId,
-    /// The members to which no slices are forwarded.
+    /// The members that get no slices.
     lagging: MemberSet,
     limits: Limits,
     /// Both are indexed by replica id.
@@ -326,11 +326,13 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         CodedBody::encode(self.id, self.members.without(self.id).len(), body)
     }
 
-    /// Sends each other member its slice.
+    /// Sends each other member its slice, unless it is lagging.
     pub fn disperse_body(&mut self, body: &CodedBody) {
         let slice_length = body.symbols.first().map_or(1, |symbol| symbol.layout.slice_length);
         for (peer, slice) in self.members.without(self.id).iter().zip(body.symbols.chunks(slice_length)) {
-            self.send_symbols(peer, slice);
+            if !self.lagging.contains(peer) {
+                self.send_symbols(peer, slice);
+            }
         }
     }
 

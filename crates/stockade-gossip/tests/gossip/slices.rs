@@ -38,13 +38,13 @@ fn withholding_or_corrupting_slices_costs_no_decoder_and_no_send() {
 }
 
 #[test]
-fn a_lagging_member_still_relays_its_slice_and_gets_no_others() {
+fn a_lagging_member_gets_no_slices_and_the_others_decode() {
     let (mut network, lagging) = (Network::new(4), ReplicaId::from_index(3));
     network.members.iter_mut().for_each(|member| member.set_lagging([lagging].into_iter().collect()));
-    network.disseminate_body(&create_body(30_000, 0), |_, frame| Some(frame));
-    let count_symbols = |receiver: usize, sender| network.members[receiver].get_symbol_count(sender);
-    assert!(count_symbols(3, SOURCE) > 0 && count_symbols(1, lagging) > 0);
-    assert_eq!(count_symbols(3, ReplicaId::from_index(1)), 0);
+    let outcome = network.disseminate_body(&create_body(30_000, 0), |_, frame| Some(frame));
+    assert_eq!(outcome.decoder_count, 2);
+    let receiver = &network.members[lagging.to_index()];
+    assert_eq!([SOURCE, ReplicaId::from_index(1)].map(|sender| receiver.get_symbol_count(sender)), [0, 0]);
 }
 
 #[test]
