@@ -57,6 +57,20 @@ That fixed 27 of the seeds. The other two had sporadic slow commits, and passed 
 below the default's 1.07 MB/s. Adding the hosts' processing delay to the threshold was not tried, because a shortage of
 CPU raises it too, and that is the case which the rule exists for. The effect on filler on such hosts was not measured.
 
+## Sweeps
+
+A seed costs about one core-second, so these ran on at most ten threads of a shared machine, while the code was changing.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| After the overdue chain and the deletion of disputes | 10,000 to 14,999 | none |
+| With the shrinking budget | 20,000 to 24,999 | 29, above |
+| With both budget fixes | 25,000 to 26,999 | 2: one of the signing checker, and seed 26563 |
+| 5f29262 | 30,000 to 34,999 | none |
+
+In seed 26563 operators replace two of four members in a row, at 300 ms round trips with 5% loss and a withholder. The
+first successor needs 18 s to sync, so the second is not ready 30 s after the heal. The slow sync was not traced.
+
 ## Model check
 
 The voting model now lets any anchor be prepared again, which raises three views at height 2 from 9.0 to 24.5 million
