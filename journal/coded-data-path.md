@@ -45,10 +45,13 @@ changes nothing that an honest member does, because any quorum's slices decode.
 | One-core hosts | All-honest p99 of 0.5 s instead of 4 to 10 s. Under the three failures every message is saved, instead of under half |
 | `f` members silent, with 0.2 or 1% loss | Ratio 0.97 to 0.99 instead of 1.17 to 1.27, and no honest leader replaced |
 | CPU at 13 members | 1 to 16% less, and 32% less with a hot entry replica |
+| CPU at 40 members | 11% less, and 21% less with 1% loss, at the same p99. Twice the packets cross the emulator |
+| 200,000 messages/s | **Worse:** 4.8 instead of 3.2 µs per message and replica, and a p99 of 166 instead of 76 ms |
+| 6.5 MB/s of mostly large messages, 4 members, 300 Mbit/s | **Worse:** the leader sends three times the body. With a busy machine, an honest leader was replaced and demoted |
 | All-honest p99 at 13 members, eight regions, 300 Mbit/s, 2 MiB messages | Equal within the noise |
 | Filler | 1.32 instead of 1.46 |
 | Bursts | Twice the packets. p99 of 485 and 541 ms instead of 467 to 1,516; one run refused a quarter of the messages, [since fixed](small-hosts.md#filler-how-much-should-a-block-carry) |
 | A leader that starves `f` members | **Worse:** 1.45 instead of 1.07, and it stays leader |
 | Hostile lanes | 1.07 instead of 1.02 |
 
-The coded path is kept: it loses only where the attacker leads, and it is the only one that works on small hosts.
+The coded path is kept: it loses where the attacker leads and at high throughput, but it is the only one that works on small hosts.
