@@ -13,7 +13,7 @@ use std::{
 use stockade_replica::{Admission, Input, Output, Protocol};
 use stockade_storage::{BACK_PRESSURE_BYTES, StorageEvent, Writer};
 use stockade_transport::{Event, PeerConfig, Transport, Waker};
-use stockade_types::{EpochChain, Instant, Member, Now, ReplicaId};
+use stockade_types::{EpochChain, Instant, Member, Now, PublicKey, ReplicaId};
 
 use crate::{
     DriverHandle, NodeError, NodeEvent, NodeSnapshot, Submission,
@@ -230,7 +230,9 @@ impl<P: Protocol> Driver<P> {
             self.history.reset_link(peer);
         }
         let input = match event {
-            Event::Connected { peer, link_key } => Input::Connected { peer, link_key },
+            Event::Connected { peer, public_key, .. } => {
+                Input::Connected { peer, public_key: PublicKey(public_key) }
+            }
             Event::Disconnected { peer } => Input::Disconnected { peer },
             Event::RoundTrip { peer, rtt } => Input::RoundTrip { peer, round_trip: rtt },
             Event::Frame { peer, bytes, .. } => Input::Frame { peer, frame: bytes },

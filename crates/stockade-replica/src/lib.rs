@@ -15,7 +15,8 @@
 //!     let recovered = RecoveredState { signing_state: Some(SigningState::default()), ..Default::default() };
 //!     let mut replica = Replica::start(get_time(0), config, recovered, std::iter::empty())?;
 //!     for peer in group.membership.members.without(id).iter() {
-//!         replica.handle_input(get_time(0), Input::Connected { peer, link_key: [0; 16] });
+//!         let public_key = group.keys[peer.to_index()].get_public_key();
+//!         replica.handle_input(get_time(0), Input::Connected { peer, public_key });
 //!     }
 //!     replicas.push(replica);
 //! }

@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_types::{
-    Channel, DeliveredBlock, EpochChain, Instant, LogRecord, Member, Message, Now, ReplicaId, SecretKey,
-    SigningState,
+    Channel, DeliveredBlock, EpochChain, Instant, LogRecord, Member, Message, Now, PublicKey, ReplicaId,
+    SecretKey, SigningState,
 };
 
 use crate::{ReplicaStatus, ServiceInput, ServiceOutput, SyncRequest};
@@ -26,10 +26,10 @@ pub struct ReplicaConfig {
 
 #[derive(Clone, Debug)]
 pub enum Input {
-    /// A new link replaces any earlier one. Both ends get the same `link_key`, which nobody else knows.
+    /// A new link replaces any earlier one. It is ignored if `public_key` has been replaced meanwhile.
     Connected {
         peer: ReplicaId,
-        link_key: [u8; 16],
+        public_key: PublicKey,
     },
     Disconnected {
         peer: ReplicaId,

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use stockade_replica::Input;
-use stockade_types::{Channel, Digest};
+use stockade_types::Channel;
 
 use crate::{HostId, Simulation, event::Event, network::CHANNELS};
 
@@ -80,11 +80,9 @@ impl Simulation {
         }
         self.network.link_count += 1;
         let link = self.network.link_count;
-        let digest = Digest::of_value("stockade/simulated-link", &(self.config.seed, link));
-        let link_key = *digest.0.first_chunk().expect("a digest is longer than a link key");
         tracing::debug!("{}: hosts {first} and {second} are connected", self.get_time_label());
         for (host, peer_host) in [(first, second), (second, first)] {
-            let peer = self.hosts[peer_host].replica;
+            let (peer, public_key) = (self.hosts[peer_host].replica, self.hosts[peer_host].public_key);
             if let Some(previous_host) = self.find_linked_host(host, peer) {
                 self.close_link(host, previous_host);
             }
@@ -92,7 +90,7 @@ impl Simulation {
             path.replace_link(Some(link));
             path.last_acknowledgement = self.events.now;
             let round_trip = path.round_trip;
-            self.push_input(host, Input::Connected { peer, link_key });
+            self.push_input(host, Input::Connected { peer, public_key });
             self.push_input(host, Input::RoundTrip { peer, round_trip });
         }
     }

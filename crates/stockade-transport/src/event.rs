@@ -13,6 +13,8 @@ pub enum Event {
     /// A new link started. `link_key` is secret, unique to the link, and equal on both sides.
     Connected {
         peer: ReplicaId,
+        /// The key that the peer proved. The member's key may have changed since.
+        public_key: [u8; 32],
         link_key: [u8; 16],
     },
     /// The link ended, and its queued frames were dropped.

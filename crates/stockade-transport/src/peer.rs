@@ -266,7 +266,11 @@ impl Peer {
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
-            context.events.push_back(Event::Connected { peer: self.account.id, link_key });
+            context.events.push_back(Event::Connected {
+                peer: self.account.id,
+                public_key: self.public_key,
+                link_key,
+            });
             self.check_link(context, now);
         }
     }

@@ -517,7 +517,9 @@ impl Protocol for Replica {
     fn handle_input(&mut self, now: Now, input: Input) {
         self.group.now = now;
         match input {
-            Input::Connected { peer, .. } => self.replace_link(peer, true),
+            Input::Connected { peer, public_key } => {
+                self.replace_link(peer, self.group.linked_keys.contains(&(peer, public_key)))
+            }
             Input::Disconnected { peer } => self.replace_link(peer, false),
             Input::RoundTrip { peer, round_trip } => {
                 self.group.peers[peer].set_round_trip(round_trip);

@@ -57,7 +57,7 @@ impl Replica {
         self.transport.wait(Instant::now());
         while let Some(event) = self.transport.poll_event() {
             match event {
-                Event::Connected { peer, link_key } => {
+                Event::Connected { peer, link_key, .. } => {
                     assert_eq!(self.link_keys[peer.to_index()].replace(link_key), None);
                 }
                 Event::Disconnected { peer } => assert!(self.link_keys[peer.to_index()].take().is_some()),
