@@ -67,5 +67,5 @@ Unsaved messages are summed over the four phases. They were refused as busy or t
 Longer blocks and a lower capacity did not help under attack, so the remaining cost is not per block. The silent phase needs
 the same honest members as the attacks do, and costs only 1.06 to 1.15, but it leaves the hosts 37% busy instead of over 60%: the
 adversaries run on the honest replicas' cores. **Likely, and not traced:** while `f` members do not vote, each block waits for the
-busiest host, which averaged 91 to 98%. A replica that fell behind during filler would also explain the bad silent phases that
+busiest host, which averaged 90 to 98%. A replica that fell behind during filler would also explain the bad silent phases that
 follow it. The next experiment should give the adversaries hosts of their own, and log the last voter of each certificate.
