@@ -106,3 +106,9 @@ All 18 are caught. Seeds 0 to 59 alone catch 9; the others need a leader that bu
 | Caught by seeds and scripts | Caught only by scripts |
 |---|---|
 | Quorum of half, publishing before the sync, a view that ignores reports, unlogged bodies, reporting an unavailable certificate, no deduplication, blaming a late response, readiness without its barrier, unpunished omission | Unchecked view start, unverified tips, unbounded pipeline, no second prepare of the anchor, unchecked charges, child of a closing block, a leader that endorses its timestamp, unverified symbols, voting on a stale disk |
+
+## Sweeps
+
+Seeds 30,000 to 49,999 pass at `4403b08`, in the release profile: 3.3 million blocks, with a view change in 12,653 seeds and an epoch change in 11,526.
+Seed 26,563 fails the liveness check there. With 300 ms round trips, 5% loss and a withholding member in a group of four, an empty
+replica is still syncing 30 s after the heal. The slow sync was not traced.
