@@ -17,7 +17,7 @@ use stockade_types::{
 
 use crate::{
     group::Group,
-    readiness::get_max_ready_lag,
+    readiness::select_lagging_members,
     tuning::*,
     wire::{Control, Gossip},
 };
@@ -209,6 +209,7 @@ impl Conduct {
         let mut reports: Vec<_> = (orderer.get_votes().get_distrusted().iter())
             .map(|forger| (forger, Reason::InvalidSignature))
             .collect();
+        let lagging = select_lagging_members(group, height);
         for member in group.peers.members.iter() {
             let (peer, counters, observations) = (
                 &group.peers[member],
@@ -226,8 +227,7 @@ impl Conduct {
                 if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
             // A leader can deliver so late that every block is final before a member can vote. That member suspects it.
             // One that catches up cannot vote either.
-            let is_lagging = peer.position.height < height.saturating_sub(get_max_ready_lag(group));
-            if is_lagging || peer.position.suspected_until > peer.position.view {
+            if lagging.contains(member) || peer.position.suspected_until > peer.position.view {
                 observations.excused_height = height;
             }
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);

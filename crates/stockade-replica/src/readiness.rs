@@ -9,13 +9,19 @@
 use std::time::Duration;
 
 use stockade_consensus::select_largest;
-use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use crate::{Role, UnreadyCause, group::Group, tuning::*};
 
 /// Returns the number of blocks by which a ready replica may lag.
-pub(crate) fn get_max_ready_lag(group: &Group) -> u64 {
+fn get_max_ready_lag(group: &Group) -> u64 {
     MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms
+}
+
+/// Returns the members whose stated height is too far below `final_height` for them to be ready.
+pub(crate) fn select_lagging_members(group: &Group, final_height: u64) -> MemberSet {
+    let min_height = final_height.saturating_sub(get_max_ready_lag(group));
+    group.peers.select_members(|peer| peer.position.height < min_height)
 }
 
 #[derive(Debug)]

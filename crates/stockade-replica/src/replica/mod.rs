@@ -27,7 +27,7 @@ use crate::{
     group::Group,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
-    readiness::{Readiness, get_max_ready_lag},
+    readiness::{Readiness, select_lagging_members},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
     status_sender::{StatusContent, StatusSender},
@@ -124,9 +124,8 @@ impl Replica {
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
         self.update_role();
-        // A member that lags by this much is not ready, so it reports nobody for the slices that it lacks.
-        let min_height = self.orderer.get_final_height().saturating_sub(get_max_ready_lag(&self.group));
-        self.gossip.set_lagging(self.group.peers.select_members(|peer| peer.position.height < min_height));
+        // A lagging member is not ready, so it reports nobody for the slices that it lacks.
+        self.gossip.set_lagging(select_lagging_members(&self.group, self.orderer.get_final_height()));
         self.watch_leader();
         // What a replica misses while it suspects the leader may be the leader's doing.
         let can_observe =
