@@ -4,10 +4,12 @@
 Usage: count_tuning_constants.py
 
 These count, in the files of SCOPE without their tests and comments:
-- each named constant that they define or use, directly or through another one, and whose definition holds a number
-  other than 0 and 1. A tuple or an array counts once per element. A constant without such a number is derived;
-- each number in an expression, and a fraction such as `5 / 4` once. The exceptions are 0, 1, 2 (a round trip has two
-  hops, a member has two lanes, a backoff doubles), and the unit conversions 1_000 and 1_000_000.
+- each named constant that they define or use, directly or through another one, and whose definition holds a number.
+  A tuple or an array counts once per element. A constant without a number is derived;
+- each number in an expression, and a fraction such as `5 / 4` once.
+
+NEUTRAL numbers count only as the whole value of a constant or of a duration. Since a factor of 2 can be a choice as
+well as a count of hops, lanes or ends of a link, the output also states how many there are.
 
 FORMAT_CONSTANTS do not count. A named constant that counts must stand in its crate's `tuning.rs`.
 """
@@ -29,18 +31,20 @@ SCOPE = {
 }
 # Field arithmetic, SIMD kernels and cache blocking, whose numbers change neither a frame nor a decision.
 ARITHMETIC = re.compile(r"coding/(engine|stripes)")
-# Tags, sizes of encodings and units: no other value would work without a change of the format.
-FORMAT_CONSTANTS = re.compile(r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN")
+# Tags, sizes of encodings, units and the hash kernel's width: the format or the instruction set fixes them.
+FORMAT_CONSTANTS = re.compile(r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|HASH_LANE_COUNT|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN")
 # Defined or used in a file of SCOPE, for a rule that is outside it.
 OTHER_RULES = {
     "admission": {"MAX_UNMEASURED_GROUP_BYTES", "MIN_RETRY_DELAY", "COMMIT_INTERVALS"},
     "proposal budget": {"BUDGET_FACTOR", "MIN_SPARE_DIVISOR", "CARRIED_RATE_DURATION", "IDLE_BLOCK_INTERVAL"},
     "block validity": {"MAX_PIPELINE_DEPTH", "MAX_ADVANCE_BYTES"},
 }
+NEUTRAL = {0, 1, 2, 1_000, 1_000_000}
 
 DEFINITION = re.compile(r"\bconst ([A-Z_][A-Z_0-9]*): (?:\[[^]]*\]|[^=;])+=\s*((?:\[[^]]*\]|[^;])+);")
 INTEGER = r"\d[\d_]*(?:\.\d+)?(?:[uif]\d+|usize)?"
 NUMBER = re.compile(rf"(?<![\w.]){INTEGER}(?: (?:/|<<) {INTEGER})?(?!\w)|(?<=\.\.){INTEGER}")
+FACTOR_OF_TWO = re.compile(r"(?<![\w.])2 \*|[*/] 2\b|_mul\(2\)")
 
 
 @dataclass(frozen=True, order=True)
@@ -56,7 +60,7 @@ def read_code(path: Path) -> str:
     return re.sub(r'//.*|"(?:\\.|[^"\\\n])*"', "", code)
 
 
-def find_numbers(code: str, neutral: set[float]) -> list[str]:
+def find_numbers(code: str, neutral: set[int]) -> list[str]:
     def is_neutral(number: str) -> bool:
         operands = re.split(r" (?:/|<<) ", re.sub(r"[uif]\d+|usize|_", "", number))
         return all(float(operand) in neutral for operand in operands)
@@ -64,10 +68,14 @@ def find_numbers(code: str, neutral: set[float]) -> list[str]:
     return [number for number in NUMBER.findall(code) if not is_neutral(number)]
 
 
-def list_constants(crate: str) -> Iterator[Constant]:
+def list_paths(crate: str) -> set[Path]:
     source = CRATES / crate / "src"
     paths = {path for pattern in SCOPE[crate] for path in source.glob(pattern)}
-    paths = {path for path in paths if "tests" not in path.name and not ARITHMETIC.search(str(path))}
+    return {path for path in paths if "tests" not in path.name and not ARITHMETIC.search(str(path))}
+
+
+def list_constants(crate: str) -> Iterator[Constant]:
+    source, paths = CRATES / crate / "src", list_paths(crate)
     definitions: dict[str, tuple[Path, str]] = {}
     for path in [*source.glob("tuning.rs"), *paths]:
         definitions |= {name: (path, value) for name, value in DEFINITION.findall(read_code(path))}
@@ -76,7 +84,7 @@ def list_constants(crate: str) -> Iterator[Constant]:
         code = read_code(path)
         names |= set(re.findall(r"\w+", code)) & definitions.keys()
         for line in DEFINITION.sub("", code).splitlines():
-            if numbers := find_numbers(line, {0, 1, 2, 1_000, 1_000_000}):
+            if numbers := find_numbers(line, NEUTRAL):
                 yield Constant(path, line.strip(), len(numbers), is_named=False)
     pending = list(names)
     while pending:
@@ -86,7 +94,8 @@ def list_constants(crate: str) -> Iterator[Constant]:
     exempt = set().union({"_"}, *OTHER_RULES.values()) if crate != "stockade-gossip" else {"_"}
     for name in names - exempt:
         path, value = definitions[name]
-        if (numbers := find_numbers(value, {0, 1})) and not FORMAT_CONSTANTS.fullmatch(name):
+        is_literal = re.fullmatch(r"(?:[\w:]+\()?[\d_.]+\)?", value)
+        if (numbers := find_numbers(value, {0} if is_literal else NEUTRAL)) and not FORMAT_CONSTANTS.fullmatch(name):
             yield Constant(path, name, len(numbers) if value[0] in "([" and "," in value else 1, is_named=True)
 
 
@@ -96,7 +105,8 @@ def main() -> int:
         constants = sorted(list_constants(crate))
         crate_count = sum(constant.count for constant in constants)
         total_count += crate_count
-        print(f"{crate}: {crate_count}")
+        factor_count = sum(len(FACTOR_OF_TWO.findall(read_code(path))) for path in list_paths(crate))
+        print(f"{crate}: {crate_count}, and {factor_count} factors of 2")
         for constant in constants:
             is_misplaced = constant.is_named and constant.path.name != "tuning.rs"
             misplaced_count += is_misplaced

@@ -7,7 +7,7 @@
 //! - A symbol is hashed at most once, and a corrupt slice takes no more symbols. Nothing here is blamable, since a
 //!   hostile source can cause it at any relay.
 //!
-//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most [`MAX_BODIES_PER_MEMBER`] bodies.
+//! Memory: per member, [`Limits::symbol_buffer_bytes`] in at most one second's bodies.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -15,11 +15,8 @@ use bytes::Bytes;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
 use crate::{
-    BodyId, Layout, Limits, Symbol, TokenBucket, decode_body, tuning::MAX_BODIES_PER_MEMBER, verify_paths,
+    BodyId, Layout, Limits, Symbol, TokenBucket, coding::HASH_LANE_COUNT, decode_body, verify_paths,
 };
-
-/// Symbols are verified in groups of at least this many, because that many are hashed at once.
-const MIN_VERIFICATION_COUNT: usize = 16;
 
 #[derive(Debug, Default)]
 struct Slice {
@@ -43,7 +40,7 @@ impl Assembly {
         let layout = self.slices.values().find_map(|slice| slice.symbols.first())?.layout;
         while let missing_count @ 1.. = layout.source_count.saturating_sub(self.get_verified(layout).count())
         {
-            self.verify_symbols(missing_count.max(MIN_VERIFICATION_COUNT))?;
+            self.verify_symbols(missing_count.max(HASH_LANE_COUNT))?;
         }
         Some(self.get_verified(layout).take(layout.source_count).collect())
     }
@@ -128,7 +125,7 @@ impl Assembler {
             self.candidates.insert(id);
         }
         while let Contributions { bodies, charged_bytes } = &self.contributions[sender.to_index()]
-            && (bodies.len() > MAX_BODIES_PER_MEMBER || *charged_bytes > limits.symbol_buffer_bytes)
+            && (bodies.len() as u64 > limits.bodies_per_s || *charged_bytes > limits.symbol_buffer_bytes)
             && let Some(&oldest) = bodies.front()
         {
             self.remove_slice(oldest, sender);
@@ -162,13 +159,12 @@ impl Assembler {
                 || (id.source == leader && assembly.slices.contains_key(&leader));
             let Some(symbols) = is_credible.then(|| assembly.select_symbols()).flatten() else { continue };
             let budget = (self.decoding_budgets.entry(id.source))
-                .or_insert_with(|| TokenBucket::new(0, MAX_BODIES_PER_MEMBER as u64));
-            budget.set_rate(limits.bodies_per_s);
+                .or_insert_with(|| TokenBucket::new(limits.bodies_per_s, limits.bodies_per_s));
             let body = budget.try_consume(now, 1).then(|| decode_body(&symbols)).flatten();
             for sender in assembly.slices.keys().copied().collect::<Vec<_>>() {
                 self.remove_slice(id, sender);
             }
-            if self.decoded.len() >= MAX_BODIES_PER_MEMBER {
+            while self.decoded.len() as u64 >= limits.bodies_per_s {
                 self.decoded.pop_front();
             }
             self.decoded.push_back(id);
@@ -177,6 +173,11 @@ impl Assembler {
             }
         }
         None
+    }
+
+    /// The next budgets have the rate of the new limits.
+    pub fn reset_budgets(&mut self) {
+        self.decoding_budgets.clear();
     }
 
     pub fn reset_member(&mut self, member: ReplicaId) {

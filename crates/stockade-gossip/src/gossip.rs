@@ -99,7 +99,7 @@ impl Quotas {
         Self {
             responses: TokenBucket::new(rate, rate / 2),
             signature_checks: [(); 2]
-                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, 4 * SIGNATURE_CHECKS_PER_S)),
+                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)),
             symbol_count: 0,
         }
     }
@@ -155,6 +155,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     pub fn set_members(&mut self, members: MemberSet, limits: Limits) {
+        if limits.bodies_per_s != self.limits.bodies_per_s {
+            self.assembler.reset_budgets();
+        }
         (self.members, self.limits) = (members, limits);
         self.shared_responses.set_rate(limits.shared_response_bytes_per_s);
         self.quotas
@@ -338,7 +341,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
 
     /// Returns when [`Self::forward_slices`] is due at the latest.
     pub fn get_forwarding_deadline(&self) -> Option<Instant> {
-        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + MAX_FORWARDING_DELAY)
+        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + self.limits.max_forwarding_delay)
     }
 
     /// Sends the symbols that came from the leader to every other member. Call it together with another send.
@@ -387,9 +390,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         read_artifact: impl FnOnce() -> Option<Bytes>,
     ) {
         let budgets = [&mut self.quotas[peer.to_index()].responses, &mut self.shared_responses];
-        let budget = budgets
-            .into_iter()
-            .find_map(|budget| budget.try_consume(now, REQUEST_CHARGE_BYTES).then_some(budget));
+        let budget = budgets.into_iter().find_map(|budget| (budget.get_available(now) > 0).then_some(budget));
         let body = budget.and_then(|budget| {
             read_artifact().inspect(|body| budget.consume_with_debt(now, body.len() as u64))
         });

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use stockade_types::{Batch, Channel, Instant};
 
-use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_RESEND_TIMEOUT};
+use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
 
 #[derive(Debug, Default)]
 pub struct LaneSender {
@@ -94,7 +94,7 @@ impl LaneSender {
         let oldest = self.batches.range(self.acknowledged_sequence + 1..).next();
         let (&sequence, &(_, sent_at)) = oldest.filter(|(sequence, _)| **sequence <= self.sent_sequence)?;
         Some(if sequence <= self.streamed_sequence {
-            sent_at.max(self.acknowledged_at) + timeout + STREAM_RESEND_TIMEOUT
+            sent_at.max(self.acknowledged_at) + timeout + STREAM_TIMEOUT
         } else {
             sent_at + timeout
         })

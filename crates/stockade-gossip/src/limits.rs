@@ -1,11 +1,15 @@
 //! The quotas that follow from a group's size and parameters.
 
+use std::time::Duration;
+
 use stockade_types::{BULK_WINDOW_BYTES, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
 use crate::{Layout, credit::CreditLimit, tuning::*};
 
-/// The header of a block with 256 tips, and the batch that crosses its byte limit.
-const BODY_OVERHEAD_BYTES: u64 = (16 << 10) + MAX_BATCH_BODY_BYTES as u64 + 1_024;
+/// The encoding of a proposal with a tip for each of 256 lanes, and of a batch's prefix.
+const MAX_BODY_HEADER_BYTES: u64 = 17 << 10;
+/// A body also has the batch that crosses its byte limit.
+const BODY_OVERHEAD_BYTES: u64 = MAX_BODY_HEADER_BYTES + MAX_BATCH_BODY_BYTES as u64;
 
 /// What a member grants to each other member, and what it keeps for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,7 +18,9 @@ pub struct Limits {
     pub max_body_bytes: u64,
     /// The symbols that are kept from one member.
     pub symbol_buffer_bytes: u64,
+    /// Also the number of incomplete bodies that are kept per member.
     pub(crate) bodies_per_s: u64,
+    pub(crate) max_forwarding_delay: Duration,
     pub(crate) frames: CreditLimit,
     pub(crate) batch_bytes: CreditLimit,
     pub(crate) symbol_bytes: CreditLimit,
@@ -35,18 +41,23 @@ impl Limits {
             get_bytes(MAX_PACKET_BODY_BYTES).max(get_bytes(MAX_BODY_BYTES))
         };
         let largest_slice_bytes = get_slice_bytes(max_payload_bytes);
-        // The margin covers blocks of uneven size, whose spare symbols do not average out.
-        let symbol_rate =
-            get_slice_bytes(parameters.capacity_bytes_per_s / blocks_per_s) * blocks_per_s * 5 / 4;
+        // A block may have a second body with fragments.
+        let bodies_per_s = 2 * (blocks_per_s + 1);
+        // However the capacity is divided into bodies, each byte costs at most what it does in packet-sized symbols.
+        let packet_slice_bytes = get_slice_bytes(MAX_PACKET_BODY_BYTES as u64 - BODY_OVERHEAD_BYTES);
+        let symbol_rate = parameters.capacity_bytes_per_s * packet_slice_bytes / MAX_PACKET_BODY_BYTES as u64
+            + bodies_per_s * get_slice_bytes(0);
         let response_rate = parameters.capacity_bytes_per_s.max(Parameters::default().capacity_bytes_per_s)
             / CAPACITY_PER_RESPONSE_RATE;
         let batch_window = parameters.lane_window_bytes + BULK_WINDOW_BYTES;
         Self {
             max_body_bytes: (max_payload_bytes + BODY_OVERHEAD_BYTES).min(MAX_BODY_BYTES as u64),
-            symbol_buffer_bytes: 4 * largest_slice_bytes,
-            bodies_per_s: 2 * blocks_per_s + 2,
+            symbol_buffer_bytes: BUFFERED_SLICES * largest_slice_bytes,
+            bodies_per_s,
+            max_forwarding_delay: Duration::from_millis(parameters.block_interval_ms)
+                / INTERVAL_PER_FORWARDING_DELAY,
             frames: CreditLimit {
-                rate_per_s: BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,
+                rate_per_s: MAX_REQUESTS_PER_S + BASE_FRAMES_PER_S + FRAMES_PER_BLOCK * blocks_per_s,
                 window: INITIAL_FRAME_CREDIT,
             },
             // One window per second lets an owner send everything again to each new leader.

@@ -1,47 +1,99 @@
-//! The tuning constants of dissemination, with their rationale. The fetcher's are in its own module.
+//! The tuning constants of dissemination with their rationale, and the values that follow from them.
+//!
+//! `count_tuning_constants.py` counts them, and `journal/tuning-constants.md` has the measurements.
 
 use std::time::Duration;
 
-use stockade_types::{MAX_DATAGRAM_FRAME_BYTES, MAX_PROTECTED_FRAME_BYTES};
+use stockade_types::{
+    BATCH_CHARGE_BYTES, MAX_DATAGRAM_FRAME_BYTES, MAX_MEMBERS, MAX_PROTECTED_FRAME_BYTES, MIN_MEMBERS,
+};
 
-/// A symbol of this size, its Merkle path and a status fit one packet at an MTU of 1,500.
-pub(crate) const PACKET_SYMBOL_BYTES: usize = 960;
-/// A longer body travels on streams, in large symbols, because packet-sized ones cost more CPU than its messages.
-pub(crate) const MAX_PACKET_BODY_BYTES: usize = 1_310_000;
-pub(crate) const STREAM_SYMBOL_BYTES: usize = 60 << 10;
+use crate::coding::get_max_symbol_bytes;
+
+// Coding. All members need the same values.
+
+/// The hashes in the longest Merkle path. A body that needs more packet-sized symbols travels on streams in large
+/// ones, because the small ones would cost more CPU than its messages.
+pub(crate) const MAX_PATH_LENGTH: usize = 12;
 /// With `f` members silent and 1% loss, `8 + k / 30` spare symbols leave under one repair per 1,000 blocks.
 pub(crate) const BASE_SPARE_SYMBOLS: usize = 8;
 pub(crate) const SOURCE_SYMBOLS_PER_SPARE: usize = 30;
+
+pub(crate) const PACKET_SYMBOL_BYTES: usize = get_max_symbol_bytes(MAX_DATAGRAM_FRAME_BYTES);
+pub(crate) const STREAM_SYMBOL_BYTES: usize = get_max_symbol_bytes(MAX_PROTECTED_FRAME_BYTES);
+/// The smallest group has the most parity: each of its relays gets as many symbols as the body has.
+const MAX_SOURCE_SYMBOLS: usize = (1 << MAX_PATH_LENGTH) / (MIN_MEMBERS - 1);
+pub(crate) const MAX_PACKET_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * PACKET_SYMBOL_BYTES;
 /// No layout exists for a longer body.
-pub const MAX_BODY_BYTES: usize = 32 << 20;
+pub const MAX_BODY_BYTES: usize = MAX_SOURCE_SYMBOLS * STREAM_SYMBOL_BYTES;
 
-/// A slice waits at most this long for a status, so that both leave in one send.
-pub(crate) const MAX_FORWARDING_DELAY: Duration = Duration::from_millis(8);
-/// The incomplete bodies for which one member's symbols are kept, and the burst of bodies that a source gets decoded.
-pub(crate) const MAX_BODIES_PER_MEMBER: usize = 64;
+// Forwarding.
 
-/// The credit of a new link. Both ends must agree on these, so they are part of the wire format.
+/// A slice waits at most this fraction of the block interval for a status, so that both leave in one send. Slow hosts
+/// have long intervals, and vote late.
+pub(crate) const INTERVAL_PER_FORWARDING_DELAY: u32 = 4;
+/// The largest slices that are kept per member: at the capacity, half a second between the first and the last relay.
+pub(crate) const BUFFERED_SLICES: u64 = 4;
+/// A stream delivers a frame within this time, unless its queue has overflowed or the link is congested.
+pub(crate) const STREAM_TIMEOUT: Duration = Duration::from_secs(1);
+
+// Credit and quotas.
+
+/// The frames that a member may send at once, which a socket buffer absorbs. Both ends of a link need the same value.
 pub const INITIAL_FRAME_CREDIT: u64 = 1_000;
-pub const INITIAL_BYTE_CREDIT: u64 = 256 << 10;
-/// Control frames that are granted per second for requests and heartbeats, and per block for statuses and proposals.
-pub(crate) const BASE_FRAMES_PER_S: u64 = 150;
+/// Control frames that are granted per second for heartbeats and adverts, and per block for statuses and proposals.
+pub(crate) const BASE_FRAMES_PER_S: u64 = 50;
 pub(crate) const FRAMES_PER_BLOCK: u64 = 4;
-/// A data frame spends at least this much byte credit, which bounds the number of frames.
-pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = 512;
-
 /// A member assures `f` requesters together of this fraction of the capacity, and all share as much again.
 pub(crate) const CAPACITY_PER_RESPONSE_RATE: u64 = 8;
-/// Charged for each request in addition to its response.
-pub(crate) const REQUEST_CHARGE_BYTES: u64 = 2_000;
-/// Signature checks that a member can cause outside the quorums that are needed anyway.
+/// Signature checks that a member can cause outside the quorums that are needed anyway: 0.5% of a core.
 pub(crate) const SIGNATURE_CHECKS_PER_S: u64 = 100;
 
-/// Batches beyond this many bytes at once go on a stream, which the transport paces.
-pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = 512 << 10;
-/// A stream loses frames only when its queue overflows, so its batches are sent again late.
-pub(crate) const STREAM_RESEND_TIMEOUT: Duration = Duration::from_secs(1);
+/// A data frame spends at least the charge of an empty batch, which bounds the number of frames.
+pub(crate) const MIN_FRAME_CHARGE_BYTES: u64 = BATCH_CHARGE_BYTES;
+pub const INITIAL_BYTE_CREDIT: u64 = INITIAL_FRAME_CREDIT * MIN_FRAME_CHARGE_BYTES;
+/// A longer burst of batches goes on a stream, which the transport paces.
+pub(crate) const MAX_UNPACED_BATCH_BYTES: u64 = INITIAL_BYTE_CREDIT;
+/// The start of a view has a report and a certificate's signature from each member.
+pub(crate) const SIGNATURE_CHECK_BURST: u64 = 2 * MAX_MEMBERS as u64;
 
-/// The frame of a packet-sized symbol has a header of 19 bytes and a path of at most 12 hashes.
-const _: () = assert!(19 + 12 * 10 + PACKET_SYMBOL_BYTES <= MAX_DATAGRAM_FRAME_BYTES);
-const _: () = assert!(3 * MAX_PACKET_BODY_BYTES.div_ceil(PACKET_SYMBOL_BYTES) <= 1 << 12);
-const _: () = assert!(19 + 12 * 10 + STREAM_SYMBOL_BYTES <= MAX_PROTECTED_FRAME_BYTES);
+// Requests.
+
+/// The sustained rate of requests to one holder, which grants frame credit for them.
+pub const MAX_REQUESTS_PER_S: u64 = 100;
+/// The open requests of one urgency at one holder. They sustain that rate up to a round trip of 160 ms.
+pub const SLOTS_PER_HOLDER: usize = 16;
+/// The time that each end of a link takes to handle a request or a response.
+pub(crate) const PROCESSING_DELAY: Duration = Duration::from_millis(10);
+/// Responses are expected to flow at least this fast: about half of the slowest supported link.
+pub(crate) const MIN_TRANSFER_BYTES_PER_S: u64 = 20_000_000;
+/// The time that responses may spend in queues. With 60 ms, state sync lost 6% of its rate.
+pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// The bytes that are awaited for one urgency: 100 MB/s for a round trip of 100 ms and that queue.
+pub const MAX_WINDOW_BYTES: u64 = 24 << 20;
+/// The longest that a failure or a measurement keeps a holder from being asked. A healed one must return within 30 s.
+pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(20);
+
+/// An unanswered request frees its holder's slot after this time, or later if it is large and the downlink is congested.
+pub const REQUEST_TIMEOUT: Duration = STREAM_TIMEOUT.saturating_mul(2);
+/// What a response may take beyond the round trip and its transfer.
+pub(crate) const RESPONSE_MARGIN: Duration = PROCESSING_DELAY.saturating_mul(2);
+/// Urgent requests can fill a holder's slots at once, even after background requests have filled theirs.
+pub const MAX_REQUEST_BURST: u64 = 2 * SLOTS_PER_HOLDER as u64;
+/// A need without an available holder is examined again after this time, in which a request token accrues.
+pub(crate) const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
+/// [`crate::Fetcher::set_needs`] ignores the needs of one urgency beyond this count, since no slot is left for them.
+pub const MAX_NEEDS_PER_URGENCY: usize = MAX_MEMBERS * SLOTS_PER_HOLDER;
+/// From this size, responses delay the next one by more than its processing does.
+pub(crate) const MIN_BULK_BYTES: u64 = get_transferred_bytes(PROCESSING_DELAY);
+/// Responses are also slow while their senders pace them, so the window does not shrink below this.
+pub(crate) const MIN_WINDOW_BYTES: u64 = get_transferred_bytes(TARGET_QUEUE_DELAY);
+/// The bytes of one urgency that are requested from one holder: a queue, and as much in transit.
+pub const MAX_HOLDER_BYTES: u64 = 2 * MIN_WINDOW_BYTES;
+
+const fn get_transferred_bytes(duration: Duration) -> u64 {
+    MIN_TRANSFER_BYTES_PER_S * duration.as_millis() as u64 / 1_000
+}
+
+const _: () = assert!(MIN_BULK_BYTES < MIN_WINDOW_BYTES && MAX_HOLDER_BYTES <= MAX_WINDOW_BYTES);
+const _: () = assert!(MIN_WINDOW_BYTES > stockade_types::MAX_MESSAGE_BYTES as u64);

@@ -11,6 +11,12 @@ use crate::tuning::*;
 /// The codec is fastest with symbols of a multiple of this size.
 const SYMBOL_ALIGNMENT_BYTES: usize = 64;
 
+/// Returns the largest symbol that fits `frame_bytes` with its header and the longest path.
+pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize) -> usize {
+    let data_bytes = frame_bytes - SYMBOL_HEADER_BYTES - MAX_PATH_LENGTH * HASH_BYTES;
+    data_bytes - data_bytes % SYMBOL_ALIGNMENT_BYTES
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub relay_count: usize,
@@ -90,6 +96,7 @@ mod tests {
                     "{layout:?}"
                 );
                 assert_eq!(layout.get_frame_bytes() > MAX_DATAGRAM_FRAME_BYTES, is_streamed, "{layout:?}");
+                assert!(layout.get_path_length() <= MAX_PATH_LENGTH, "{layout:?}");
                 assert!(layout.source_count * layout.symbol_bytes >= body_bytes, "{layout:?}");
             }
         }

@@ -13,12 +13,15 @@ mod symbol;
 use bytes::Bytes;
 use stockade_types::{Digest, ReplicaId, hash_inputs};
 
+pub(crate) use self::layout::get_max_symbol_bytes;
 pub use self::{
     layout::Layout,
     symbol::{BodyId, Symbol, verify_paths},
 };
 use crate::tuning::PACKET_SYMBOL_BYTES;
 
+/// The SHA-256 kernel hashes this many inputs in one pass.
+pub(crate) const HASH_LANE_COUNT: usize = 16;
 const HASH_BYTES: usize = 10;
 type Hash = [u8; HASH_BYTES];
 

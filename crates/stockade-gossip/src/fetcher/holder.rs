@@ -7,30 +7,11 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::Instant;
 
-use super::{HolderCounters, MAX_REQUEST_BURST, MAX_REQUESTS_PER_S, REQUEST_TIMEOUT, ResponseError, Urgency};
-use crate::TokenBucket;
+use super::{HolderCounters, ResponseError, URGENCY_COUNT, Urgency};
+use crate::{TokenBucket, tuning::*};
 
-/// Assumed until the transport reports a round trip.
-const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
-/// Indexed by failure level minus one.
-const BACKOFFS: [Duration; 4] =
-    [Duration::from_millis(500), Duration::from_secs(2), Duration::from_secs(8), Duration::from_secs(24)];
-/// The failure level falls by one for each such period without a failure.
-const LEVEL_DECAY_PERIOD: Duration = Duration::from_secs(60);
-/// A failure older than this does not affect standing requests. With the timeout, it stays below 30 s.
-const FAILURE_MEMORY: Duration = Duration::from_secs(27);
-/// An older response time is measured again, and is then replaced instead of averaged.
-const MEASUREMENT_LIFETIME: Duration = Duration::from_secs(20);
-/// Bounds what a holder costs that answers every probe without delivering or failing.
-const MIN_PROBE_INTERVAL: Duration = Duration::from_secs(2);
-/// Added to each response time, so that differences of a few milliseconds do not concentrate the load.
-const COST_OFFSET: Duration = Duration::from_millis(20);
-/// With 1% loss, a fifth of the responses behind this many bytes wait for a retransmission.
-const MIN_BUSY_BYTES: u64 = 32_000;
-/// A holder may refuse more than this at once.
-const MIN_OVERLOADED_BYTES: u64 = 200_000;
-/// Timed-out requests whose ids are remembered. A response to an older one is always `Late`.
-const MAX_EXPIRED_REQUESTS: usize = 64;
+/// Timed-out requests whose ids are remembered, one per slot. A response to an older one is always `Late`.
+const MAX_EXPIRED_REQUESTS: usize = URGENCY_COUNT * SLOTS_PER_HOLDER;
 
 /// In descending order of preference.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -38,11 +19,8 @@ pub(super) enum Tier {
     /// It has delivered since its last failure.
     Proven,
     Untested,
-    /// It has large responses to send first.
-    Busy,
     /// Its backoff has ended, and it has not delivered since.
     Probation,
-    Overloaded,
     /// It is in backoff or has an overdue request.
     Failing,
     Demoted,
@@ -92,8 +70,8 @@ pub(super) struct Holder<K> {
     /// When the last delivery was recorded.
     measured_at: Instant,
     is_proven: bool,
-    failure_level: usize,
-    failed_at: Instant,
+    /// The length of the last backoff, or zero without a failure.
+    backoff: Duration,
     backoff_until: Instant,
     next_probe_at: Instant,
 }
@@ -101,7 +79,8 @@ pub(super) struct Holder<K> {
 impl<K: Clone> Holder<K> {
     pub fn new() -> Self {
         Self {
-            round_trip: INITIAL_ROUND_TRIP,
+            // Until the transport reports a round trip, a response may take as long as a queue does.
+            round_trip: TARGET_QUEUE_DELAY,
             counters: HolderCounters::default(),
             requests: Vec::new(),
             expired_requests: VecDeque::new(),
@@ -110,8 +89,7 @@ impl<K: Clone> Holder<K> {
             response_times: [Duration::ZERO; 2],
             measured_at: Instant::default(),
             is_proven: false,
-            failure_level: 0,
-            failed_at: Instant::default(),
+            backoff: Duration::ZERO,
             backoff_until: Instant::default(),
             next_probe_at: Instant::default(),
         }
@@ -119,7 +97,7 @@ impl<K: Clone> Holder<K> {
 
     /// Forgets the measurements, and keeps the requests, whose responses may still arrive.
     pub fn reset_rank(&mut self) {
-        (self.is_proven, self.failure_level) = (false, 0);
+        (self.is_proven, self.backoff) = (false, Duration::ZERO);
         self.response_times = [Duration::ZERO; 2];
         self.backoff_until = Instant::default();
     }
@@ -129,37 +107,42 @@ impl<K: Clone> Holder<K> {
             Tier::Failing
         } else if self.is_proven {
             Tier::Proven
-        } else if self.failure_level == 0 {
+        } else if self.backoff.is_zero() {
             Tier::Untested
         } else {
             Tier::Probation
         }
     }
 
-    /// Returns 0 for a holder that has no recent failure or has delivered since its backoff.
-    pub fn get_recent_failure_level(&self, now: Instant) -> usize {
-        if self.is_proven || now - self.failed_at > FAILURE_MEMORY {
-            usize::from(self.has_overdue_request())
+    /// Returns the expected response time under the present load. A random margin spreads the load over similar holders.
+    pub fn draw_cost(&self, now: Instant, is_bulk: bool, random: &mut fastrand::Rng) -> Duration {
+        let measured_time = if self.has_failed() {
+            REQUEST_TIMEOUT + self.get_decayed_backoff(now)
         } else {
-            self.failure_level
-        }
+            self.response_times[usize::from(is_bulk)].max(self.round_trip)
+        };
+        let response_time = measured_time + RESPONSE_MARGIN.mul_f64(random.f64());
+        response_time.mul_f64(1.0 + self.get_requested_bytes() as f64 / MIN_BULK_BYTES as f64)
     }
 
-    /// Returns the expected response time under the present load, times a random factor from 1 to 1.5.
-    pub fn draw_cost(&self, urgency: Urgency, is_bulk: bool, random: &mut fastrand::Rng) -> Duration {
-        let response_time = self.response_times[usize::from(is_bulk)].max(self.round_trip) + COST_OFFSET;
-        let base_load = if urgency == Urgency::Background { 1 } else { 4 };
-        response_time * (base_load + self.requests.len() as u32) * random.u32(1024..1536) / (base_load * 1024)
+    /// Returns whether the holder has not delivered in time since its last failure.
+    pub fn has_failed(&self) -> bool {
+        !self.is_proven && !self.backoff.is_zero()
+    }
+
+    pub fn get_requested_bytes(&self) -> u64 {
+        self.requests.iter().map(|request| request.expected_bytes).sum()
     }
 
     pub fn is_probe_due(&self, now: Instant) -> bool {
         self.requests.is_empty()
             && now >= self.backoff_until.max(self.next_probe_at)
-            && (!self.is_proven || now - self.measured_at > MEASUREMENT_LIFETIME)
+            && (!self.is_proven || now - self.measured_at > MAX_BACKOFF)
     }
 
+    /// The interval bounds what a holder costs that answers every probe without delivering or failing.
     pub fn record_probe(&mut self, now: Instant) {
-        self.next_probe_at = now + MIN_PROBE_INTERVAL;
+        self.next_probe_at = now + REQUEST_TIMEOUT;
     }
 
     /// Postpones the timers of the bulk requests that were sent at `sent_at` or later and are not yet overdue.
@@ -172,30 +155,21 @@ impl<K: Clone> Holder<K> {
         }
     }
 
-    /// Returns the best tier that the requested responses allow. A further one waits for them and their retransmissions.
-    pub fn get_load_tier(&self) -> Tier {
-        let urgent_requests = self.requests.iter().filter(|request| request.urgency != Urgency::Background);
-        match urgent_requests.map(|request| request.expected_bytes).sum::<u64>() {
-            ..MIN_BUSY_BYTES => Tier::Proven,
-            MIN_BUSY_BYTES..MIN_OVERLOADED_BYTES => Tier::Busy,
-            _ => Tier::Overloaded,
-        }
-    }
-
     pub fn has_free_slot(&self, urgency: Urgency, expected_bytes: u64) -> bool {
-        let limits = urgency.get_limits();
         let (used_slots, used_bytes) = (self.requests.iter().filter(|request| request.urgency == urgency))
             .fold((0, 0), |(slots, bytes), request| (slots + 1, bytes + request.expected_bytes));
         // Chunks at a holder that may not deliver would block the delivery of the chunks after them.
         let is_on_trial = urgency == Urgency::Background && (!self.is_proven || self.has_overdue_request());
         used_slots == 0
             || (!is_on_trial
-                && used_slots < limits.slots_per_holder
-                && used_bytes + expected_bytes <= limits.bytes_per_holder)
+                && used_slots < SLOTS_PER_HOLDER
+                && used_bytes + expected_bytes <= MAX_HOLDER_BYTES)
     }
 
+    /// Lower urgencies leave enough tokens to fill the slots of blocking requests.
     pub fn has_request_token(&mut self, now: Instant, urgency: Urgency) -> bool {
-        self.request_rate.get_available(now) > urgency.get_limits().reserved_requests
+        let reserved_count = if urgency == Urgency::Blocking { 0 } else { SLOTS_PER_HOLDER as u64 };
+        self.request_rate.get_available(now) > reserved_count
     }
 
     /// Charges one request to the holder and returns its id.
@@ -255,16 +229,11 @@ impl<K: Clone> Holder<K> {
     pub fn record_delivery(&mut self, now: Instant, request: &Request<K>) {
         self.counters.delivered_count += 1;
         let sample = (now - request.sent_at).min(REQUEST_TIMEOUT);
-        if !self.is_proven || now - self.measured_at > MEASUREMENT_LIFETIME {
+        if !self.is_proven || now - self.measured_at > MAX_BACKOFF {
             self.response_times = [Duration::ZERO; 2];
         }
-        // The average rises faster than it falls, so alternating fast and slow responses rank as slow.
         let average = &mut self.response_times[usize::from(request.is_bulk)];
-        *average = match *average {
-            Duration::ZERO => sample,
-            previous if sample > previous => (previous + sample) / 2,
-            previous => (previous * 3 + sample) / 4,
-        };
+        *average = if average.is_zero() { sample } else { (*average + sample) / 2 };
         self.measured_at = now;
         if now <= request.stalled_at {
             self.is_proven = now >= self.backoff_until;
@@ -273,20 +242,24 @@ impl<K: Clone> Holder<K> {
         }
     }
 
-    pub fn record_stall(&mut self, now: Instant) {
+    fn record_stall(&mut self, now: Instant) {
         self.counters.stalled_request_count += 1;
         self.record_failure(now);
     }
 
-    /// Starts a backoff. Failures during a backoff count once, since one outage fails many requests.
+    /// Starts a backoff of twice the previous length. Failures during a backoff count once: one outage causes many.
     pub fn record_failure(&mut self, now: Instant) {
         self.is_proven = false;
         if now >= self.backoff_until {
-            let decay = (now - self.failed_at).as_secs() / LEVEL_DECAY_PERIOD.as_secs();
-            self.failure_level = (self.failure_level.saturating_sub(decay as usize) + 1).min(BACKOFFS.len());
-            self.backoff_until = now + BACKOFFS[self.failure_level - 1];
+            self.backoff = (2 * self.get_decayed_backoff(now)).clamp(STREAM_TIMEOUT, MAX_BACKOFF);
+            self.backoff_until = now + self.backoff;
         }
-        self.failed_at = now;
+    }
+
+    /// Returns the last backoff, halved for each [`MAX_BACKOFF`] since its end.
+    fn get_decayed_backoff(&self, now: Instant) -> Duration {
+        let halving_count = (now - self.backoff_until).div_duration_f64(MAX_BACKOFF) as u32;
+        self.backoff / 2u32.saturating_pow(halving_count)
     }
 
     pub fn has_overdue_request(&self) -> bool {

@@ -29,19 +29,11 @@ use self::{
     latency::LatencyModel,
     need::Need,
 };
-
-/// An unanswered request frees its holder's slot after this time, or later if it is large and the downlink is congested.
-pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
-/// [`Fetcher::set_needs`] ignores the needs of one urgency beyond this count.
-pub const MAX_NEEDS_PER_URGENCY: usize = 512;
-/// Sustained rate of requests to one peer.
-pub const MAX_REQUESTS_PER_S: u64 = 100;
-/// Requests that one peer can be sent at once after an idle period.
-pub const MAX_REQUEST_BURST: u64 = 32;
+use crate::tuning::{MAX_NEEDS_PER_URGENCY, REQUEST_TIMEOUT};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
-    /// A vote or a delivery waits: two holders are asked at once, unless the need is large and many bytes are awaited.
+    /// A vote or a delivery waits: two holders are asked at once, unless the duplicates would delay other responses.
     Blocking,
     /// One holder is asked, and another after a round trip without a response.
     Early,
@@ -49,27 +41,7 @@ pub enum Urgency {
     Background,
 }
 
-/// What the requests of one urgency may occupy. A single request may exceed a byte limit.
-#[derive(Clone, Copy, Debug)]
-pub struct UrgencyLimits {
-    pub slots_per_holder: usize,
-    pub bytes_per_holder: u64,
-    /// Bound on the expected bytes of all requests that are not overdue.
-    pub total_bytes: u64,
-    /// Tokens of a holder's request rate that are left to higher urgencies.
-    pub reserved_requests: u64,
-}
-
-impl Urgency {
-    pub const fn get_limits(self) -> UrgencyLimits {
-        let (slots_per_holder, bytes_per_holder, total_bytes, reserved_requests) = match self {
-            Self::Blocking => (16, 4 << 20, 16 << 20, 0),
-            Self::Early => (8, 2 << 20, 8 << 20, 4),
-            Self::Background => (16, 6 << 20, 24 << 20, 8),
-        };
-        UrgencyLimits { slots_per_holder, bytes_per_holder, total_bytes, reserved_requests }
-    }
-}
+const URGENCY_COUNT: usize = Urgency::Background as usize + 1;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FetchSpec {
@@ -102,7 +74,7 @@ pub enum ResponseError {
 pub struct HolderCounters {
     pub request_count: u64,
     pub delivered_count: u64,
-    /// Requests that timed out or were answered very late, and standing requests that were not served.
+    /// Requests that timed out or were answered very late.
     pub stalled_request_count: u64,
     /// Requests to this holder that became overdue while their artifact was still needed.
     pub hedged_request_count: u64,
@@ -121,8 +93,6 @@ pub struct Fetcher<K> {
     holders: Vec<Holder<K>>,
     connected: MemberSet,
     demoted: MemberSet,
-    /// Whether the urgent needs were too large for duplicate requests in the last scheduling pass.
-    is_behind: bool,
     latency: LatencyModel,
     outbox: VecDeque<(ReplicaId, u64, K)>,
     deadline: Option<Instant>,
@@ -138,7 +108,6 @@ impl<K: Ord + Clone> Fetcher<K> {
             holders: (0..MAX_MEMBERS).map(|_| Holder::new()).collect(),
             connected: MemberSet::EMPTY,
             demoted: MemberSet::EMPTY,
-            is_behind: false,
             latency: LatencyModel::new(),
             outbox: VecDeque::new(),
             deadline: None,
@@ -152,7 +121,7 @@ impl<K: Ord + Clone> Fetcher<K> {
     pub fn set_needs(&mut self, now: Instant, needs: impl IntoIterator<Item = (K, FetchSpec)>) {
         self.newest_now = now;
         self.generation += 1;
-        let mut need_counts = [0; 3];
+        let mut need_counts = [0; URGENCY_COUNT];
         for (priority, (key, spec)) in needs.into_iter().enumerate() {
             let need_count = &mut need_counts[spec.urgency as usize];
             if *need_count < MAX_NEEDS_PER_URGENCY {
@@ -215,11 +184,6 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.needs.contains_key(key)
     }
 
-    /// Returns whether `key` is needed and has a request that is not overdue.
-    pub fn is_awaited(&self, key: &K) -> bool {
-        self.needs.get(key).is_some_and(|need| !need.awaited.is_empty())
-    }
-
     /// Starts a new link, which replaces any earlier one. Only connected peers are asked.
     pub fn handle_connected(&mut self, peer: ReplicaId) {
         self.handle_disconnected(peer);
@@ -248,28 +212,6 @@ impl<K: Ord + Clone> Fetcher<K> {
     /// Sets the members that are the last choice whatever they deliver.
     pub fn set_demoted(&mut self, demoted: MemberSet) {
         self.demoted = demoted;
-    }
-
-    /// Chooses up to `count` connected `candidates` for standing requests: the best ranked, at random among
-    /// those of similar rank.
-    pub fn choose_holders(&mut self, now: Instant, candidates: MemberSet, count: usize) -> MemberSet {
-        let mut ranking: Vec<_> = (candidates & self.connected)
-            .iter()
-            .map(|peer| {
-                let holder = &self.holders[peer.to_index()];
-                let failure_level = holder.get_recent_failure_level(now);
-                let cost = holder.draw_cost(Urgency::Early, false, &mut self.random);
-                (self.demoted.contains(peer), failure_level, cost, peer)
-            })
-            .collect();
-        ranking.sort_unstable();
-        ranking.into_iter().take(count).map(|(.., peer)| peer).collect()
-    }
-
-    /// Records that `peer` did not serve a standing request. That lowers its rank but is not counted as a stalled
-    /// request, because a relay cannot send what the lane's owner withheld from it.
-    pub fn record_stall(&mut self, now: Instant, peer: ReplicaId) {
-        self.holders[peer.to_index()].record_failure(now);
     }
 
     /// Returns when [`Self::poll_request`] is next due if nothing else happens.

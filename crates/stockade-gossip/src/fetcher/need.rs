@@ -7,14 +7,7 @@ use std::time::Duration;
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use super::{FetchSpec, Urgency};
-
-/// Bound on the requests of one need that are neither overdue nor probes.
-const MAX_PARALLEL_REQUESTS: usize = 4;
-const MAX_SMALL_BYTES: u64 = 8_000;
-const MIN_RETRY_DELAY: Duration = Duration::from_millis(25);
-const MAX_RETRY_DELAY: Duration = Duration::from_millis(800);
-/// Sizes come from unverified adverts, so one need is charged at most this much.
-const MAX_EXPECTED_BYTES: u64 = 4 << 20;
+use crate::tuning::{MIN_WINDOW_BYTES, RESPONSE_MARGIN, STREAM_TIMEOUT};
 
 #[derive(Debug)]
 pub(super) struct Need {
@@ -31,10 +24,11 @@ pub(super) struct Need {
     /// When `refused` may be cleared.
     pub retry_at: Instant,
     retry_delay: Duration,
-    /// Awaited requests that became overdue or were refused.
-    failure_count: usize,
-    /// The refusals among them. They show spent quotas, which duplicates would spend further.
+    /// The awaited requests that became overdue, and those that were refused, since `refused` was cleared.
+    overdue_count: usize,
     refusal_count: usize,
+    /// Whether a second request costs so few bytes that it delays no other response.
+    pub is_duplicable: bool,
 }
 
 impl Need {
@@ -54,9 +48,10 @@ impl Need {
             awaited: MemberSet::EMPTY,
             refused: MemberSet::EMPTY,
             retry_at: Instant::default(),
-            retry_delay: MIN_RETRY_DELAY,
-            failure_count: 0,
+            retry_delay: RESPONSE_MARGIN,
+            overdue_count: 0,
             refusal_count: 0,
+            is_duplicable: false,
         }
     }
 
@@ -68,8 +63,9 @@ impl Need {
             merged.urgency = merged.urgency.min(spec.urgency);
         } else {
             (self.generation, self.priority) = (generation, priority);
+            // Sizes come from unverified adverts, and no artifact is larger.
             self.restated_spec =
-                FetchSpec { expected_bytes: spec.expected_bytes.min(MAX_EXPECTED_BYTES), ..spec };
+                FetchSpec { expected_bytes: spec.expected_bytes.min(MIN_WINDOW_BYTES), ..spec };
         }
     }
 
@@ -80,33 +76,27 @@ impl Need {
         std::mem::replace(&mut self.spec, self.restated_spec) != self.restated_spec
     }
 
-    /// Returns whether another peer should be asked. The width grows with each failed round.
+    /// Returns whether another peer should be asked. The width grows by about one with each failed round.
     pub fn lacks_request(&self) -> bool {
+        // Refusals may show spent quotas, which large duplicates would spend further.
+        let failure_count = self.overdue_count + if self.is_duplicable { self.refusal_count } else { 0 };
         let width = match self.spec.urgency {
-            Urgency::Blocking => self.failure_count.clamp(2, MAX_PARALLEL_REQUESTS),
-            Urgency::Early => self.failure_count.clamp(1, MAX_PARALLEL_REQUESTS),
             Urgency::Background => 1,
+            urgency => (2 * failure_count)
+                .isqrt()
+                .max(1 + usize::from(urgency == Urgency::Blocking && self.is_duplicable)),
         };
         self.awaited.len() < width
     }
 
-    /// Returns whether a further request would repeat a large one to a holder that may well deliver.
-    pub fn is_duplicate_optional(&self) -> bool {
-        !self.awaited.is_empty() && self.failure_count - self.refusal_count <= 1 && !self.is_small()
-    }
-
-    pub fn is_small(&self) -> bool {
-        self.spec.expected_bytes <= MAX_SMALL_BYTES
-    }
-
     pub fn record_overdue(&mut self, peer: ReplicaId) {
-        self.failure_count += usize::from(self.awaited.contains(peer));
+        self.overdue_count += usize::from(self.awaited.contains(peer));
         self.awaited.remove(peer);
     }
 
     pub fn record_refusal(&mut self, now: Instant, peer: ReplicaId) {
         self.refusal_count += usize::from(self.awaited.contains(peer));
-        self.record_overdue(peer);
+        self.awaited.remove(peer);
         self.asked.remove(peer);
         if self.refused.is_empty() {
             self.retry_at = now + self.retry_delay;
@@ -115,7 +105,7 @@ impl Need {
     }
 
     pub fn clear_refusals(&mut self) {
-        self.refused = MemberSet::EMPTY;
-        self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
+        (self.refused, self.overdue_count, self.refusal_count) = (MemberSet::EMPTY, 0, 0);
+        self.retry_delay = (self.retry_delay * 2).min(STREAM_TIMEOUT);
     }
 }

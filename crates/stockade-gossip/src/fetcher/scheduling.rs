@@ -1,7 +1,8 @@
 //! One scheduling pass: it runs the timers, then assigns holders to the needs that lack a request.
 //!
 //! Invariant: a holder that is not proven is asked only if every proven one is busy, or as a *probe*: an additional
-//! request on which the need does not wait. Background requests also go to untested holders, one at a time.
+//! request on which the need does not wait. Background requests go to every holder that is not in backoff, but to
+//! an unproven one only one at a time.
 //! Cost: O(requests + needs), plus O(members) for each need that lacks a request.
 
 use std::time::Duration;
@@ -9,17 +10,24 @@ use std::time::Duration;
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use super::{
-    FetchSpec, Fetcher, MAX_REQUESTS_PER_S, Urgency,
+    FetchSpec, Fetcher, URGENCY_COUNT, Urgency,
     holder::{Request, Tier},
     latency::is_bulk,
     need::Need,
 };
+use crate::tuning::*;
 
-/// A need without an available holder is examined again after this time, in which a request token accrues.
-const BUSY_RETRY_DELAY: Duration = Duration::from_micros(1_000_000 / MAX_REQUESTS_PER_S);
-/// A replica that lacks more bytes than this is behind, and duplicate responses would keep it there. A large need then
-/// has one request at a time, whose hedge allows for a retransmission, or two if the holder has been tested.
-const MAX_BYTES_WITH_DUPLICATES: u64 = 300_000;
+/// Allows duplicate requests for the smallest urgent needs, up to [`MIN_BULK_BYTES`] in total. More would keep a
+/// replica that is behind there.
+fn mark_duplicable_needs<'a>(needs: impl Iterator<Item = &'a mut Need>) {
+    let mut urgent_needs: Vec<_> = needs.filter(|need| need.spec.urgency != Urgency::Background).collect();
+    urgent_needs.sort_unstable_by_key(|need| (need.spec.urgency, need.spec.expected_bytes, need.priority));
+    let mut total_bytes = 0;
+    for need in urgent_needs {
+        total_bytes += need.spec.expected_bytes;
+        need.is_duplicable = total_bytes <= MIN_BULK_BYTES;
+    }
+}
 
 impl<K: Ord + Clone> Fetcher<K> {
     pub(super) fn schedule_requests(&mut self, now: Instant) {
@@ -28,16 +36,14 @@ impl<K: Ord + Clone> Fetcher<K> {
         self.latency.set_round_trips(round_trips.collect());
 
         let mut needs = std::mem::take(&mut self.needs);
-        let urgent_needs = needs.values().filter(|need| need.spec.urgency != Urgency::Background);
-        self.is_behind =
-            urgent_needs.map(|need| need.spec.expected_bytes).sum::<u64>() > MAX_BYTES_WITH_DUPLICATES;
+        mark_duplicable_needs(needs.values_mut());
         let is_congested = self.is_congested();
         let is_deferred =
             |need: &Need| is_congested && (need.spec.urgency == Urgency::Early || !need.asked.is_empty());
         let mut lacking_needs: Vec<_> =
             needs.iter_mut().filter(|(_, need)| need.lacks_request() && !is_deferred(need)).collect();
         lacking_needs.sort_unstable_by_key(|(_, need)| (need.spec.urgency, need.priority));
-        let mut is_budget_exhausted = [false; 3];
+        let mut is_budget_exhausted = [false; URGENCY_COUNT];
         let need_deadline = lacking_needs
             .into_iter()
             .filter_map(|(key, need)| {
@@ -63,8 +69,8 @@ impl<K: Ord + Clone> Fetcher<K> {
     }
 
     /// Marks overdue requests and expires old ones. Returns the bytes of the others, indexed by urgency.
-    fn run_timers(&mut self, now: Instant) -> [u64; 3] {
-        let mut active_bytes = [0; 3];
+    fn run_timers(&mut self, now: Instant) -> [u64; URGENCY_COUNT] {
+        let mut active_bytes = [0; URGENCY_COUNT];
         for peer in self.connected.iter() {
             let holder = &mut self.holders[peer.to_index()];
             for request in holder.requests.iter_mut().filter(|request| !request.is_overdue) {
@@ -93,7 +99,7 @@ impl<K: Ord + Clone> Fetcher<K> {
     fn has_budget(&self, spec: &FetchSpec, active_bytes: u64) -> bool {
         let limit_bytes = match spec.urgency {
             Urgency::Background => self.latency.background_window_bytes,
-            urgency => urgency.get_limits().total_bytes,
+            Urgency::Blocking | Urgency::Early => MAX_WINDOW_BYTES,
         };
         active_bytes == 0 || active_bytes + spec.expected_bytes <= limit_bytes
     }
@@ -109,9 +115,6 @@ impl<K: Ord + Clone> Fetcher<K> {
     ) -> Option<Instant> {
         let mut is_served_by_proven_holder = false;
         while need.lacks_request() && self.has_budget(&need.spec, *active_bytes) {
-            if need.is_duplicate_optional() && (self.is_behind || *active_bytes > MAX_BYTES_WITH_DUPLICATES) {
-                break;
-            }
             let unasked = ((need.spec.holders | need.spec.fallback) & self.connected) - need.asked;
             if unasked.is_empty() {
                 return None;
@@ -136,14 +139,11 @@ impl<K: Ord + Clone> Fetcher<K> {
                 return None;
             }
         }
-        let probe_bytes = if is_bulk(&need.spec) { need.spec.expected_bytes } else { 0 };
-        // A background probe may overdraw the window, which background needs otherwise keep full.
         if is_served_by_proven_holder
-            && probe_bytes <= self.latency.probe_credit_bytes
-            && (need.spec.urgency == Urgency::Background || self.has_budget(&need.spec, *active_bytes))
+            && !is_bulk(&need.spec)
+            && self.has_budget(&need.spec, *active_bytes)
             && let Some(peer) = self.select_probe(now, need)
         {
-            self.latency.probe_credit_bytes -= probe_bytes;
             self.holders[peer.to_index()].record_probe(now);
             self.send_request(now, peer, key, need, active_bytes);
         }
@@ -160,27 +160,24 @@ impl<K: Ord + Clone> Fetcher<K> {
         let mut has_trusted_candidate = false;
         let mut ranking = Vec::with_capacity(candidates.len());
         for peer in candidates.iter() {
+            let is_busy = self.holders[peer.to_index()].get_requested_bytes() >= MIN_BULK_BYTES;
             let tier = match self.get_tier(now, peer) {
-                Tier::Untested if urgency == Urgency::Background => Tier::Proven,
-                tier if urgency == Urgency::Background => tier,
+                // A large duplicate would cost bandwidth, so these holders are tested with requests that are needed.
+                Tier::Untested | Tier::Probation if urgency == Urgency::Background => Tier::Proven,
                 // Every replica has the same few proven holders at first, and would overload them.
-                tier => tier.max(self.holders[peer.to_index()].get_load_tier()),
+                Tier::Proven if is_busy && urgency != Urgency::Background => Tier::Untested,
+                tier => tier,
             };
-            let is_trusted = tier <= Tier::Busy;
+            let is_trusted = tier <= Tier::Untested;
             has_trusted_candidate |= is_trusted && holders.contains(peer);
             // One request goes to an advertiser even if all of them have failed before, since nobody else may
             // have the artifact. The others go to fallbacks, since all of those advertisers may be lying.
-            let group = match (holders.contains(peer), is_trusted) {
-                (true, true) => 0,
-                (true, false) if !is_awaiting_advertiser => 1,
-                (false, true) => 2,
-                (true, false) => 3,
-                (false, false) => 4,
-            };
+            let is_first_choice = holders.contains(peer) && (is_trusted || !is_awaiting_advertiser);
+            let group = (!is_first_choice, !is_trusted, !holders.contains(peer));
             let holder = &mut self.holders[peer.to_index()];
             if holder.has_free_slot(urgency, expected_bytes) && holder.has_request_token(now, urgency) {
-                let cost = holder.draw_cost(urgency, is_bulk(&need.spec), &mut self.random);
-                ranking.push((group, tier, holder.get_recent_failure_level(now), cost, peer));
+                let cost = holder.draw_cost(now, is_bulk(&need.spec), &mut self.random);
+                ranking.push((group, tier, cost, peer));
             }
         }
         let (_, tier, .., peer) = ranking.into_iter().min()?;
@@ -210,13 +207,18 @@ impl<K: Ord + Clone> Fetcher<K> {
         let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
         let holder = &mut self.holders[peer.to_index()];
         let id = holder.allocate_request_id(now);
-        let may_retransmit = self.is_behind && urgency != Urgency::Background && !need.is_small();
-        let retransmission_count =
-            u32::from(may_retransmit) * if holder.get_tier(now) == Tier::Untested { 1 } else { 2 };
-        let retransmission_delay = retransmission_count * self.latency.cap_round_trip(holder.round_trip);
+        // A hedge that would delay other responses waits for one retransmission.
+        let retransmission_delay = if urgency == Urgency::Background || need.is_duplicable {
+            Duration::ZERO
+        } else {
+            self.latency.cap_round_trip(holder.round_trip)
+        };
         let timely_requests = holder.requests.iter().filter(|request| !request.is_overdue);
         let queued_bytes =
             expected_bytes + timely_requests.map(|request| request.expected_bytes).sum::<u64>();
+        let hedge_delay = self.latency.get_hedge_delay(holder.round_trip, &need.spec, queued_bytes);
+        // The silence of a holder that has failed before is no sign of a congested downlink.
+        let hedge_delay = if holder.has_failed() { hedge_delay.min(REQUEST_TIMEOUT) } else { hedge_delay };
         holder.requests.push(Request {
             id,
             key: key.clone(),
@@ -226,9 +228,7 @@ impl<K: Ord + Clone> Fetcher<K> {
             is_bulk: is_bulk(&need.spec),
             was_advertised: holders.contains(peer),
             sent_at: now,
-            overdue_at: now
-                + retransmission_delay
-                + self.latency.get_hedge_delay(holder.round_trip, &need.spec, queued_bytes),
+            overdue_at: now + retransmission_delay + hedge_delay,
             stalled_at: now
                 + retransmission_delay
                 + self.latency.get_stall_delay(holder.round_trip, &need.spec, queued_bytes),

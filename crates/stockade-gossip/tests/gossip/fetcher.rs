@@ -13,7 +13,10 @@ pub fn create_set(indexes: Range<usize>) -> MemberSet {
 
 pub fn create_fetcher(seed: u64, peer_count: usize) -> Fetcher<u32> {
     let mut fetcher = Fetcher::new(seed);
-    create_set(0..peer_count).iter().for_each(|peer| fetcher.handle_connected(peer));
+    create_set(0..peer_count).iter().for_each(|peer| {
+        fetcher.handle_connected(peer);
+        fetcher.set_round_trip(peer, Duration::from_millis(100));
+    });
     fetcher
 }
 
@@ -52,13 +55,14 @@ const PEER: ReplicaId = ReplicaId::from_index(0);
 
 #[test]
 fn widens_after_each_round_trip_without_a_response() {
-    for (urgency, expected) in [(Urgency::Blocking, [2, 2, 4, 4]), (Urgency::Early, [1, 1, 2, 4])] {
+    for (urgency, expected) in [(Urgency::Blocking, [2, 2, 2, 3, 4, 5]), (Urgency::Early, [1, 1, 2, 2, 3, 4])]
+    {
         let mut fetcher = create_fetcher(1, 39);
         let mut requests = request_keys(&mut fetcher, 0, 0..1, create_spec(create_set(0..39), urgency));
         let mut request_counts = vec![requests.len()];
-        for round in 1..4 {
+        for round in 1..6 {
             let deadline_ms = fetcher.get_deadline().unwrap().0.div_ceil(1000);
-            assert_eq!(deadline_ms, round * 123);
+            assert_eq!(deadline_ms, round * 121);
             assert_eq!(drain_requests(&mut fetcher, deadline_ms - 1), []);
             let hedged_requests = drain_requests(&mut fetcher, deadline_ms);
             request_counts.push(hedged_requests.len());
@@ -83,10 +87,10 @@ fn inflated_round_trips_of_a_third_do_not_delay_the_hedge() {
 fn stalled_requests_keep_their_slots_until_the_timeout() {
     let mut fetcher = create_fetcher(1, 1);
     let spec = create_spec(create_set(0..1), Urgency::Early);
-    assert_eq!(request_keys(&mut fetcher, 0, 0..20, spec).len(), 8);
+    assert_eq!(request_keys(&mut fetcher, 0, 0..20, spec).len(), 16);
     assert_eq!(request_keys(&mut fetcher, 1990, 20..40, spec), []);
-    assert_eq!(drain_requests(&mut fetcher, 2000).len(), 8);
-    assert_eq!(fetcher.get_counters(PEER).stalled_request_count, 8);
+    assert_eq!(drain_requests(&mut fetcher, 2000).len(), 16);
+    assert_eq!(fetcher.get_counters(PEER).stalled_request_count, 16);
 }
 
 #[test]
@@ -99,8 +103,8 @@ fn refusal_moves_to_the_fallback_at_once_and_is_retried_later() {
     assert_eq!((first_request.0.to_index(), second_request.0.to_index()), (0, 1));
     answer_request(&mut fetcher, 2, second_request, Outcome::Missing);
     assert_eq!(drain_requests(&mut fetcher, 2), []);
-    assert_eq!(fetcher.get_deadline(), Some(at_ms(26)));
-    assert_eq!(drain_requests(&mut fetcher, 26)[0].0, PEER);
+    assert_eq!(fetcher.get_deadline(), Some(at_ms(21)));
+    assert_eq!(drain_requests(&mut fetcher, 21)[0].0, PEER);
 }
 
 #[test]
@@ -144,7 +148,8 @@ fn failed_holder_is_only_probed_and_returns_within_30_seconds() {
     let mut fetcher = create_fetcher(1, 2);
     measure_holders(&mut fetcher, create_set(0..2), 100);
     let (heal_ms, mut probe_count, mut recovered_at_ms) = (120_000, 0, None);
-    fetcher.record_stall(at_ms(100), PEER);
+    let request = request_keys(&mut fetcher, 100, 0..1, create_spec(create_set(0..1), Urgency::Early))[0];
+    answer_request(&mut fetcher, 100, request, Outcome::Invalid);
     for key in 1..800 {
         let time_ms = u64::from(key) * 200;
         let requests =
@@ -171,19 +176,8 @@ fn slow_deliveries_rank_below_fast_ones_whatever_the_round_trip() {
     create_set(3..6).iter().for_each(|peer| fetcher.set_round_trip(peer, Duration::from_millis(20)));
     measure_holders(&mut fetcher, create_set(0..3), 80);
     measure_holders(&mut fetcher, create_set(3..6), 20);
-    assert_eq!(fetcher.choose_holders(at_ms(100), create_set(0..6), 3), create_set(3..6));
-}
-
-#[test]
-fn standing_requests_avoid_stalled_demoted_and_disconnected_peers() {
-    let mut fetcher = create_fetcher(1, 3);
-    fetcher.record_stall(at_ms(0), PEER);
-    fetcher.set_demoted(create_set(1..2));
-    assert_eq!(fetcher.choose_holders(at_ms(5000), create_set(0..9), 1), create_set(2..3));
-    assert_eq!(fetcher.choose_holders(at_ms(5000), create_set(0..2), 1), create_set(0..1));
-    assert_eq!(fetcher.choose_holders(at_ms(5000), create_set(0..9), 9), create_set(0..3));
-    let choices = (0..50).flat_map(|_| fetcher.choose_holders(at_ms(30_000), create_set(0..3), 1).iter());
-    assert_eq!(choices.collect::<MemberSet>(), create_set(2..3).with(PEER));
+    let requests = request_keys(&mut fetcher, 100, 0..10, create_spec(create_set(0..6), Urgency::Early));
+    assert_eq!(requests.iter().map(|request| request.0).collect::<MemberSet>(), create_set(3..6));
 }
 
 #[test]
@@ -214,7 +208,7 @@ fn background_needs_cannot_starve_a_blocking_need() {
 fn bounds_the_bytes_in_flight() {
     let mut fetcher = create_fetcher(1, 39);
     let spec = FetchSpec { expected_bytes: 2 << 20, ..create_spec(create_set(0..39), Urgency::Blocking) };
-    assert_eq!(request_keys(&mut fetcher, 0, 0..100, spec).len(), 8);
+    assert_eq!(request_keys(&mut fetcher, 0, 0..100, spec).len(), 12);
 }
 
 #[test]
@@ -252,7 +246,7 @@ fn stops_hedging_while_most_peers_are_overdue() {
 }
 
 #[test]
-fn large_needs_start_with_one_holder_while_300_kb_are_awaited() {
+fn only_the_smallest_needs_up_to_200_kb_start_with_two_holders() {
     let mut fetcher = create_fetcher(1, 39);
     let small_spec = create_spec(create_set(0..39), Urgency::Blocking);
     let large_spec = FetchSpec { expected_bytes: 70_000, ..small_spec };
@@ -264,7 +258,7 @@ fn large_needs_start_with_one_holder_while_300_kb_are_awaited() {
 
 #[test]
 fn large_needs_spread_beyond_the_proven_holders() {
-    for (expected_bytes, expected_untested_count) in [(1_000, 0), (40_000, 4)] {
+    for (expected_bytes, expected_untested_count) in [(1_000, 0), (200_000, 4)] {
         let (mut fetcher, proven) = (create_fetcher(1, 10), create_set(0..2));
         measure_holders(&mut fetcher, proven, 100);
         let spec = FetchSpec { expected_bytes, ..create_spec(create_set(0..10), Urgency::Early) };
@@ -276,17 +270,21 @@ fn large_needs_spread_beyond_the_proven_holders() {
     }
 }
 
+/// Returns a fetcher that needs 20 kB as key 0, behind smaller needs of `backlog_bytes` that have no holder.
+fn create_fetcher_with_backlog(backlog_bytes: u64) -> Fetcher<u32> {
+    let mut fetcher = create_fetcher(1, 39);
+    let spec = FetchSpec { expected_bytes: 20_000, ..create_spec(create_set(0..39), Urgency::Blocking) };
+    let backlog =
+        (1..=backlog_bytes as u32 / 1000).map(|key| (key, create_spec(MemberSet::EMPTY, Urgency::Blocking)));
+    fetcher.set_needs(at_ms(0), backlog.chain([(0, spec)]));
+    fetcher
+}
+
 #[test]
 fn replica_that_is_behind_hedges_a_large_need_one_round_trip_later_with_one_request() {
     let [(normal_deadline_ms, normal_count), (behind_deadline_ms, behind_count)] =
         [0, 300_000].map(|backlog_bytes| {
-            let mut fetcher = create_fetcher(1, 39);
-            let spec =
-                FetchSpec { expected_bytes: 20_000, ..create_spec(create_set(0..39), Urgency::Blocking) };
-            // Without holders, the backlog adds no bytes in flight.
-            let backlog_spec =
-                FetchSpec { expected_bytes: backlog_bytes, ..create_spec(MemberSet::EMPTY, Urgency::Early) };
-            fetcher.set_needs(at_ms(0), [(0, spec), (1, backlog_spec)]);
+            let mut fetcher = create_fetcher_with_backlog(backlog_bytes);
             drain_requests(&mut fetcher, 0);
             let deadline_ms = fetcher.get_deadline().unwrap().0.div_ceil(1000);
             (deadline_ms, drain_requests(&mut fetcher, deadline_ms).len())
@@ -297,10 +295,7 @@ fn replica_that_is_behind_hedges_a_large_need_one_round_trip_later_with_one_requ
 
 #[test]
 fn replica_that_is_behind_replaces_each_refused_large_request_with_one_request() {
-    let mut fetcher = create_fetcher(1, 39);
-    let spec = FetchSpec { expected_bytes: 20_000, ..create_spec(create_set(0..39), Urgency::Blocking) };
-    let backlog_spec = FetchSpec { expected_bytes: 300_000, ..create_spec(MemberSet::EMPTY, Urgency::Early) };
-    fetcher.set_needs(at_ms(0), [(0, spec), (1, backlog_spec)]);
+    let mut fetcher = create_fetcher_with_backlog(300_000);
     for refusal_count in 0..5 {
         let requests = drain_requests(&mut fetcher, refusal_count * 100);
         assert_eq!(requests.len(), 1, "refusal_count={refusal_count}");

@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use stockade_gossip::{
-    FetchSpec, Fetcher, MAX_REQUEST_BURST, MAX_REQUESTS_PER_S, Outcome, REQUEST_TIMEOUT, ResponseError,
-    Urgency,
+    FetchSpec, Fetcher, MAX_HOLDER_BYTES, MAX_REQUEST_BURST, MAX_REQUESTS_PER_S, Outcome, REQUEST_TIMEOUT,
+    ResponseError, SLOTS_PER_HOLDER, Urgency,
 };
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
@@ -60,9 +60,8 @@ impl Model {
                 .filter(|request| request.spec.urgency == spec.urgency && request.occupies_slot(now))
                 .map(|request| request.spec.expected_bytes)
                 .collect();
-            let limits = spec.urgency.get_limits();
-            assert!(sizes.len() <= limits.slots_per_holder);
-            assert!(sizes.len() == 1 || sizes.iter().sum::<u64>() <= limits.bytes_per_holder);
+            assert!(sizes.len() <= SLOTS_PER_HOLDER);
+            assert!(sizes.len() == 1 || sizes.iter().sum::<u64>() <= MAX_HOLDER_BYTES);
         }
         assert!(self.fetcher.get_deadline().is_none_or(|deadline| deadline > now));
     }
@@ -116,7 +115,6 @@ impl Model {
             }
             76 => self.fetcher.set_round_trip(peer, Duration::from_millis(1 << self.random.u8(0..14))),
             77 => self.fetcher.set_demoted(MemberSet::EMPTY.with(peer)),
-            78 => self.fetcher.record_stall(at_ms(self.time_ms), peer),
             79 => self.time_ms += self.random.u64(0..5000),
             _ => self.time_ms += self.random.u64(0..50),
         }
