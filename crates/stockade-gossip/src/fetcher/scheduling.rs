@@ -217,8 +217,9 @@ impl<K: Ord + Clone> Fetcher<K> {
         let queued_bytes =
             expected_bytes + timely_requests.map(|request| request.expected_bytes).sum::<u64>();
         let hedge_delay = self.latency.get_hedge_delay(holder.round_trip, &need.spec, queued_bytes);
-        // The silence of a holder that has failed before is no sign of a congested downlink.
-        let hedge_delay = if holder.has_failed() { hedge_delay.min(REQUEST_TIMEOUT) } else { hedge_delay };
+        // More silence from a holder that has failed before is no sign of a congested downlink.
+        let hedge_delay =
+            if holder.is_unresponsive() { hedge_delay.min(REQUEST_TIMEOUT) } else { hedge_delay };
         holder.requests.push(Request {
             id,
             key: key.clone(),
