@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, Membership, Signature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, Signature};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -214,8 +214,9 @@ impl BodyStore {
     /// Drops bodies above `final_height` down to `limit_bytes`: first those that are not in use, then the highest
     /// incomplete ones.
     pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_in_use: impl Fn(BlockId) -> bool) {
-        // An entry costs memory even without batches.
-        let get_bytes = |body: &Body| body.batches.charged_bytes + (32 << 10);
+        // Even without batches, an entry costs the memory of a cut and of its signatures.
+        let get_bytes =
+            |body: &Body| body.batches.charged_bytes + (2 * MAX_LANES * size_of::<Signature>()) as u64;
         let unfinalized = || self.bodies.iter().rev().take_while(|(block, _)| block.height > final_height);
         let mut total_bytes: u64 = unfinalized().map(|(_, body)| get_bytes(body)).sum();
         if total_bytes <= limit_bytes {

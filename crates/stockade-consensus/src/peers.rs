@@ -9,9 +9,6 @@ use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, ReplicaId,
 
 use crate::tuning::*;
 
-/// Covers the batches that an owner seals within a long round trip.
-const MAX_RECENT_BATCHES: usize = 16;
-
 /// What a suspicion rests on, which decides how other members count it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum SuspicionKind {
@@ -20,7 +17,7 @@ pub enum SuspicionKind {
     Indirect,
     /// A silence that is about to reach the timeout. It counts only for a member whose own timeout has passed.
     Early,
-    /// The sender's commit latency. Members that cannot measure their own may join.
+    /// The sender's commit latency. No member joins it.
     SlowCommits,
     /// The leader's own conduct toward the sender. All members may join.
     Accusation,
@@ -67,6 +64,8 @@ pub struct Peer {
     pub heard_at: Option<Instant>,
     /// The height of the newest commit vote that arrived.
     pub commit_height: u64,
+    /// The height of the newest vote of either phase that arrived.
+    pub vote_height: u64,
     /// The newest batches that the peer has stated as its own on the current link. The signatures are not verified.
     pub recent_batches: VecDeque<(BatchStatement, Signature)>,
 }
@@ -81,6 +80,7 @@ impl Default for Peer {
             position: Position::default(),
             heard_at: None,
             commit_height: 0,
+            vote_height: 0,
             recent_batches: VecDeque::new(),
         }
     }

@@ -8,7 +8,10 @@ use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
 
-use crate::{Peer, Peers, Position, get_max_payload_bytes, select_largest, tuning::*};
+use crate::{
+    Context, Peer, Peers, Position, budget::get_min_budget_rate, get_max_payload_bytes, select_largest,
+    tuning::*,
+};
 
 /// The highest recent value, which halves when none reaches it for [`PEAK_LIFETIME`].
 #[derive(Debug, Default)]
@@ -25,6 +28,33 @@ impl Peak {
         if value >= self.value {
             (self.value, self.set_at) = (value, now);
         }
+    }
+}
+
+/// The queue that the recent blocks would build on a slow link.
+///
+/// Rationale: no member knows the others' bandwidth, and a correct leader finds it only by exceeding it. So a leader is
+/// allowed the delay that its load causes on a link that carries half of the least budget at the default capacity.
+#[derive(Debug, Default)]
+pub(crate) struct LoadMeter {
+    drained_at: Instant,
+    delay: Peak,
+}
+
+impl LoadMeter {
+    pub fn record_bytes(&mut self, context: &Context, size_bytes: u64) {
+        let (now, interval) = (context.now.instant, context.get_block_interval());
+        let bytes_per_s = (get_min_budget_rate(&Parameters::default()) / 2)
+            .min(context.get_parameters().capacity_bytes_per_s);
+        let backlog =
+            (self.drained_at - now) + Duration::from_secs_f64(size_bytes as f64 / bytes_per_s as f64);
+        let backlog = backlog.min(interval + PROGRESS_TIMEOUT);
+        self.drained_at = now + backlog;
+        self.delay.record_value(now, backlog.saturating_sub(interval));
+    }
+
+    pub fn get_delay(&self) -> Duration {
+        self.delay.value
     }
 }
 
@@ -53,8 +83,14 @@ fn to_ms(duration: Duration) -> u16 {
 }
 
 impl Timing {
+    /// Returns what hosts and queues add to one hop: a delay at each end, and one on the link.
+    pub(crate) fn get_host_delay(&self) -> Duration {
+        2 * self.processing_delay + self.queue_delay
+    }
+
+    /// Records a delay of the own host. One that outlasts [`PEAK_LIFETIME`] is a pause, and counts as that long.
     pub fn record_delay(&mut self, now: Instant, delay: Duration) {
-        self.own_processing_delay.record_value(now, delay.min(MAX_PROCESSING_DELAY));
+        self.own_processing_delay.record_value(now, delay.min(PEAK_LIFETIME));
         self.processing_delay = self.own_processing_delay.value.max(self.group_processing_delay);
     }
 
@@ -115,6 +151,24 @@ pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Dur
     // The rest of a large message has travelled with earlier blocks.
     let body_bytes = body_bytes.min(get_max_payload_bytes(parameters) + MAX_BATCH_BODY_BYTES as u64);
     Duration::from_secs_f64(
-        body_bytes as f64 / parameters.capacity_bytes_per_s.min(MAX_PROCESSING_BYTES_PER_S) as f64,
+        body_bytes as f64
+            / parameters.capacity_bytes_per_s.min(Parameters::default().capacity_bytes_per_s) as f64,
     )
+}
+
+/// Returns the longest round trip that a leader is allowed where members reach their quorum within `round_trip`.
+pub(crate) fn get_max_leader_round_trip(round_trip: Duration) -> Duration {
+    round_trip * 5 / 4
+}
+
+/// Returns the longest round trip of a link that a timeout allows for, since a hostile peer can inflate its own.
+pub(crate) fn get_max_link_round_trip(context: &Context) -> Duration {
+    2 * context.timing.round_trip + INITIAL_ROUND_TRIP
+}
+
+/// Returns the time after a proposal within which every honest slice arrives. By the triangle inequality that is the
+/// round trip to the farthest relay.
+pub(crate) fn get_slice_timeout(context: &Context) -> Duration {
+    let responsive = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
+    responsive.map(|peer| peer.round_trip).max().unwrap_or_default().min(get_max_link_round_trip(context))
 }

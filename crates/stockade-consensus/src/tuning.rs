@@ -47,8 +47,6 @@ pub(crate) const MIN_SPARE_DIVISOR: u64 = 10;
 pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 /// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.
 pub(crate) const MAX_INTERVAL_STRETCH: f64 = 5.0;
-/// A body's transfer and processing are allowed the time that they take at the capacity, or at this rate if lower.
-pub(crate) const MAX_PROCESSING_BYTES_PER_S: u64 = 50_000_000;
 
 // Measurements of peers.
 
@@ -64,38 +62,33 @@ pub(crate) const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);
 pub(crate) const ARRIVAL_MARGIN: Duration = from_ms(12);
 /// A peak of the host's own delays, or of the voters' round trip, is remembered for about this long.
 pub(crate) const PEAK_LIFETIME: Duration = from_ms(1_000);
-/// A longer delay of the own host is a pause, and counts as this.
-pub(crate) const MAX_PROCESSING_DELAY: Duration = from_ms(1_000);
+/// Covers the batches that an owner seals within a long round trip.
+pub(crate) const MAX_RECENT_BATCHES: usize = 16;
 
 // Suspicion.
 
-pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(150);
-/// An early suspicion precedes the silence timeout by a one-way delay, but by no more than this.
-pub(crate) const MAX_EARLY_LEAD: Duration = from_ms(60);
+/// Three of the leader's heartbeats, and their jitter.
+pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(170);
+/// Added to twice the allowed time to delivery. It is also the most that a leader's load excuses per hop.
 pub(crate) const PROGRESS_TIMEOUT: Duration = from_ms(500);
 /// Covers fetching the largest chain that is not final from one holder.
 pub(crate) const MAX_TIMEOUT: Duration = from_ms(30_000);
-pub(crate) const CLOSING_TIMEOUT: Duration = from_ms(3_000);
 /// No suspicion is raised for this long after a start, while the group's links come up.
 pub(crate) const STARTUP_GRACE: Duration = from_ms(1_000);
 /// An accusation counts once it has lasted this long.
 pub(crate) const JOIN_DELAY: Duration = from_ms(2_000);
-/// The accumulated excess delay at which the leader is suspected, and the excess that is forgiven per second.
-pub(crate) const TURNAROUND_LIMIT: (Duration, Duration) = (from_ms(300), from_ms(15));
-pub(crate) const DELIVERY_LIMIT: (Duration, Duration) = (from_ms(1_500), from_ms(40));
+/// The accumulated excess delays at which the leader is suspected.
+pub(crate) const TURNAROUND_LIMIT: Duration = from_ms(300);
+pub(crate) const DELIVERY_LIMIT: Duration = from_ms(1_500);
 
 // Succession.
 
-/// A leader that fails this soon after its predecessor fails for the same reason: collusion, or a slow group.
-pub(crate) const REPEATED_FAILURE_INTERVAL: Duration = from_ms(30_000);
+/// The time over which excess delays, accusations and starvation are forgotten. A leader that fails this soon after its
+/// predecessor fails for the same reason: collusion, or a slow group.
+pub(crate) const FAILURE_MEMORY: Duration = from_ms(30_000);
 /// A leader that was replaced is skipped as a candidate for this long.
 pub(crate) const AVOID_DURATION: Duration = from_ms(300_000);
-/// The slack at level 1. Each further level quadruples it.
-pub(crate) const BASE_SLACK: Duration = from_ms(40);
-pub(crate) const MAX_SLACK_LEVEL: usize = 4;
-/// A slow leader is reported only if its successor has led well for this long.
-pub(crate) const SUCCESSOR_TRIAL: Duration = from_ms(3_000);
-/// A view that lasts this long has ordered messages, unless many views have failed before it.
-pub(crate) const STABLE_VIEW_DURATION: Duration = from_ms(12_000);
+/// The slack once `f + 1` leaders have failed. Each further one doubles it.
+pub(crate) const BASE_SLACK: Duration = from_ms(100);
 
 const _: () = assert!(2 * MAX_PIPELINE_DEPTH as u64 <= MAX_HEIGHT_AHEAD);

@@ -177,6 +177,12 @@ impl Voter {
         self.repeat_last_prepare()
     }
 
+    /// Prepares the anchor itself, which needs neither its header nor its parent.
+    pub fn sign_anchor_prepare(&mut self) -> Option<Vote> {
+        let anchor = self.anchor?;
+        self.sign_prepare(anchor, Digest::ZERO, EPOCH_BASE, &BlockStore::default())
+    }
+
     /// Signs the last prepare of the current view again, which gives the same signature.
     pub fn repeat_last_prepare(&self) -> Option<Vote> {
         let block = self.get_last_prepare_in_view()?;

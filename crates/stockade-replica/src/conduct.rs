@@ -24,8 +24,10 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Observations {
-    /// The final height at which the member was last unable to vote, and its stall excess at the last report.
-    excused_height: u64,
+    /// The height of its newest vote at the last watch, and the blocks that have since become final without another.
+    vote_height: u64,
+    unvoted_block_count: u64,
+    /// Its stall excess at the last report.
     stall_baseline: u64,
     /// The symbols that it claims to have forwarded, and that value and the received ones at the last watch.
     forwarded_count: u16,
@@ -46,7 +48,8 @@ pub(crate) struct Conduct {
     /// Members that were sent the leader's prepare vote in this watch interval.
     answered_dissenters: MemberSet,
     recent_blocks: VecDeque<BlockId>,
-    watched_at: Instant,
+    /// The time and the final height of the last watch.
+    watched: (Instant, u64),
 }
 
 /// Returns whether `source`'s quota allows the two checks of a proof against `signer`, and one is still needed.
@@ -74,14 +77,12 @@ impl Conduct {
             published_dissenters: MemberSet::EMPTY,
             answered_dissenters: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
-            watched_at: Instant::default(),
+            watched: (Instant::default(), 0),
         }
     }
 
-    /// The new incarnation owes no vote up to `final_height`.
-    pub fn reset_member(&mut self, member: ReplicaId, final_height: u64) {
-        self.members[member.to_index()] =
-            Observations { excused_height: final_height, ..Observations::default() };
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.members[member.to_index()] = Observations::default();
     }
 
     pub fn reset_link(&mut self, member: ReplicaId) {
@@ -200,15 +201,18 @@ impl Conduct {
         can_observe: bool,
     ) -> Vec<(ReplicaId, Reason)> {
         let (now, height) = (group.now.instant, orderer.get_final_height());
-        if now - self.watched_at < WATCH_INTERVAL {
+        let (watched_at, watched_height) = self.watched;
+        if now - watched_at < WATCH_INTERVAL {
             return Vec::new();
         }
-        (self.watched_at, self.published_dissenters, self.answered_dissenters) =
-            (now, MemberSet::EMPTY, MemberSet::EMPTY);
+        self.watched = (now, height);
+        (self.published_dissenters, self.answered_dissenters) = Default::default();
         // A correct member signs its votes for the epoch and view that its status names.
         let mut reports: Vec<_> = (orderer.get_votes().get_distrusted().iter())
             .map(|forger| (forger, Reason::InvalidSignature))
             .collect();
+        // A correct member's responses and symbols are late or lost when the load fills its link.
+        let is_loaded = orderer.is_load_heavy(&group.to_context());
         let lagging = select_lagging_members(group, height);
         for member in group.peers.members.iter() {
             let (peer, counters, observations) = (
@@ -221,24 +225,27 @@ impl Conduct {
             let previous = std::mem::replace(&mut observations.watched_counts, counts);
             // The leader gets no slices, and a member that got none from the leader claims none.
             let is_skipped = !is_excused
+                && !is_loaded
                 && orderer.get_leader(&group.membership) != group.id
                 && 4 * counts.1.saturating_sub(previous.1) < counts.0.wrapping_sub(previous.0).into();
             observations.skipped_interval_count =
                 if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
-            // A leader can deliver so late that every block is final before a member can vote. That member suspects it.
-            // One that catches up cannot vote either.
-            if lagging.contains(member) || peer.position.suspected_until > peer.position.view {
-                observations.excused_height = height;
-            }
+            // A member that is late for a block still prepares a certified one, unless it is catching up with earlier views.
+            let has_voted =
+                std::mem::replace(&mut observations.vote_height, peer.vote_height) < peer.vote_height;
+            observations.unvoted_block_count = if has_voted || is_excused || lagging.contains(member) {
+                0
+            } else {
+                observations.unvoted_block_count + height.saturating_sub(watched_height)
+            };
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
-            if is_excused {
-                (observations.excused_height, observations.stall_baseline) = (height, stall_excess);
-            } else if stall_excess > observations.stall_baseline + MAX_STALL_EXCESS {
+            if is_excused || is_loaded {
+                observations.stall_baseline = stall_excess;
+            }
+            if stall_excess > observations.stall_baseline + MAX_STALL_EXCESS {
                 observations.stall_baseline = stall_excess;
                 reports.push((member, Reason::Withholding));
-            } else if height.saturating_sub(peer.commit_height.max(observations.excused_height))
-                > MAX_VOTE_LAG_BLOCKS
-            {
+            } else if observations.unvoted_block_count > MAX_VOTE_LAG_BLOCKS {
                 reports.push((member, Reason::MissingVotes));
             } else if observations.skipped_interval_count >= MAX_SKIPPED_INTERVALS {
                 reports.push((member, Reason::PartialAdverts));

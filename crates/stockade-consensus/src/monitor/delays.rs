@@ -1,83 +1,90 @@
-//! Measures how much the leader delays the batches of the own main lane.
+//! Measures how much the leader delays batches and blocks.
 //!
 //! Rationale: the leader is judged by accumulated excess delay, because a mean hides the rare stalls that decide p99.
-//! The *turnaround*, from a batch to the proposal that names it, and every body that had to be requested are the
-//! leader's own conduct. The time to *delivery* also depends on the voters.
-//! Memory: two samples per unordered batch of the own main lane.
+//! The *turnaround*, from an own batch to the proposal that names it and from a proposal to its body, is the leader's
+//! own conduct. The time to *delivery* also depends on the voters. It is sampled per block, so every member measures it.
+//! Memory: one sample per unproposed batch of the own main lane, and one per block that is not final.
 
 use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{BATCH_CHARGE_BYTES, Instant, LaneId};
 
 use super::LaneFacts;
-use crate::{Context, Orderer, budget::get_min_budget_rate, timing::get_transfer_time, tuning::*};
+use crate::{
+    Context, Orderer,
+    budget::get_min_budget_rate,
+    timing::{get_max_leader_round_trip, get_slice_timeout, get_transfer_time},
+    tuning::*,
+};
 
 fn to_block_bytes(bytes_per_s: u64, context: &Context) -> u64 {
     bytes_per_s * context.get_parameters().block_interval_ms / 1_000
 }
 
-/// The delays of one stage of the own main lane's batches.
+/// The delays of one stage.
 #[derive(Debug)]
 struct ExcessMeter {
-    /// The total at which the meter is exceeded, and what is forgiven per second.
-    limit: (Duration, Duration),
-    /// Sequence and start time of each batch that has not completed the stage.
+    /// The total at which the meter is exceeded. It is forgiven over [`FAILURE_MEMORY`].
+    limit: Duration,
+    /// The sequence or height, and the start time, of everything that has not completed the stage.
     samples: VecDeque<(u64, Instant)>,
     accumulated: Duration,
     updated_at: Instant,
-    /// `None` while any delay is excused.
-    allowed: Option<Duration>,
 }
 
 impl ExcessMeter {
-    fn new(limit: (Duration, Duration)) -> Self {
-        Self {
-            limit,
-            samples: VecDeque::new(),
-            accumulated: Duration::ZERO,
-            updated_at: Instant::default(),
-            allowed: None,
-        }
+    fn new(limit: Duration) -> Self {
+        Self { limit, samples: VecDeque::new(), accumulated: Duration::ZERO, updated_at: Instant::default() }
     }
 
-    /// The cap lets an accusation end a second after the delays do.
+    fn get_forgiven_excess(&self, duration: Duration) -> Duration {
+        self.limit.mul_f64(duration.div_duration_f64(FAILURE_MEMORY))
+    }
+
+    /// The cap lets a suspicion end [`PEAK_LIFETIME`] after the delays do.
     fn add_excess(&mut self, excess: Duration) {
-        self.accumulated = (self.accumulated + excess).min(self.limit.0 + self.limit.1);
-    }
-
-    /// Completes the batches up to `sequence`, and returns whether there was one.
-    fn complete_samples(&mut self, now: Instant, sequence: u64, allowed: Option<Duration>) -> bool {
         self.accumulated =
-            self.accumulated.saturating_sub(self.limit.1.mul_f64((now - self.updated_at).as_secs_f64()));
-        (self.updated_at, self.allowed) = (now, allowed);
-        let sample_count = self.samples.len();
-        while let Some((_, started_at)) = self.samples.pop_front_if(|sample| sample.0 <= sequence) {
-            self.add_excess(
-                allowed.map_or(Duration::ZERO, |allowed| (now - started_at).saturating_sub(allowed)),
-            );
-        }
-        if allowed.is_none() {
-            self.samples.iter_mut().for_each(|sample| sample.1 = now);
-        }
-        self.samples.len() < sample_count
+            (self.accumulated + excess).min(self.limit + self.get_forgiven_excess(PEAK_LIFETIME));
     }
 
-    fn is_exceeded(&self, now: Instant) -> bool {
-        let excesses = self.samples.iter().map_while(|sample| (now - sample.1).checked_sub(self.allowed?));
-        self.accumulated + excesses.sum::<Duration>() > self.limit.0
+    /// Completes the samples up to `key`, and returns the start of the oldest one.
+    fn complete_samples(&mut self, now: Instant, key: u64, allowed: Duration) -> Option<Instant> {
+        self.accumulated = self.accumulated.saturating_sub(self.get_forgiven_excess(now - self.updated_at));
+        self.updated_at = now;
+        let oldest = self.samples.front().filter(|sample| sample.0 <= key).map(|sample| sample.1);
+        while let Some((_, started_at)) = self.samples.pop_front_if(|sample| sample.0 <= key) {
+            self.add_excess((now - started_at).saturating_sub(allowed));
+        }
+        oldest
     }
+
+    /// Returns the excess including that of the samples that are not complete.
+    fn get_excess(&self, now: Instant, allowed: Duration) -> Duration {
+        self.accumulated + self.samples.iter().map(|sample| (now - sample.1).saturating_sub(allowed)).sum()
+    }
+}
+
+/// The times that the stages take at most under a correct leader.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct AllowedDelays {
+    /// From a batch to its proposal, without the round trip to the leader.
+    pub proposal: Duration,
+    /// From a proposal to its body.
+    body: Duration,
+    /// From a batch until it is final.
+    pub delivery: Duration,
 }
 
 #[derive(Debug)]
 pub(super) struct LeaderDelays {
     turnaround: ExcessMeter,
     delivery: ExcessMeter,
-    /// When a batch whose delay was not excused was last delivered.
-    measured_at: Option<Instant>,
+    pub allowed: AllowedDelays,
+    sampled_height: u64,
     /// The size of the largest block within about [`PEAK_LIFETIME`], and its time.
     largest_block: (u64, Instant),
-    /// Until when the leader may have reduced its budget because commits were slow.
-    congested_until: Instant,
+    /// For how much longer the leader may have reduced its budget because commits were slow.
+    recovery_time: Duration,
 }
 
 impl Default for LeaderDelays {
@@ -85,9 +92,10 @@ impl Default for LeaderDelays {
         Self {
             turnaround: ExcessMeter::new(TURNAROUND_LIMIT),
             delivery: ExcessMeter::new(DELIVERY_LIMIT),
-            measured_at: None,
+            allowed: AllowedDelays::default(),
+            sampled_height: 0,
             largest_block: (0, Instant::default()),
-            congested_until: Instant::default(),
+            recovery_time: Duration::ZERO,
         }
     }
 }
@@ -95,94 +103,105 @@ impl Default for LeaderDelays {
 impl LeaderDelays {
     pub fn start_sample(&mut self, now: Instant, sequence: u64) {
         self.turnaround.samples.push_back((sequence, now));
-        self.delivery.samples.push_back((sequence, now));
     }
 
-    pub fn record_repair(&mut self, duration: Duration) {
-        self.turnaround.add_excess(duration);
+    pub fn record_repair(&mut self, block_age: Duration) {
+        self.turnaround.add_excess(block_age.saturating_sub(self.allowed.body));
     }
 
+    /// A block that was proposed before `has_view_progress` waits for the view change, and gets no sample.
     pub fn complete_samples(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         facts: &LaneFacts,
         slack: Duration,
+        has_view_progress: bool,
     ) {
-        let (now, lane) = (context.now.instant, LaneId::main_of(context.id));
+        let now = context.now.instant;
+        self.observe_load(context, orderer);
+        self.allowed = self.compute_allowed_delays(context, orderer, slack);
+        let round_trip = context.get_round_trip(orderer.get_leader(context.membership));
+        if self.may_own_lane_wait(context, orderer, facts) {
+            self.turnaround.samples.iter_mut().for_each(|sample| sample.1 = now);
+        }
+        let sequence = orderer.get_proposed_tip(LaneId::main_of(context.id)).sequence;
+        let sent_at = self.turnaround.complete_samples(now, sequence, round_trip + self.allowed.proposal);
+        let height = orderer.get_proposed_height();
+        if height > self.sampled_height && has_view_progress {
+            // Without a measured batch, the block counts from the last moment at which one would have reached it.
+            let latest = Instant(now.0.saturating_sub(round_trip.as_micros() as u64));
+            self.delivery.samples.push_back((height, sent_at.map_or(latest, |sent_at| sent_at.min(latest))));
+        }
+        self.sampled_height = self.sampled_height.max(height);
+        self.delivery.complete_samples(now, orderer.get_final_height(), self.allowed.delivery);
+    }
+
+    fn observe_load(&mut self, context: &Context, orderer: &Orderer) {
+        let now = context.now.instant;
         if orderer.get_largest_block_bytes() >= self.largest_block.0
             || now - self.largest_block.1 > PEAK_LIFETIME
         {
             self.largest_block = (orderer.get_largest_block_bytes(), now);
         }
-        if orderer.get_slowdown(context, Duration::ZERO) > 1.0 {
-            self.congested_until = now + CARRIED_RATE_DURATION;
-        }
-        let (turnaround, delivery) = self.get_allowed_delays(context, orderer, facts, slack).unzip();
-        self.turnaround.complete_samples(now, orderer.get_proposed_tip(lane).sequence, turnaround);
-        if self.delivery.complete_samples(now, orderer.get_final_tip(lane).sequence, delivery) {
-            self.measured_at = delivery.map(|_| now);
-        }
+        // The excuse is in proportion to the slow commits, so a leader cannot earn it without exceeding their limit.
+        let elapsed = (now - self.delivery.updated_at).min(SILENCE_TIMEOUT);
+        self.recovery_time = if orderer.get_slowdown(context, Duration::ZERO) > 1.0 {
+            (self.recovery_time + 2 * elapsed).min(2 * PEAK_LIFETIME)
+        } else {
+            self.recovery_time.saturating_sub(elapsed)
+        };
     }
 
     /// Returns the least bytes per second that waiting lanes share, if blocks are so large or slow that lanes may wait.
     pub fn get_contended_rate(&self, context: &Context) -> Option<u64> {
         let min_rate = get_min_budget_rate(context.get_parameters());
-        if context.now.instant < self.congested_until {
+        if !self.recovery_time.is_zero() {
             return Some(min_rate / MIN_SPARE_DIVISOR);
         }
         (self.largest_block.0 >= to_block_bytes(min_rate, context) / 2).then_some(min_rate / BUDGET_FACTOR)
     }
 
-    /// Returns the allowed turnaround and time to delivery, or `None` while the own lane has to wait by the rules.
-    fn get_allowed_delays(
-        &self,
-        context: &Context,
-        orderer: &Orderer,
-        facts: &LaneFacts,
-        slack: Duration,
-    ) -> Option<(Duration, Duration)> {
-        let (parameters, timing, interval) =
-            (context.get_parameters(), context.timing, context.get_block_interval());
-        // While the budget is contended, only a lane within an equal share never waits.
-        let share_rate =
-            self.get_contended_rate(context).map_or(get_min_budget_rate(parameters) / 2, |rate| {
+    /// While the budget is contended, only a lane within an equal share never waits.
+    fn may_own_lane_wait(&self, context: &Context, orderer: &Orderer, facts: &LaneFacts) -> bool {
+        let share_rate = (self.get_contended_rate(context))
+            .map_or(get_min_budget_rate(context.get_parameters()) / 2, |rate| {
                 rate / context.membership.thresholds.member_count as u64
             });
-        let share_bytes = to_block_bytes(share_rate, context).max(2 * BATCH_CHARGE_BYTES);
-        if facts.largest_block_demand > share_bytes || orderer.is_pipeline_full(context) {
-            return None;
-        }
+        facts.largest_block_demand > to_block_bytes(share_rate, context).max(2 * BATCH_CHARGE_BYTES)
+            || orderer.is_pipeline_full(context)
+    }
+
+    fn compute_allowed_delays(&self, context: &Context, orderer: &Orderer, slack: Duration) -> AllowedDelays {
+        let (timing, interval) = (context.timing, context.get_block_interval());
         let leader = orderer.get_leader(context.membership);
-        let transfer_time = get_transfer_time(self.largest_block.0, parameters);
+        let margin = slack
+            + timing.get_host_delay()
+            + orderer.get_load_delay()
+            + get_transfer_time(self.largest_block.0, context.get_parameters());
         // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
         let stretch = (orderer.get_paced_interval(context) - interval) * 3;
-        let margin =
-            ARRIVAL_MARGIN + slack + 2 * timing.processing_delay + timing.queue_delay + transfer_time;
-        let turnaround = context.get_round_trip(leader) + interval + stretch + margin;
         // A leader can make itself seem distant, so its distance counts only up to a limit.
         let leader_round_trip =
             Duration::from_millis(context.peers[leader].position.voter_round_trip_ms.into());
         let leader_hops = ((context.get_round_trip(leader) + leader_round_trip) / 2)
-            .clamp(timing.voter_round_trip, timing.voter_round_trip * 5 / 4);
-        Some((turnaround, leader_hops + timing.voter_round_trip + interval / 2 + 2 * margin))
+            .clamp(timing.voter_round_trip, get_max_leader_round_trip(timing.voter_round_trip));
+        AllowedDelays {
+            proposal: interval + stretch + ARRIVAL_MARGIN + margin,
+            body: get_slice_timeout(context) + ARRIVAL_MARGIN + 2 * margin,
+            delivery: leader_hops + timing.voter_round_trip + interval / 2 + ARRIVAL_MARGIN + 2 * margin,
+        }
     }
 
-    pub fn is_turnaround_slow(&self, now: Instant) -> bool {
-        self.turnaround.is_exceeded(now)
-    }
-
-    pub fn is_turnaround_normal(&self) -> bool {
-        self.turnaround.accumulated < TURNAROUND_LIMIT.0 / 4
+    pub fn is_turnaround_slow(&self, context: &Context, orderer: &Orderer) -> bool {
+        let now = context.now.instant;
+        let allowed = context.get_round_trip(orderer.get_leader(context.membership)) + self.allowed.proposal;
+        let body_excesses =
+            orderer.list_missing_body_ages(now).map(|age| age.saturating_sub(self.allowed.body));
+        self.turnaround.get_excess(now, allowed) + body_excesses.sum() > TURNAROUND_LIMIT
     }
 
     pub fn is_delivery_slow(&self, now: Instant) -> bool {
-        self.delivery.is_exceeded(now)
-    }
-
-    /// Returns `false` while the own lane has to wait by the rules, or carries no batches.
-    pub fn is_measuring(&self, now: Instant) -> bool {
-        self.delivery.allowed.is_some()
-            && self.measured_at.is_some_and(|measured_at| now - measured_at < PEAK_LIFETIME)
+        self.delivery.get_excess(now, self.allowed.delivery) > DELIVERY_LIMIT
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! There are four grounds: the leader is silent, makes no progress, is slow, or is unfit. A cause that is the leader's
 //! own conduct is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on the voters,
-//! so only a member that cannot measure it joins that suspicion.
+//! so no member joins that suspicion.
 //!
 //! Invariant: `f` members cannot get a leader replaced.
 //! Memory: one entry per member, and the samples of [`delays`].
@@ -19,7 +19,7 @@ use self::{
     succession::{Departure, Succession},
 };
 use crate::{
-    Context, Orderer, SuspicionKind, budget::get_min_budget_rate, timing::get_transfer_time, tuning::*,
+    Context, Orderer, SuspicionKind, budget::get_min_budget_rate, timing::get_max_link_round_trip, tuning::*,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,7 +36,6 @@ pub enum Cause {
     UnclosedEpoch,
     StaleTimestamp,
     Joined,
-    Abstained,
 }
 
 impl fmt::Display for Cause {
@@ -51,12 +50,11 @@ impl fmt::Display for Cause {
             Self::SlowTurnaround => {
                 "the leader proposes this replica's batches late, or its bodies do not arrive"
             }
-            Self::SlowDelivery => "this replica's batches become final late",
+            Self::SlowDelivery => "blocks become final late",
             Self::OmittedLane => "the leader omits a batch that this replica has sent to it",
             Self::UnclosedEpoch => "the leader does not close the epoch",
             Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
             Self::Joined => "other members persistently accuse the leader",
-            Self::Abstained => "other members measure slow commits, and this replica cannot measure them",
         })
     }
 }
@@ -74,7 +72,7 @@ pub struct Suspicion {
 impl Suspicion {
     pub fn get_kind(&self) -> SuspicionKind {
         match self.cause {
-            None | Some(Cause::Joined | Cause::Abstained) => SuspicionKind::Indirect,
+            None | Some(Cause::Joined) => SuspicionKind::Indirect,
             Some(Cause::AlmostSilent) => SuspicionKind::Early,
             Some(Cause::SlowDelivery) => SuspicionKind::SlowCommits,
             Some(_) => SuspicionKind::Accusation,
@@ -116,8 +114,6 @@ pub struct LeaderMonitor {
     /// For how long each member has recently accused the leader, indexed by replica id, and when that was updated.
     accusing_times: [Duration; MAX_MEMBERS],
     accusers_updated_at: Instant,
-    /// The previous leader, if it was slow, and when it is reported provided that its successor is not.
-    slow_leader: Option<(ReplicaId, Instant)>,
 }
 
 impl LeaderMonitor {
@@ -137,7 +133,6 @@ impl LeaderMonitor {
             failed_view_decay_at: now,
             accusing_times: [Duration::ZERO; MAX_MEMBERS],
             accusers_updated_at: now,
-            slow_leader: None,
         }
     }
 
@@ -170,14 +165,9 @@ impl LeaderMonitor {
 
     /// Records that `view` has ended. Call it before [`Self::start_view`].
     pub fn record_view_end(&mut self, context: &Context, view: u64) {
-        let (now, leader) = (context.now.instant, context.membership.get_leader(view));
-        self.succession.record_replaced_leader(context, leader);
+        self.succession.record_replaced_leader(context, context.membership.get_leader(view));
         self.failed_view_count += 1;
         self.view_change_cause = self.suspicion.cause;
-        let is_slow = leader != context.id
-            && context.peers[leader].is_responsive(now)
-            && matches!(self.suspicion.cause, Some(Cause::SlowTurnaround | Cause::OmittedLane));
-        self.slow_leader = is_slow.then_some((leader, now + SUCCESSOR_TRIAL));
     }
 
     /// Only a commit certificate counts as progress.
@@ -197,29 +187,20 @@ impl LeaderMonitor {
         }
     }
 
-    /// Records that a body had to be requested, and arrived `duration` later.
-    pub fn record_repair(&mut self, duration: Duration) {
-        self.delays.record_repair(duration);
+    /// Records that a body had to be requested, and arrived `block_age` after its proposal.
+    pub fn record_repair(&mut self, block_age: Duration) {
+        self.delays.record_repair(block_age);
     }
 
     /// Call it after each block that was proposed or became final.
     pub fn measure_delays(&mut self, context: &Context, orderer: &Orderer, facts: &LaneFacts) {
-        self.delays.complete_samples(context, orderer, facts, self.succession.get_slack(context));
+        let slack = self.succession.get_slack(context);
+        self.delays.complete_samples(context, orderer, facts, slack, self.has_view_progress);
     }
 
     pub fn reset_member(&mut self, member: ReplicaId) {
         self.accusing_times[member.to_index()] = Duration::ZERO;
         self.succession.reset_member(member);
-        self.slow_leader.take_if(|(leader, _)| *leader == member);
-    }
-
-    /// Returns a replaced leader that was slow while its successor is not.
-    pub fn poll_slow_leader(&mut self, now: Instant) -> Option<ReplicaId> {
-        let (leader, _) = self.slow_leader.take_if(|(_, due_at)| now >= *due_at)?;
-        (self.succession.get_failed_leader_count() < 2
-            && self.delays.is_turnaround_normal()
-            && self.suspicion.cause.is_none())
-        .then_some(leader)
     }
 
     /// Returns when [`Self::watch_leader`] is due before the next tick.
@@ -263,7 +244,6 @@ impl LeaderMonitor {
             || self.succession.has_recent_predecessor(now));
         match cause {
             Cause::AlmostSilent | Cause::Silent if has_shut_down => Departure::ShutDown,
-
             _ => Departure::Failed,
         }
     }
@@ -271,14 +251,14 @@ impl LeaderMonitor {
     /// Grows a timeout with the views that ended recently, slowly enough that `f` hostile leaders in a row are cheap.
     fn scale_timeout(&self, context: &Context, timeout: Duration) -> Duration {
         let views_per_doubling = (context.membership.thresholds.one_honest as u32 / 2).max(2);
-        let scaled = (timeout + 2 * context.timing.processing_delay)
-            * (1 << (self.failed_view_count / views_per_doubling).min(6));
-        (scaled + self.succession.get_slack(context)).min(MAX_TIMEOUT).max(timeout)
+        let factor = 2u32.saturating_pow(self.failed_view_count / views_per_doubling);
+        timeout.saturating_mul(factor).min(MAX_TIMEOUT).max(timeout)
     }
 
     /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
-        let timeout = self.scale_timeout(context, SILENCE_TIMEOUT + context.timing.round_trip / 4) - lead;
+        let margin = context.timing.get_host_delay() + self.succession.get_slack(context);
+        let timeout = self.scale_timeout(context, SILENCE_TIMEOUT + margin) - lead;
         let peer = &context.peers[leader];
         let is_heard = peer.is_heard_within(context.now.instant, timeout)
             && (peer.position.is_voter || peer.position.epoch < context.membership.epoch.number);
@@ -296,9 +276,9 @@ impl LeaderMonitor {
         }
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
         // It covers the leader's longest interval, a commit, and a repair of the body.
-        let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 4 * context.timing.round_trip)
-            + 2 * orderer.get_paced_interval(context)
-            + 6 * get_transfer_time(orderer.get_largest_block_bytes(), parameters);
+        let allowed = self.delays.allowed;
+        let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 2 * allowed.delivery)
+            + 2 * orderer.get_paced_interval(context);
         // In one round of fair queueing, each lane sends a batch within the least budget.
         let round_bytes = (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
         let full_rate = orderer.is_pipeline_full(context).then(|| get_min_budget_rate(parameters));
@@ -306,12 +286,11 @@ impl LeaderMonitor {
             if let Some(bytes_per_s) = self.delays.get_contended_rate(context).or(full_rate) {
                 progress_timeout + Duration::from_millis(1_000 * round_bytes / bytes_per_s)
             } else {
-                self.scale_timeout(
-                    context,
-                    context.get_round_trip(leader).min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
-                        + 2 * context.get_block_interval(),
-                )
+                context.get_round_trip(leader).min(get_max_link_round_trip(context)) + allowed.proposal
             };
+        // Only a proposal shows an omission, so a pause of the leader is none.
+        let is_lane_omitted = (facts.omitted_since.zip(orderer.get_last_proposal_time()))
+            .is_some_and(|(since, proposed_at)| proposed_at - since > omission_timeout);
         let is_timestamp_stale = orderer.get_newest_proposal().is_some_and(|(proposal, added_at)| {
             proposal.view == orderer.get_view()
                 && !orderer.is_anchor(proposal)
@@ -322,15 +301,15 @@ impl LeaderMonitor {
             (Cause::Unfit, context.unfit_members.contains(leader)),
             (Cause::Draining, self.succession.find_handover_view(context, orderer).is_some()),
             (Cause::InvalidBlock, orderer.has_invalid_block()),
-            (Cause::SlowTurnaround, self.delays.is_turnaround_slow(now)),
+            (Cause::SlowTurnaround, self.delays.is_turnaround_slow(context, orderer)),
             (
                 Cause::NoProgress,
                 now > self.waiting_since.unwrap_or(self.progress_at + IDLE_BLOCK_INTERVAL) + progress_timeout,
             ),
-            (Cause::OmittedLane, facts.omitted_since.is_some_and(|since| now - since > omission_timeout)),
+            (Cause::OmittedLane, is_lane_omitted),
             (
                 Cause::UnclosedEpoch,
-                self.closing_since.is_some_and(|since| now - since > CLOSING_TIMEOUT + progress_timeout),
+                self.closing_since.is_some_and(|since| now - since > 2 * progress_timeout),
             ),
             (Cause::StaleTimestamp, is_timestamp_stale),
             (Cause::SlowDelivery, self.delays.is_delivery_slow(now)),
@@ -345,24 +324,18 @@ impl LeaderMonitor {
         orderer: &Orderer,
         facts: &LaneFacts,
     ) -> Option<Cause> {
-        let (now, view) = (context.now.instant, orderer.get_view());
-        let accusers = self.select_persistent_accusers(context, view);
-        let witnesses = accusers | select_suspecting_members(context, view, SuspicionKind::SlowCommits);
-        let one_honest = context.membership.thresholds.one_honest;
-        if accusers.len() >= one_honest {
+        let accusers = self.select_persistent_accusers(context, orderer.get_view());
+        if accusers.len() >= context.membership.thresholds.one_honest {
             Some(Cause::Joined)
-        } else if witnesses.len() >= one_honest && !self.delays.is_measuring(now) {
-            Some(Cause::Abstained)
         } else {
             let (leader, lead) =
-                (orderer.get_leader(context.membership), (context.timing.round_trip / 2).min(MAX_EARLY_LEAD));
+                (orderer.get_leader(context.membership), context.timing.round_trip.min(SILENCE_TIMEOUT) / 2);
             (facts.is_current && self.check_silence(context, leader, lead)).then_some(Cause::AlmostSilent)
         }
     }
 
     fn select_persistent_accusers(&mut self, context: &Context, view: u64) -> MemberSet {
-        let (now, accusing) =
-            (context.now.instant, select_suspecting_members(context, view, SuspicionKind::Accusation));
+        let (now, accusing) = (context.now.instant, select_accusers(context, view));
         let elapsed = (now - std::mem::replace(&mut self.accusers_updated_at, now)).min(SILENCE_TIMEOUT);
         // The time drains slowly, so a leader cannot evade it by pausing between its delays.
         let is_persistent = |member: &ReplicaId| {
@@ -371,7 +344,7 @@ impl LeaderMonitor {
             *time = if is_accusing {
                 (*time + elapsed).min(JOIN_DELAY)
             } else {
-                time.saturating_sub(elapsed / 10)
+                time.saturating_sub(elapsed.mul_f64(JOIN_DELAY.div_duration_f64(FAILURE_MEMORY)))
             };
             is_accusing && *time >= JOIN_DELAY
         };
@@ -379,10 +352,10 @@ impl LeaderMonitor {
     }
 }
 
-fn select_suspecting_members(context: &Context, view: u64, kind: SuspicionKind) -> MemberSet {
+fn select_accusers(context: &Context, view: u64) -> MemberSet {
     context.peers.select_members(|peer| {
         peer.position.suspected_until > view
-            && peer.position.suspicion_kind == kind
+            && peer.position.suspicion_kind == SuspicionKind::Accusation
             && (peer.position.epoch, peer.position.view) == (context.membership.epoch.number, view)
             && peer.is_responsive(context.now.instant)
     })

@@ -12,49 +12,37 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
-use crate::{Context, Orderer, tuning::*};
+use crate::{Context, Orderer, select_largest, timing::get_max_leader_round_trip, tuning::*};
 
 /// Why a leader is replaced, as far as that decides its successor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Departure {
     ShutDown,
-
     Failed,
 }
 
 #[derive(Debug, Default)]
 pub(super) struct Succession {
-    /// Views in a row that ended within [`STABLE_VIEW_DURATION`] of the previous one, and when that number is reset.
+    /// Views in a row that ended within [`FAILURE_MEMORY`] of the previous one.
     short_view_count: usize,
-    stable_at: Instant,
     /// Leaders that failed in short succession, and when that number next falls.
-    failed_leader_count: usize,
+    failed_leader_count: u32,
     failed_leader_decay_at: Instant,
     /// Leaders that were replaced, oldest first, with the time; at most one per member.
     replaced_leaders: VecDeque<(ReplicaId, Instant)>,
 }
 
-fn get_slack_at_level(level: usize) -> Duration {
-    level.min(MAX_SLACK_LEVEL).checked_sub(1).map_or(Duration::ZERO, |power| BASE_SLACK * (1 << (2 * power)))
-}
-
 impl Succession {
     /// Failed leaders suggest that the group itself is slow. `f + 1` of them include an honest one, which proves it.
     pub fn get_slack(&self, context: &Context) -> Duration {
-        let measured = (context.timing.processing_delay + context.timing.queue_delay) * 8;
-        get_slack_at_level(self.failed_leader_count.saturating_sub(1))
-            .min(measured.saturating_sub(BASE_SLACK))
-            .max(get_slack_at_level(
-                self.failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty),
-            ))
-    }
-
-    pub fn get_failed_leader_count(&self) -> usize {
-        self.failed_leader_count
+        let proved_count =
+            self.failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty as u32);
+        let proved_slack = BASE_SLACK.saturating_mul(2u32.saturating_pow(proved_count) - 1);
+        (context.timing.get_host_delay() * self.failed_leader_count + proved_slack).min(MAX_TIMEOUT)
     }
 
     pub fn has_recent_predecessor(&self, now: Instant) -> bool {
-        self.replaced_leaders.back().is_some_and(|entry| now - entry.1 < REPEATED_FAILURE_INTERVAL)
+        self.replaced_leaders.back().is_some_and(|entry| now - entry.1 < FAILURE_MEMORY)
     }
 
     pub fn record_replaced_leader(&mut self, context: &Context, leader: ReplicaId) {
@@ -64,28 +52,25 @@ impl Succession {
             && !context.unfit_members.contains(leader);
         self.replaced_leaders.retain(|entry| entry.0 != leader);
         self.replaced_leaders.push_back((leader, now));
-
-        (self.short_view_count, self.stable_at) = (self.short_view_count + 1, now + STABLE_VIEW_DURATION);
+        self.short_view_count += 1;
         if has_failed {
-            let max_count = context.membership.thresholds.max_faulty + MAX_SLACK_LEVEL;
-            self.failed_leader_count = (self.failed_leader_count + 1).min(max_count);
-            self.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+            self.failed_leader_count += 1;
+            self.failed_leader_decay_at = now + FAILURE_MEMORY;
         }
     }
 
     pub fn expire_entries(&mut self, context: &Context) {
         let now = context.now.instant;
         self.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
-        if now >= self.stable_at {
+        if !self.has_recent_predecessor(now) {
             self.short_view_count = 0;
         }
         if now >= self.failed_leader_decay_at {
-            // A count that does not exceed `f` has proved nothing, so it need not outlast the highest level.
+            // The slack halves. A count that does not exceed `f` has proved nothing, and adds only measured delays.
             let count = self.failed_leader_count;
-            let is_proved = count > context.membership.thresholds.max_faulty;
-            self.failed_leader_count =
-                if is_proved { count - 1 } else { count.saturating_sub(1).min(MAX_SLACK_LEVEL) };
-            self.failed_leader_decay_at = now + REPEATED_FAILURE_INTERVAL;
+            let is_proved = count as usize > context.membership.thresholds.max_faulty;
+            self.failed_leader_count = if is_proved { count - 1 } else { count / 2 };
+            self.failed_leader_decay_at = now + FAILURE_MEMORY;
         }
     }
 
@@ -93,7 +78,7 @@ impl Succession {
         self.replaced_leaders.retain(|entry| entry.0 != member);
     }
 
-    /// Returns the next view whose leader is caught up, votes in time, and is not known to be slow or hostile.
+    /// Returns the next view whose leader is caught up, votes in time, is not distant, and is not known to be slow or hostile.
     ///
     /// After a shutdown that is the best such entry of the leader order. Neighbors in the order tend to share an
     /// operator or a site, so after a failure the search starts `f` entries later, beyond any run of colluders.
@@ -106,7 +91,7 @@ impl Succession {
                 .map(|index| find_view_of(view, index, order_length));
             views.into_iter().find(|&view| candidates.contains(membership.get_leader(view)))
         };
-        let next_view = if self.short_view_count >= max_faulty + 3 {
+        let next_view = if self.short_view_count > membership.thresholds.one_honest {
             // Colluders cannot make these conditions false for an honest member.
             find_view(view % order_length + 1, select_available_members(context))
         } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
@@ -136,7 +121,10 @@ impl Succession {
 
     fn select_candidates(&self, context: &Context, orderer: &Orderer) -> MemberSet {
         let replaced = self.replaced_leaders.iter().rev().take(context.membership.thresholds.max_faulty);
-        select_timely_members(context, orderer) - replaced.map(|entry| entry.0).collect()
+        let candidates = select_timely_members(context, orderer) - replaced.map(|entry| entry.0).collect();
+        Some(candidates - select_distant_members(context))
+            .filter(|near| !near.is_empty())
+            .unwrap_or(candidates)
     }
 }
 
@@ -153,9 +141,23 @@ fn select_available_members(context: &Context) -> MemberSet {
     fit.iter().filter(|&member| !context.is_member_draining(member)).collect()
 }
 
+/// Returns the members that state a longer round trip to their quorum than a leader is allowed. The reference is the
+/// median, which colluders cannot move beyond an honest member's value.
+fn select_distant_members(context: &Context) -> MemberSet {
+    let members = select_available_members(context);
+    let get_round_trip = |member: ReplicaId| {
+        let position =
+            if member == context.id { context.timing.to_position() } else { context.peers[member].position };
+        Duration::from_millis(position.quorum_round_trip_ms.into())
+    };
+    let median = select_largest(members.iter().map(get_round_trip), members.len().div_ceil(2));
+    let limit = get_max_leader_round_trip(median.unwrap_or_default()) + context.get_block_interval();
+    members.iter().filter(|&member| get_round_trip(member) > limit).collect()
+}
+
 /// Returns the available members, except the leader, whose commit votes arrive in time to matter.
 fn select_timely_members(context: &Context, orderer: &Orderer) -> MemberSet {
-    let delay = 2 * context.timing.round_trip + 4 * context.timing.processing_delay + INITIAL_ROUND_TRIP;
+    let delay = 2 * context.timing.round_trip + 2 * context.timing.get_host_delay() + INITIAL_ROUND_TRIP;
     let min_height = orderer
         .get_final_height()
         .saturating_sub(delay.div_duration_f64(context.get_block_interval()) as u64 + 1);

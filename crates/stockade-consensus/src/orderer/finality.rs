@@ -38,7 +38,7 @@ impl Orderer {
             certificate.as_ref().filter(|certificate| certificate.block.epoch == self.voter.get_state().epoch)
         {
             self.enter_view(context, certificate.block.view);
-            self.voter.observe_certified_block(certificate.block);
+            self.observe_commit_certificate(certificate.block);
         }
         self.certificates.remove(&header.height);
         self.decoded_height = self.decoded_height.max(header.height);

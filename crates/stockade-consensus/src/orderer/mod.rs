@@ -28,6 +28,7 @@ use crate::{
     BlockId, BlockStore, Context, Ledger, Report, Suspicion, Vote, VoteTable, Voter,
     body_store::{BodyError, BodyStore},
     pipeline::Pipeline,
+    timing::LoadMeter,
     tuning::*,
 };
 
@@ -100,7 +101,7 @@ pub enum OrderEvent {
     Certified {
         height: u64,
     },
-    /// A body of the current view had to be requested, and arrived this much later.
+    /// A body of the current view had to be requested, and arrived this long after its proposal.
     Repaired(Duration),
     LeftView {
         view: u64,
@@ -121,6 +122,8 @@ pub struct Orderer {
     certificates: BTreeMap<u64, Arc<Certificate>>,
     /// The highest block of the current view that is known to have a prepare certificate.
     anchored_height: u64,
+    /// The same for a commit certificate.
+    committed_height: u64,
     /// Whether a proposal, batch, certificate or view arrived since the pipeline was last updated.
     has_new_data: bool,
     /// The highest proposal that the best chain lacks, and since when one has been lacking.
@@ -132,6 +135,9 @@ pub struct Orderer {
     commit_time: Duration,
     /// Rises with each final block that was not decoded; see [`crate::tuning::STARVATION_PER_BLOCK`].
     starvation: u64,
+    load: LoadMeter,
+    /// When a proposal of the current view last joined the pipeline.
+    proposed_at: Option<Instant>,
     views: views::ViewState,
     proposer: proposing::Proposer,
     /// Drained by the caller after each call.
@@ -149,12 +155,15 @@ impl Orderer {
             pipeline: Pipeline::new(&ledger),
             certificates: BTreeMap::new(),
             anchored_height: 0,
+            committed_height: 0,
             has_new_data: true,
             missing_block: None,
             missing_block_since: None,
             decoded_height: 0,
             commit_time: Duration::ZERO,
             starvation: 0,
+            load: LoadMeter::default(),
+            proposed_at: None,
             views: Default::default(),
             proposer: Default::default(),
             events: VecDeque::new(),
@@ -193,6 +202,7 @@ impl Orderer {
         self.record_available_certificate(context);
         if context.is_voter {
             self.cast_prepares(context);
+            self.cast_late_prepare(context);
             self.cast_commits();
         }
     }
@@ -331,6 +341,27 @@ impl Orderer {
                 && block.proposal.view == self.get_view()
                 && !self.is_anchor(&block.proposal)
         })
+    }
+
+    pub(crate) fn get_last_proposal_time(&self) -> Option<Instant> {
+        self.proposed_at
+    }
+
+    /// Returns the time since the proposal of each block of the current view whose body is lacking.
+    pub(crate) fn list_missing_body_ages(&self, now: Instant) -> impl Iterator<Item = Duration> {
+        (self.pipeline.blocks.iter())
+            .filter(|block| block.body.is_err() && block.proposal.header.view == self.get_view())
+            .map(move |block| now - block.added_at)
+    }
+
+    /// Returns the delay per hop that the size of the recent blocks excuses. It is zero under a light load.
+    pub(crate) fn get_load_delay(&self) -> Duration {
+        self.load.get_delay()
+    }
+
+    /// Returns whether the recent blocks may have filled a member's link.
+    pub fn is_load_heavy(&self, context: &Context) -> bool {
+        self.get_load_delay() > context.get_block_interval()
     }
 
     /// Returns the size of the largest block that is not final.

@@ -7,15 +7,16 @@ use std::{sync::Arc, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stockade_types::{Batch, Digest, MAX_LANES, MemberSet, Proposal, encode};
+use stockade_types::{Batch, Digest, LaneTip, MAX_LANES, MemberSet, Proposal, encode};
 
-use super::{BlockBody, Orderer, split_byte_strings};
+use super::{BlockBody, Orderer, VOTES_PER_PHASE, split_byte_strings};
 use crate::{
-    BatchRange, BlockId, Context, body_store::BodyError, pipeline::PipelineBlock, timing::get_transfer_time,
+    BatchRange, BlockId, Context,
+    body_store::BodyError,
+    pipeline::PipelineBlock,
+    timing::{get_slice_timeout, get_transfer_time},
     tuning::*,
 };
-
-const PROPOSAL_BYTES: u64 = 2_000;
 
 /// What a request for part of a recent block names.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -100,7 +101,7 @@ impl Orderer {
                 + 2 * context.timing.processing_delay
                 + 2 * get_transfer_time(block.stated_bytes, context.get_parameters());
             // While no honest member is known to hold the body, late slices are more likely than a successful request.
-            let mut due_at = block.added_at + (slice_timeout + margin) * if is_advertised { 1 } else { 3 };
+            let mut due_at = block.added_at + (slice_timeout + margin) * if is_advertised { 1 } else { 2 };
             // An honest member's slice leaves with its prepare vote, or earlier.
             if (relays - preparers).is_empty() {
                 due_at = due_at.min(*block.relayed_at.get_or_insert(now) + margin);
@@ -189,22 +190,25 @@ impl Orderer {
         };
         context.poll_deadline(since + timeout).then(|| {
             self.create_proposal_need(
+                context,
                 block,
                 self.votes.get_preparers(block.height, block.digest).with(leader),
             )
         })
     }
 
-    pub(super) fn create_proposal_need(&self, block: BlockId, holders: MemberSet) -> Need {
+    pub(super) fn create_proposal_need(&self, context: &Context, block: BlockId, holders: MemberSet) -> Need {
         // A count that changes with each block would restart the request.
         let count = block
             .height
             .saturating_sub(self.pipeline.end.height)
-            .clamp(4, MAX_PIPELINE_DEPTH as u64)
+            .clamp(VOTES_PER_PHASE as u64, MAX_PIPELINE_DEPTH as u64)
             .next_power_of_two();
         let artifact =
             BlockArtifact::Proposals { height: block.height, digest: block.digest, count: count as u8 };
-        Need { artifact, holders, expected_bytes: count * PROPOSAL_BYTES }
+        let proposal_bytes =
+            size_of::<Proposal>() + context.membership.thresholds.member_count * size_of::<LaneTip>();
+        Need { artifact, holders, expected_bytes: count * proposal_bytes as u64 }
     }
 
     /// Verifies a response. Returns whether it had anything, or `None` if no correct member sends it.
@@ -339,17 +343,6 @@ impl Orderer {
             }
         }
     }
-}
-
-/// Returns the time after a proposal within which every honest slice arrives. By the triangle inequality that is the
-/// round trip to the farthest relay; the limit keeps a hostile relay from postponing repairs.
-fn get_slice_timeout(context: &Context) -> Duration {
-    let responsive = context.peers.iter().filter(|peer| peer.is_responsive(context.now.instant));
-    responsive
-        .map(|peer| peer.round_trip)
-        .max()
-        .unwrap_or_default()
-        .min(2 * context.timing.round_trip + INITIAL_ROUND_TRIP)
 }
 
 /// A correct holder sends batches that it decoded itself, each named by the tip or by the previous one, and none

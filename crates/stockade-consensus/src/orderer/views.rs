@@ -126,7 +126,7 @@ impl Orderer {
         let allowed_view = select_largest(next_views, thresholds.quorum).unwrap_or(0);
         if allowed_view > view && joined_view > Some(allowed_view) {
             // Colluders can complete a quorum for a lower view than the one for which more votes are on their way.
-            let timeout = context.timing.round_trip + 4 * context.timing.processing_delay;
+            let timeout = context.timing.round_trip + 2 * context.timing.get_host_delay();
             if !context.poll_deadline(*self.views.entry_deadline.get_or_insert(context.now.instant + timeout))
             {
                 return;
@@ -160,8 +160,8 @@ impl Orderer {
         };
         self.views.collector.discard_verified();
         (self.proposer, self.decoded_height) = (Default::default(), self.pipeline.end.height);
-        self.starvation = 0;
-        (self.anchored_height, self.has_new_data) = (0, true);
+        (self.starvation, self.proposed_at) = (0, None);
+        (self.anchored_height, self.committed_height, self.has_new_data) = (0, 0, true);
     }
 
     /// Publishes what the signing state says about the current view: after entering it, and on becoming a voter.
@@ -216,7 +216,7 @@ impl Orderer {
             reports.filter(|report| report.1 >= Some(anchor)).map(|report| report.0).collect();
         let route =
             self.blocks.resolve_path(self.get_final_block(), anchor.into()).map_err(|error| match error {
-                PathError::Missing(block) => vec![self.create_proposal_need(block, holders)],
+                PathError::Missing(block) => vec![self.create_proposal_need(context, block, holders)],
                 PathError::Conflict => Vec::new(),
             })?;
         let mut chain = Pipeline::new(&self.ledger);

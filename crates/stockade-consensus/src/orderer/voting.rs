@@ -94,11 +94,11 @@ impl Orderer {
             room_bytes = room_bytes.checked_sub(batch.charge_bytes)?;
             Some(Arc::new(batch))
         };
-        self.bodies.insert_decoded_copy(
-            block,
-            &proposal.header.cut,
-            batches.iter().map_while(decode_batch).collect(),
-        );
+        let batches: Vec<_> = batches.iter().map_while(decode_batch).collect();
+        // No header states the fragments that travel ahead of their block.
+        let fragments = batches.iter().filter(|batch| batch.header.lane.is_bulk());
+        self.load.record_bytes(context, fragments.map(|batch| batch.charge_bytes).sum());
+        self.bodies.insert_decoded_copy(block, &proposal.header.cut, batches);
         self.has_new_data = true;
     }
 
@@ -174,8 +174,15 @@ impl Orderer {
         }
     }
 
+    pub(super) fn observe_commit_certificate(&mut self, block: stockade_types::BlockRef) {
+        self.voter.observe_certified_block(block);
+        if block.view == self.get_view() {
+            self.committed_height = self.committed_height.max(block.height);
+        }
+    }
+
     pub(super) fn insert_certificate(&mut self, certificate: Arc<stockade_types::Certificate>) {
-        self.voter.observe_certified_block(certificate.block);
+        self.observe_commit_certificate(certificate.block);
         self.certificates.insert(certificate.block.height, certificate);
         self.has_new_data = true;
     }
@@ -229,8 +236,11 @@ impl Orderer {
             {
                 break;
             }
-            self.events
-                .extend((proposal.view == self.get_view()).then(|| OrderEvent::Proposed(proposal.clone())));
+            if proposal.view == self.get_view() {
+                self.proposed_at = Some(context.now.instant);
+                self.load.record_bytes(context, self.pipeline.blocks[index].stated_bytes);
+                self.events.push_back(OrderEvent::Proposed(proposal.clone()));
+            }
             self.events.push_back(OrderEvent::Append(LogRecord::Proposal(proposal)));
         }
         let accepted_count = self.count_accepted_blocks(context, &self.pipeline);
@@ -238,9 +248,8 @@ impl Orderer {
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_ok()) {
             let requested_at =
                 block.requested_at.take().filter(|_| block.proposal.header.view == self.voter.get_view());
-            self.events.extend(
-                requested_at.map(|requested_at| OrderEvent::Repaired(context.now.instant - requested_at)),
-            );
+            self.events
+                .extend(requested_at.map(|_| OrderEvent::Repaired(context.now.instant - block.added_at)));
         }
         self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
 
@@ -360,6 +369,18 @@ impl Orderer {
             {
                 self.push_statement(Signed::Vote(vote));
             }
+        }
+    }
+
+    /// A member that a certificate has overtaken prepares the newest certified block, so the others can tell a late
+    /// member from one that withholds its votes.
+    pub(super) fn cast_late_prepare(&mut self, context: &Context) {
+        let last_height = self.voter.get_last_prepare_in_view().map_or(0, |block| block.height);
+        if self.committed_height > last_height
+            && self.get_leader(context.membership) != context.id
+            && let Some(vote) = self.voter.sign_anchor_prepare()
+        {
+            self.push_statement(Signed::Vote(vote));
         }
     }
 

@@ -224,8 +224,11 @@ impl Replica {
             }
             // A height beyond the replica's own is a claim, which must not make the peer seem timely later.
             let peer = &mut self.group.peers[peer_id];
-            if vote.phase == Phase::Commit && vote.height <= self.orderer.get_proposed_height() {
-                peer.commit_height = peer.commit_height.max(vote.height);
+            if vote.height <= self.orderer.get_proposed_height() {
+                peer.vote_height = peer.vote_height.max(vote.height);
+                if vote.phase == Phase::Commit {
+                    peer.commit_height = peer.commit_height.max(vote.height);
+                }
             }
             if let Some(stored) = self.orderer.handle_vote(peer_id, position.view, vote) {
                 let proof = compare_votes(

@@ -264,7 +264,7 @@ impl Replica {
         self.monitor.reset_member(member);
         self.catch_up.reset_member(member);
         self.statements.reset_member(member);
-        self.conduct.reset_member(member, self.orderer.get_final_height());
+        self.conduct.reset_member(member);
     }
 
     fn update_linked_members(&mut self) {

@@ -130,13 +130,8 @@ impl Replica {
         // What a replica misses while it suspects the leader may be the leader's doing.
         let can_observe =
             self.get_unready_cause(now).is_none() && self.monitor.get_suspicion().cause.is_none();
-        let slow_leader =
-            self.monitor.poll_slow_leader(now.instant).map(|leader| (leader, Reason::SlowLeading));
-        for (member, reason) in self
-            .conduct
-            .watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
-            .into_iter()
-            .chain(slow_leader)
+        for (member, reason) in
+            self.conduct.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
         {
             self.report_member(member, reason);
         }
