@@ -251,6 +251,8 @@ impl BodyStore {
             let ordered = map.batches.keys().filter(|key| key.1 <= lane_tips[key.0.to_index()].sequence);
             ordered.copied().collect::<Vec<_>>().iter().for_each(|key| map.remove_batch(key));
         }
+        // A fragment that no block orders stays at the front, and would keep every later key in the queue.
+        self.advance_order.retain(|key| self.advance.batches.contains_key(key));
     }
 
     /// Keeps only the final bodies, for peers that have not closed the epoch yet.
@@ -258,5 +260,31 @@ impl BodyStore {
         let mut bodies = std::mem::take(&mut self.bodies);
         bodies.retain(|block, _| block.height <= final_height);
         *self = Self { bodies, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BatchContent, MAX_LANES, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn forgets_ordered_fragments_behind_one_that_no_block_orders() {
+        let (group, mut store) = (TestGroup::new(4), BodyStore::default());
+        let mut lane_tips: [_; MAX_LANES] = std::array::from_fn(|index| LaneTip::empty(LaneId(index as u8)));
+        for height in 1..=20 {
+            let owner = usize::from(height > 1);
+            let tip = &mut lane_tips[LaneId::bulk_of(ReplicaId::from_index(owner)).to_index()];
+            let content = BatchContent::Fragment { bytes: vec![0].into(), is_last: false };
+            let fragment = Batch::seal(group.membership.group_id, &group.keys[owner], 0, *tip, content);
+            if owner == 1 {
+                *tip = fragment.to_tip();
+            }
+            let block = BlockId { height, digest: Digest::ZERO };
+            store.insert_decoded_copy(block, &[], vec![Arc::new(fragment)]);
+            store.finalize_block(block, &lane_tips);
+        }
+        assert_eq!((store.advance.batches.len(), store.advance_order.len()), (1, 1));
     }
 }

@@ -64,8 +64,8 @@ pub struct Peer {
     pub heard_at: Option<Instant>,
     /// The height of the newest commit vote that arrived.
     pub commit_height: u64,
-    /// The height of the newest vote of either phase that arrived.
-    pub vote_height: u64,
+    /// The same for prepare votes.
+    pub prepare_height: u64,
     /// The newest batches that the peer has stated as its own on the current link. The signatures are not verified.
     pub recent_batches: VecDeque<(BatchStatement, Signature)>,
 }
@@ -80,7 +80,7 @@ impl Default for Peer {
             position: Position::default(),
             heard_at: None,
             commit_height: 0,
-            vote_height: 0,
+            prepare_height: 0,
             recent_batches: VecDeque::new(),
         }
     }
@@ -103,6 +103,12 @@ impl Peer {
 
     pub fn has_stated_batch(&self, statement: &BatchStatement) -> bool {
         self.recent_batches.iter().rev().any(|(stated, _)| stated == statement)
+    }
+
+    /// Returns the height of the newest block in which the peer took part. A prepare vote for a block that it has
+    /// delivered counts, because a member whose block is final before its prepare certificate casts no commit vote.
+    pub fn get_voted_height(&self) -> u64 {
+        self.commit_height.max(self.prepare_height.min(self.position.height))
     }
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {

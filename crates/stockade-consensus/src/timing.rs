@@ -1,7 +1,7 @@
 //! The measurements from which a replica derives its timeouts.
 //!
 //! Invariant: `f` members cannot raise an estimate above the largest value of an honest member, except
-//! [`Timing::voter_round_trip`], which they can raise by half.
+//! [`Timing::voter_round_trip`], which they can raise by [`PROGRESS_TIMEOUT`].
 //! Memory: the blocks that became final within [`ARRIVAL_MARGIN`].
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
@@ -122,7 +122,7 @@ impl Timing {
             get_group_value(|peer| Duration::from_millis(peer.position.voter_round_trip_ms.into()))
                 .max(self.own_voter_round_trip.value)
                 .max(self.round_trip);
-        self.voter_round_trip = self.pacing_round_trip.min(self.round_trip * 3 / 2 + ARRIVAL_MARGIN);
+        self.voter_round_trip = self.pacing_round_trip.min(self.round_trip + PROGRESS_TIMEOUT);
         self.group_processing_delay =
             get_group_value(|peer| Duration::from_millis(peer.position.processing_delay_ms.into()));
         self.queue_delay = get_group_value(|peer| peer.round_trip.saturating_sub(peer.base_round_trip));
@@ -163,7 +163,7 @@ pub(crate) fn get_max_leader_round_trip(round_trip: Duration) -> Duration {
 
 /// Returns the longest round trip of a link that a timeout allows for, since a hostile peer can inflate its own.
 pub(crate) fn get_max_link_round_trip(context: &Context) -> Duration {
-    2 * context.timing.round_trip + INITIAL_ROUND_TRIP
+    context.timing.round_trip + context.timing.voter_round_trip + INITIAL_ROUND_TRIP
 }
 
 /// Returns the time after a proposal within which every honest slice arrives. By the triangle inequality that is the

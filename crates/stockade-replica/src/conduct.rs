@@ -231,8 +231,8 @@ impl Conduct {
             observations.skipped_interval_count =
                 if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
             // A member that is late for a block still prepares a certified one, unless it is catching up with earlier views.
-            let has_voted =
-                std::mem::replace(&mut observations.vote_height, peer.vote_height) < peer.vote_height;
+            let vote_height = peer.get_voted_height();
+            let has_voted = std::mem::replace(&mut observations.vote_height, vote_height) < vote_height;
             observations.unvoted_block_count = if has_voted || is_excused || lagging.contains(member) {
                 0
             } else {

@@ -39,7 +39,8 @@ pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>
 #[derive(Debug)]
 struct OverdueChain {
     batches: Vec<Arc<Batch>>,
-    relay_at: Instant,
+    /// When the chain is next sent to the leader. `None` after the second time.
+    relay_at: Option<Instant>,
     relayed_at: Option<Instant>,
 }
 
@@ -115,7 +116,7 @@ impl OverdueBatches {
             let member_count = membership.thresholds.member_count;
             let share =
                 (rank % member_count * encoding.len()) as f64 / (member_count * MAX_BATCH_BODY_BYTES) as f64;
-            let relay_at = now + OVERDUE_INTERVAL.mul_f64(share);
+            let relay_at = Some(now + OVERDUE_INTERVAL.mul_f64(share));
             self.next_chain_at[owner.to_index()] = now + OVERDUE_INTERVAL * 3 / 4;
             self.chains.insert(owner, OverdueChain { batches, relay_at, relayed_at: None });
         }
@@ -137,12 +138,23 @@ impl OverdueBatches {
     ) -> Option<Instant> {
         self.drop_proposed_batches(context, orderer);
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
-        for chain in
-            self.chains.values_mut().filter(|chain| chain.relayed_at.is_none() && now >= chain.relay_at)
-        {
-            chain.relayed_at = gossip
-                .send_batch(leader, Channel::Protected, &encode_chain(&chain.batches), true)
-                .then_some(now);
+        let mut due_chains: Vec<_> = self
+            .chains
+            .values_mut()
+            .filter(|chain| chain.relay_at.is_some_and(|due_at| due_at <= now))
+            .collect();
+        due_chains.sort_by_key(|chain| chain.relay_at);
+        for chain in due_chains {
+            // This replica may be the only one that holds the chain, so a lost relay is repeated on a stream.
+            let is_repeated = chain.relayed_at.is_some();
+            let channel = if is_repeated { Channel::Batch } else { Channel::Protected };
+            // The leader drops a chain beyond this replica's quota, so relays take at most half of an equal quota.
+            if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN)
+                && gossip.send_batch(leader, channel, &encode_chain(&chain.batches), true)
+            {
+                chain.relayed_at.get_or_insert(now);
+                chain.relay_at = (!is_repeated).then_some(now + OVERDUE_INTERVAL);
+            }
         }
         self.chains.values().filter_map(|chain| chain.relayed_at).min()
     }

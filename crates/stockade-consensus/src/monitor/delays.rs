@@ -183,13 +183,15 @@ impl LeaderDelays {
         let stretch = (orderer.get_paced_interval(context) - interval) * 3;
         // A leader can make itself seem distant, so its distance counts only up to a limit.
         let leader_round_trip =
-            Duration::from_millis(context.peers[leader].position.voter_round_trip_ms.into());
+            Duration::from_millis(context.peers[leader].position.quorum_round_trip_ms.into());
         let leader_hops = ((context.get_round_trip(leader) + leader_round_trip) / 2)
-            .clamp(timing.voter_round_trip, get_max_leader_round_trip(timing.voter_round_trip));
+            .clamp(timing.round_trip, get_max_leader_round_trip(timing.round_trip));
+        // A certificate that needs distant voters can take three hops of their distance.
+        let voter_hops = timing.voter_round_trip + (timing.voter_round_trip - timing.round_trip) / 2;
         AllowedDelays {
             proposal: interval + stretch + ARRIVAL_MARGIN + margin,
             body: get_slice_timeout(context) + ARRIVAL_MARGIN + 2 * margin,
-            delivery: leader_hops + timing.voter_round_trip + interval / 2 + ARRIVAL_MARGIN + 2 * margin,
+            delivery: leader_hops + voter_hops + interval / 2 + ARRIVAL_MARGIN + 2 * margin,
         }
     }
 

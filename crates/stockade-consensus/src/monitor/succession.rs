@@ -155,12 +155,12 @@ fn select_distant_members(context: &Context) -> MemberSet {
     members.iter().filter(|&member| get_round_trip(member) > limit).collect()
 }
 
-/// Returns the available members, except the leader, whose commit votes arrive in time to matter.
+/// Returns the available members, except the leader, whose votes arrive in time to matter.
 fn select_timely_members(context: &Context, orderer: &Orderer) -> MemberSet {
     let delay = 2 * context.timing.round_trip + 2 * context.timing.get_host_delay() + INITIAL_ROUND_TRIP;
     let min_height = orderer
         .get_final_height()
         .saturating_sub(delay.div_duration_f64(context.get_block_interval()) as u64 + 1);
-    let timely = context.peers.select_members(|peer| peer.commit_height >= min_height).with(context.id);
+    let timely = context.peers.select_members(|peer| peer.get_voted_height() >= min_height).with(context.id);
     (timely & select_available_members(context)).without(orderer.get_leader(context.membership))
 }

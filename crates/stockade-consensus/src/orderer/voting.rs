@@ -59,7 +59,9 @@ impl Orderer {
         signed: SignedProposal,
     ) -> Result<(), Reason> {
         let SignedProposal { proposal, tip_signatures } = signed;
+        // Most members lead some skipped view. Only the previous view's proposals can still be in flight.
         if peer != context.membership.get_leader(proposal.view)
+            || ![self.get_view(), self.previous_view_votes.get_view()].contains(&proposal.view)
             || !self.is_height_in_window(proposal.header.height)
         {
             return Ok(());
@@ -205,8 +207,11 @@ impl Orderer {
             }
         }
         let anchored_count = route.len();
-        while let Some(child) =
-            self.blocks.get_proposals_at(view, end.height + 1).find(|child| child.header.parent == end.digest)
+        // Only an anchor is proposed again, so a header above it must state this view.
+        while let Some(child) = self
+            .blocks
+            .get_proposals_at(view, end.height + 1)
+            .find(|child| (child.header.parent, child.header.view) == (end.digest, view))
         {
             end = child.to_block_ref().into();
             route.push(child.clone());

@@ -225,10 +225,11 @@ impl Replica {
             // A height beyond the replica's own is a claim, which must not make the peer seem timely later.
             let peer = &mut self.group.peers[peer_id];
             if vote.height <= self.orderer.get_proposed_height() {
-                peer.vote_height = peer.vote_height.max(vote.height);
-                if vote.phase == Phase::Commit {
-                    peer.commit_height = peer.commit_height.max(vote.height);
-                }
+                let height = match vote.phase {
+                    Phase::Prepare => &mut peer.prepare_height,
+                    Phase::Commit => &mut peer.commit_height,
+                };
+                *height = vote.height.max(*height);
             }
             if let Some(stored) = self.orderer.handle_vote(peer_id, position.view, vote) {
                 let proof = compare_votes(
@@ -314,7 +315,7 @@ impl Replica {
                 silence_ms: peer.heard_at.map(|heard_at| (now.instant - heard_at).as_millis() as u64),
                 round_trip_ms: peer.round_trip.as_secs_f64() * 1e3,
                 height: peer.position.height,
-                vote_lag_blocks: head.height.saturating_sub(peer.commit_height),
+                vote_lag_blocks: head.height.saturating_sub(peer.get_voted_height()),
                 rejected_frame_count: self.conduct.get_rejected_frame_count(replica),
                 request_count: counters.request_count,
                 stalled_request_count: counters.stalled_request_count,
