@@ -4,7 +4,8 @@
 //! copy_number u8 | sender u8 | packet_number u48 | AES-128-GCM ciphertext | tag     (little endian)
 //! ```
 //!
-//! Invariant: each direction of each link has its own secret and uses a packet number, the nonce, once. A key
+//! Invariant: each direction of each link has its own secret and uses a packet number once. The nonce is that
+//! number XOR a secret value, as in TLS, so that one key search cannot cover many links. A key
 //! protects 2^22 packets, half of the limit in RFC 9001, section 6.6. A packet is accepted at most once.
 
 use ring::{aead, hkdf};
@@ -12,6 +13,7 @@ use stockade_types::ReplicaId;
 
 pub(crate) const HEADER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
+const KEY_BYTES: usize = 16;
 pub(crate) const PACKET_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
 /// The consecutive packets that carry a duplicated frame.
 pub(crate) const COPY_COUNT: usize = 3;
@@ -27,21 +29,31 @@ pub(crate) fn is_datagram_packet(packet: &[u8]) -> bool {
 struct PhaseKey {
     phase: u64,
     key: aead::LessSafeKey,
+    nonce_mask: [u8; aead::NONCE_LEN],
 }
 
 impl PhaseKey {
     fn derive(secret: &Secret, phase: u64) -> Self {
         let pseudorandom_key = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, secret);
-        let info: [&[u8]; 1] = [&phase.to_le_bytes()];
-        let key = pseudorandom_key.expand(&info, &aead::AES_128_GCM).expect("HKDF can output 16 bytes");
-        Self { phase, key: aead::LessSafeKey::new(key.into()) }
+        let mut output = [0; 32];
+        (pseudorandom_key
+            .expand(&[&phase.to_le_bytes()], hkdf::HKDF_SHA256)
+            .and_then(|okm| okm.fill(&mut output)))
+        .expect("HKDF can output one hash");
+        let key =
+            aead::UnboundKey::new(&aead::AES_128_GCM, &output[..KEY_BYTES]).expect("the key has 16 bytes");
+        let nonce_mask = std::array::from_fn(|index| output[KEY_BYTES + index]);
+        Self { phase, key: aead::LessSafeKey::new(key), nonce_mask }
     }
-}
 
-fn create_nonce(packet_number: u64) -> aead::Nonce {
-    let mut nonce = [0; aead::NONCE_LEN];
-    nonce[..8].copy_from_slice(&packet_number.to_le_bytes());
-    aead::Nonce::assume_unique_for_key(nonce)
+    fn create_nonce(&self, packet_number: u64) -> aead::Nonce {
+        let mut nonce = self.nonce_mask;
+        nonce
+            .iter_mut()
+            .zip(packet_number.to_le_bytes())
+            .for_each(|(byte, number_byte)| *byte ^= number_byte);
+        aead::Nonce::assume_unique_for_key(nonce)
+    }
 }
 
 pub(crate) struct Sealer {
@@ -68,7 +80,7 @@ impl Sealer {
         }
         let header = (packet_number << 16 | (self.sender.to_index() << 8 | copy_number) as u64).to_le_bytes();
         let tag_offset = packet.len() - TAG_BYTES;
-        let (nonce, payload) = (create_nonce(packet_number), &mut packet[HEADER_BYTES..tag_offset]);
+        let (nonce, payload) = (self.key.create_nonce(packet_number), &mut packet[HEADER_BYTES..tag_offset]);
         let tag = self.key.key.seal_in_place_separate_tag(nonce, aead::Aad::from(header), payload);
         packet[..HEADER_BYTES].copy_from_slice(&header);
         packet[tag_offset..].copy_from_slice(tag.expect("a packet is below AES-GCM's size limit").as_ref());
@@ -118,9 +130,11 @@ impl Opener {
         }
         let phase = packet_number >> KEY_PHASE_SHIFT;
         let other_key = (phase != self.key.phase).then(|| Box::new(PhaseKey::derive(&self.secret, phase)));
-        let key = &other_key.as_deref().unwrap_or(&self.key).key;
-        let payload =
-            key.open_in_place(create_nonce(packet_number), aead::Aad::from(header), ciphertext).ok()?;
+        let key = other_key.as_deref().unwrap_or(&self.key);
+        let payload = key
+            .key
+            .open_in_place(key.create_nonce(packet_number), aead::Aad::from(header), ciphertext)
+            .ok()?;
         if let Some(key) = other_key {
             self.key = *key;
         }
@@ -147,6 +161,17 @@ mod tests {
         let mut packet = vec![7; PACKET_OVERHEAD_BYTES + 20];
         sealer.seal_packet(0, &mut packet);
         packet
+    }
+
+    /// The expected bytes were computed from `docs/transport.md` with Python's `cryptography` package.
+    #[test]
+    fn sealed_packet_matches_the_specification() {
+        let (mut sealer, _) = create_pair();
+        sealer.next_packet_number = (1 << KEY_PHASE_SHIFT) + 3;
+        let mut packet = [7; PACKET_OVERHEAD_BYTES + 4];
+        sealer.seal_packet(2, &mut packet);
+        let expected = b"\x02\x05\x03\x00\x40\x00\x00\x00\x2c\x64\xb4\xed\x8d\x62\x6c\x14\x41\x24\x76\x0e\x88\x0f\x5a\xfb\xea\xc0\x17\xdc";
+        assert_eq!(&packet, expected);
     }
 
     #[test]

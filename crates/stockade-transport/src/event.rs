@@ -10,12 +10,11 @@ use stockade_types::{Channel, ReplicaId};
 /// For each peer, `Connected` and `Disconnected` alternate, and the other events occur only between them.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A new link started. `link_key` is secret, unique to the link, and equal on both sides.
+    /// A new link started.
     Connected {
         peer: ReplicaId,
         /// The key that the peer proved. The member's key may have changed since.
         public_key: [u8; 32],
-        link_key: [u8; 16],
     },
     /// The link ended, and its queued frames were dropped.
     Disconnected {

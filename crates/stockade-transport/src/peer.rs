@@ -35,7 +35,6 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Bounds quinn's packet records. A handshake needs about ten packets.
 const MAX_HANDSHAKE_PACKETS: u64 = 128;
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
-const LINK_KEY_LABEL: &[u8] = b"EXPORTER-stockade-link-key";
 
 /// Each origin has its own slot, so an unauthenticated stranger cannot displace the member's handshake.
 #[derive(Clone, Copy)]
@@ -259,18 +258,13 @@ impl Peer {
         {
             self.close_connections(&LinkError::Replaced, context, now);
             self.authenticated_route = Some(handshake.session.get_route());
-            let link_key = handshake.session.export_secret(LINK_KEY_LABEL, &[]);
             let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
             // The peer drops datagram packets that arrive before the stream credit.
             let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
-            context.events.push_back(Event::Connected {
-                peer: self.account.id,
-                public_key: self.public_key,
-                link_key,
-            });
+            context.events.push_back(Event::Connected { peer: self.account.id, public_key: self.public_key });
             self.check_link(context, now);
         }
     }

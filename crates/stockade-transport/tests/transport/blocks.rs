@@ -122,7 +122,7 @@ fn slices_arrive_again_after_the_path_mtu_shrinks() {
     let limits = Limits { max_udp_payload_bytes: 1472, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], Some(Conditions::default()));
     wait_for_mtu(&mut group, 1472);
-    let link_key = group.replicas[0].link_keys[1];
+    let link_number = group.replicas[0].link_numbers[1];
     group.relay.as_ref().unwrap().lock_state().conditions.max_payload_bytes = Some(1300);
     group.run_until(|group| {
         group.replicas[1].frames.clear();
@@ -132,5 +132,5 @@ fn slices_arrive_again_after_the_path_mtu_shrinks() {
         }
         group.replicas[1].frames.len() >= 6
     });
-    assert_eq!(group.replicas[0].link_keys[1], link_key);
+    assert_eq!(group.replicas[0].link_numbers[1], link_number);
 }

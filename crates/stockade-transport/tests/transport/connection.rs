@@ -16,13 +16,11 @@ fn create_delay(one_way_ms: u64) -> Option<Conditions> {
 }
 
 #[test]
-fn simultaneous_dials_end_in_one_link_with_a_unique_key() {
+fn simultaneous_dials_end_in_one_link() {
     let mut group = Group::connect(&[&Limits::default(); 4], create_delay(20));
     group.run_for(Duration::from_millis(700), |_| {});
-    let mut link_keys = std::collections::BTreeSet::new();
     for (left, right) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
         group.exchange_frames(left, right);
-        assert!(link_keys.insert(group.replicas[left].link_keys[right]));
         assert!(group.get_stats(left, right).rtt >= Duration::from_millis(40));
     }
 }
@@ -83,7 +81,7 @@ fn either_side_reconnects_after_a_crash_without_the_idle_timeout() {
     let limits = Limits { idle_timeout: Duration::from_secs(3600), ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], create_delay(5));
     for (crashed, survivor) in [(0, 1), (1, 0)] {
-        let previous_key = group.replicas[survivor].link_keys[crashed];
+        let previous_number = group.replicas[survivor].link_numbers[crashed];
         let restarted = Replica::bind(create_config(crashed, &limits));
         // The relay forgets the old address first, so that its closing packet is lost.
         group.relay.as_ref().unwrap().lock_state().replica_addresses[crashed] =
@@ -93,8 +91,9 @@ fn either_side_reconnects_after_a_crash_without_the_idle_timeout() {
         previous.transport.set_peers(&[]);
         assert!(group.send_frame(survivor, crashed, Channel::Bulk, create_frame(1, 2_000_000)));
         group.replicas[crashed].transport.set_peers(&group.members);
-        group.run_until(|group| group.is_connected());
-        assert_ne!(group.replicas[survivor].link_keys[crashed], previous_key);
+        group.run_until(|group| {
+            group.is_connected() && group.replicas[survivor].link_numbers[crashed] != previous_number
+        });
 
         let expected = create_frame(2, 10);
         assert!(group.send_frame(survivor, crashed, Channel::Bulk, expected.clone()));
@@ -109,7 +108,7 @@ fn link_times_out_in_a_partition_and_returns_after_it() {
     let mut group = Group::connect(&[&limits; 2], create_delay(5));
     group.set_loss(1.0);
     group.run_until(|group| {
-        group.replicas[0].link_keys[1].is_none() && group.replicas[1].link_keys[0].is_none()
+        group.replicas[0].link_numbers[1].is_none() && group.replicas[1].link_numbers[0].is_none()
     });
     assert!(!group.send_frame(0, 1, Channel::Control, create_frame(0, 10)));
     group.set_loss(0.0);
@@ -120,15 +119,15 @@ fn link_times_out_in_a_partition_and_returns_after_it() {
 #[test]
 fn membership_change_ends_only_the_removed_link() {
     let mut group = Group::connect(&[&Limits::default(); 3], None);
-    let kept_key = group.replicas[0].link_keys[2];
+    let kept_number = group.replicas[0].link_numbers[2];
     group.replicas[0].transport.set_peers(&group.members[2..]);
     group.run_until(|group| {
-        group.replicas[0].link_keys[1].is_none() && group.replicas[1].link_keys[0].is_none()
+        group.replicas[0].link_numbers[1].is_none() && group.replicas[1].link_numbers[0].is_none()
     });
     assert!(!group.send_frame(0, 1, Channel::Control, create_frame(0, 10)));
     group.replicas[0].transport.set_peers(&group.members);
     group.run_until(|group| group.is_connected());
-    assert_eq!(group.replicas[0].link_keys[2], kept_key);
+    assert_eq!(group.replicas[0].link_numbers[2], kept_number);
     group.exchange_frames(0, 1);
 }
 
@@ -141,7 +140,7 @@ fn link_to_an_old_key_ends_with_the_key_change_and_does_not_return() {
     group.run_for(Duration::from_millis(700), |group| {
         group.send_frame(1, 0, Channel::Duplicated, create_frame(0, 10));
     });
-    assert!(group.replicas[0].link_keys[1].is_none() && group.replicas[0].frames.is_empty());
+    assert!(group.replicas[0].link_numbers[1].is_none() && group.replicas[0].frames.is_empty());
     group.replicas[1] = Replica::bind(new_config);
     group.replicas[1].transport.set_peers(&group.members);
     group.run_until(|group| group.is_connected());

@@ -42,14 +42,16 @@ pub fn create_frame(seed: usize, size_bytes: usize) -> Bytes {
 pub struct Replica {
     pub transport: Transport,
     pub is_paused: bool,
-    pub link_keys: Vec<Option<[u8; 16]>>,
+    /// By peer, the number of the current link among all links of this replica.
+    pub link_numbers: Vec<Option<usize>>,
+    link_count: usize,
     pub frames: Vec<(usize, Channel, Bytes)>,
 }
 
 impl Replica {
     pub fn bind(config: TransportConfig) -> Self {
         let transport = Transport::bind(config).unwrap();
-        Self { transport, is_paused: false, link_keys: vec![None; 8], frames: Vec::new() }
+        Self { transport, is_paused: false, link_numbers: vec![None; 8], link_count: 0, frames: Vec::new() }
     }
 
     /// Also checks the documented order of events.
@@ -57,13 +59,14 @@ impl Replica {
         self.transport.wait(Instant::now());
         while let Some(event) = self.transport.poll_event() {
             match event {
-                Event::Connected { peer, link_key, .. } => {
-                    assert_eq!(self.link_keys[peer.to_index()].replace(link_key), None);
+                Event::Connected { peer, .. } => {
+                    self.link_count += 1;
+                    assert_eq!(self.link_numbers[peer.to_index()].replace(self.link_count), None);
                 }
-                Event::Disconnected { peer } => assert!(self.link_keys[peer.to_index()].take().is_some()),
-                Event::RoundTrip { peer, .. } => assert!(self.link_keys[peer.to_index()].is_some()),
+                Event::Disconnected { peer } => assert!(self.link_numbers[peer.to_index()].take().is_some()),
+                Event::RoundTrip { peer, .. } => assert!(self.link_numbers[peer.to_index()].is_some()),
                 Event::Frame { peer, channel, bytes } => {
-                    assert!(self.link_keys[peer.to_index()].is_some());
+                    assert!(self.link_numbers[peer.to_index()].is_some());
                     self.frames.push((peer.to_index(), channel, bytes));
                 }
             }
@@ -101,8 +104,7 @@ impl Group {
     }
 
     pub fn has_link(&self, left: usize, right: usize) -> bool {
-        let link_key = self.replicas[left].link_keys[right];
-        link_key.is_some() && link_key == self.replicas[right].link_keys[left]
+        self.replicas[left].link_numbers[right].is_some() && self.replicas[right].link_numbers[left].is_some()
     }
 
     /// Calls `step` between iterations until it returns true.

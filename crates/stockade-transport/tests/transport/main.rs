@@ -6,3 +6,4 @@ mod delivery;
 mod group;
 mod quota;
 mod relay;
+mod replay;

@@ -146,7 +146,7 @@ fn frame_above_the_receivers_limit_ends_the_link() {
 #[test]
 fn malformed_packets_from_a_stranger_leave_the_link_intact() {
     let mut group = Group::connect(&[&Limits::default(); 2], None);
-    let link_key = group.replicas[0].link_keys[1];
+    let link_number = group.replicas[0].link_numbers[1];
     let stranger = UdpSocket::bind("127.0.0.1:0").unwrap();
     for seed in 0..300 {
         let mut packet = create_frame(seed * 7919, [0, 1, 7, 40, 1300][seed % 5]).to_vec();
@@ -161,7 +161,7 @@ fn malformed_packets_from_a_stranger_leave_the_link_intact() {
     }
     group.run_for(Duration::from_millis(100), |_| {});
     group.exchange_frames(0, 1);
-    assert_eq!(group.replicas[0].link_keys[1], link_key);
+    assert_eq!(group.replicas[0].link_numbers[1], link_number);
     assert_eq!(group.get_stats(0, 1).quota_drops, 0);
 }
 
@@ -176,7 +176,7 @@ fn impostor_handshakes_do_not_spend_the_members_quota_or_end_its_link() {
     let limits = Limits { max_udp_payload_bytes: 1200, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], None);
     group.run_for(Duration::from_millis(100), |_| {});
-    let (link_key, before) = (group.replicas[0].link_keys[1], group.get_stats(0, 1));
+    let (link_number, before) = (group.replicas[0].link_numbers[1], group.get_stats(0, 1));
     let mut config = create_config(1, &create_unlimited());
     config.secret_key = [99; 32];
     group.replicas.push(Replica::bind(config));
@@ -188,5 +188,5 @@ fn impostor_handshakes_do_not_spend_the_members_quota_or_end_its_link() {
     let after = group.get_stats(0, 1);
     // The replies to 20 accepted handshakes are at least 24,000 bytes.
     assert!(after.sent_bytes - before.sent_bytes < 10_000 && after.quota_drops == 0, "{after:?}");
-    assert_eq!(group.replicas[0].link_keys[1], link_key);
+    assert_eq!(group.replicas[0].link_numbers[1], link_number);
 }

@@ -22,6 +22,10 @@ pub struct Conditions {
 pub struct RelayState {
     pub conditions: Conditions,
     pub replica_addresses: Vec<SocketAddr>,
+    /// If set, receives the index of the source and the bytes of every packet.
+    pub recorded_packets: Option<Vec<(usize, Vec<u8>)>>,
+    /// Delivered at once, as if they came from the first replica index and went to the second.
+    pub injected_packets: Vec<(usize, usize, Vec<u8>)>,
     is_stopped: bool,
 }
 
@@ -40,7 +44,13 @@ impl Relay {
             nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::RcvBuf, &(4 << 20)).unwrap();
         }
         let advertised_addresses = sockets.iter().map(|socket| socket.local_addr().unwrap()).collect();
-        let state = Arc::new(Mutex::new(RelayState { conditions, replica_addresses, is_stopped: false }));
+        let state = Arc::new(Mutex::new(RelayState {
+            conditions,
+            replica_addresses,
+            recorded_packets: None,
+            injected_packets: Vec::new(),
+            is_stopped: false,
+        }));
         let thread_state = state.clone();
         Self {
             advertised_addresses,
@@ -72,12 +82,18 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
             RelayState { is_stopped: true, .. } => return,
             state => (state.conditions.clone(), state.replica_addresses.clone()),
         };
+        for (source_index, destination_index, packet) in state.lock().unwrap().injected_packets.drain(..) {
+            sockets[source_index].send_to(&packet, addresses[destination_index]).unwrap();
+        }
         for (destination_index, socket) in sockets.iter().enumerate() {
             for _ in 0..64 {
                 let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) else { break };
                 let Some(source_index) = addresses.iter().position(|address| *address == source) else {
                     continue;
                 };
+                if let Some(packets) = &mut state.lock().unwrap().recorded_packets {
+                    packets.push((source_index, buffer[..size_bytes].to_vec()));
+                }
                 random_state =
                     random_state.wrapping_mul(6364136223846793005).wrapping_add(1442695040888963407);
                 let now = Instant::now();
