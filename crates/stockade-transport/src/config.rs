@@ -12,6 +12,10 @@ pub(crate) const MIN_UDP_PAYLOAD_BYTES: u16 = 1200;
 pub(crate) const MAX_UDP_PAYLOAD_BYTES: u16 = 65_000;
 /// What each stream of a link may hold whatever the others hold.
 pub const STREAM_RESERVE_BYTES: usize = 128 * 1024;
+/// What a sender may still hold of earlier frames, apart from a window, when it queues the largest frame.
+const PREVIOUS_FRAME_BYTES: usize = 512 * 1024;
+/// With a window, the three artifacts of 2 MiB that a member may request at once.
+const MAX_TWO_FRAMES_BYTES: usize = 5376 * 1024;
 /// Of the largest slices that travel as datagrams.
 const TWO_SLICES_BYTES: usize = 3_400_000;
 
@@ -151,10 +155,12 @@ impl Limits {
         Ok(())
     }
 
-    /// Returns the limit of the queued and unacknowledged frames on one link's streams: a window and at least two of
-    /// the largest frames. Beyond it, a stream accepts frames only within [`STREAM_RESERVE_BYTES`].
+    /// Returns the limit of the queued and unacknowledged frames on one link's streams. It admits the largest frame
+    /// behind the end of another. Beyond it, a stream accepts frames only within [`STREAM_RESERVE_BYTES`].
     pub fn get_stream_queue_bytes(&self) -> usize {
-        self.queue_bytes.max(2 * self.max_frame_bytes) + self.window_bytes
+        let two_frames_bytes = (2 * self.max_frame_bytes).min(MAX_TWO_FRAMES_BYTES);
+        self.queue_bytes.max(two_frames_bytes).max(self.max_frame_bytes + PREVIOUS_FRAME_BYTES)
+            + self.window_bytes
     }
 
     /// Returns the size below which a link's queue of unreliable frames accepts another.

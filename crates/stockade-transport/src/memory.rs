@@ -6,7 +6,7 @@ use crate::{
     quic::get_max_unacknowledged_packets,
     shard::MAX_PARTIAL_BYTES,
     stream::STREAM_COUNT,
-    stream_input::{get_max_held_bytes, get_max_partial_bytes, get_max_run_count},
+    stream_input::{get_max_buffered_bytes, get_max_held_bytes, get_max_run_count},
 };
 
 /// Allowance for the keys, handshake buffers and other state of one connection.
@@ -28,13 +28,13 @@ pub struct MemoryBound {
 
 impl MemoryBound {
     pub fn from_limits(limits: &Limits) -> Self {
-        let reordered_bytes = get_max_held_bytes(limits) * 9 / 8 + READ_TABLE_BYTES;
+        let reassembly_bytes = get_max_held_bytes(limits) / 8 + READ_TABLE_BYTES;
         let entry_count = get_max_run_count(limits) / 2 + get_max_unacknowledged_packets(limits);
         // Parity shards add at most two thirds to the data shards of incomplete frames.
         let shard_bytes = MAX_PARTIAL_BYTES * 5 / 3;
         Self {
-            receive_bytes_per_peer: get_max_partial_bytes(limits)
-                + reordered_bytes
+            receive_bytes_per_peer: get_max_buffered_bytes(limits)
+                + reassembly_bytes
                 + entry_count * ENTRY_BYTES
                 + shard_bytes
                 + (1 + HANDSHAKE_SLOT_COUNT) * CONNECTION_STATE_BYTES,

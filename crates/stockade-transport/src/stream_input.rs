@@ -2,14 +2,14 @@
 //!
 //! Invariant: quinn holds no stream data between two reads of a socket. Data behind a gap or an exhausted quota waits
 //! in a [`Reassembler`], and the link's receive window shrinks by as much. Memory: [`get_max_held_bytes`],
-//! [`get_max_run_count`] and [`get_max_partial_bytes`].
+//! [`get_max_run_count`] and [`get_max_buffered_bytes`].
 
 use std::time::Instant;
 
 use quinn_proto::{Connection, Dir, ReadError, StreamId, VarInt};
 
 use crate::{
-    Event, Limits,
+    Event, Limits, MAX_URGENT_FRAME_BYTES,
     context::{Account, Context},
     link::{LinkError, check_limit},
     reassembly::Reassembler,
@@ -19,12 +19,12 @@ use crate::{
 /// Largest chunk between two quota checks, apart from the remainder of a frame: at most 1,024 frames.
 const MAX_CHUNK_BYTES: usize = 4096;
 
-/// Returns the most bytes that a link's incomplete frames may hold.
+/// Returns the most bytes that a link's incomplete frames and unread data may hold together.
 ///
-/// A sender starts frames of at most `max_frame_bytes` together on the non-urgent streams. One more window covers
-/// the urgent streams, or the data that overtakes a lost packet.
-pub(crate) fn get_max_partial_bytes(limits: &Limits) -> usize {
-    limits.max_frame_bytes + limits.window_bytes
+/// A sender starts frames of at most `max_frame_bytes` together on the non-urgent streams, and one on each urgent
+/// stream. The rest is unread data, or data that overtakes a lost packet.
+pub(crate) fn get_max_buffered_bytes(limits: &Limits) -> usize {
+    limits.max_frame_bytes + 2 * MAX_URGENT_FRAME_BYTES + get_max_held_bytes(limits)
 }
 
 /// quinn returns the credit of one read of the socket before the window can shrink.
@@ -84,7 +84,11 @@ impl StreamInput {
         let partial_bytes = sum(|stream| stream.reader.get_partial_bytes());
         let held_bytes = sum(|stream| stream.reassembler.get_held_bytes());
         let run_count = sum(|stream| stream.reassembler.get_run_count());
-        check_limit("bytes of incomplete frames", partial_bytes, get_max_partial_bytes(limits))?;
+        check_limit(
+            "bytes of incomplete frames",
+            partial_bytes + held_bytes,
+            get_max_buffered_bytes(limits),
+        )?;
         check_limit("bytes of unread stream data", held_bytes, get_max_held_bytes(limits))?;
         check_limit("gaps in the streams", run_count, get_max_run_count(limits))?;
         if std::mem::replace(&mut self.withheld_bytes, held_bytes) != held_bytes {

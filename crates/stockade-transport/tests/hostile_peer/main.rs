@@ -80,6 +80,23 @@ fn data_behind_a_gap_gets_no_more_than_a_window() {
     }));
 }
 
+/// Each frame is just over half complete, where a buffer that doubles holds twice its content.
+#[test]
+fn incomplete_frames_hold_little_more_than_their_bytes() {
+    const FRAME_BYTES: u32 = 2 << 20;
+    let mut peer = RawPeer::connect(&Limits { max_frame_bytes: FRAME_BYTES as usize, ..create_limits() });
+    let allocations = allocation_counter::measure(|| {
+        for stream_index in 2..4 {
+            let prefix = encode_integers(&[4 * stream_index + 2, 0, 4]);
+            peer.send_packet(&[&[0x0e], &prefix[..], &FRAME_BYTES.to_le_bytes()].concat());
+            (0..1100).for_each(|index| {
+                peer.send_packet(&encode_stream_frame(stream_index, 4 + 1000 * index, 1000))
+            });
+        }
+    });
+    assert!(peer.is_connected && (2_200_000..2_800_000).contains(&allocations.bytes_max), "{allocations:?}");
+}
+
 #[test]
 fn records_of_unacknowledged_packets_are_bounded() {
     assert!(!check_memory_bound(|peer| {

@@ -171,3 +171,18 @@ fn pacing_rate_falls_toward_a_link_that_is_slower_than_configured() {
         group.get_stats(0, 1).pacing_bytes_per_s < 1_500_000 && group.replicas[1].frames.len() > 5
     });
 }
+
+#[test]
+fn largest_frame_is_accepted_as_soon_as_the_previous_one_has_left_the_queue() {
+    let limits = Limits { max_frame_bytes: 5 << 20, ..Limits::default() };
+    let delay = Conditions { one_way_delay: Duration::from_millis(5), ..Conditions::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(delay));
+    let expected = [1, 2].map(|seed| create_frame(seed, limits.max_frame_bytes));
+    for frame in &expected {
+        assert!(group.send_frame(0, 1, Channel::Sync, frame.clone()));
+        let peer = group.members[1].id;
+        group.run_until(|group| group.replicas[0].transport.get_queued_bytes(peer, Channel::Sync) == 0);
+    }
+    group.run_until(|group| group.replicas[1].frames.len() == 2);
+    assert!(group.get_frames(1, Channel::Sync) == expected);
+}
