@@ -1,19 +1,36 @@
 //! The leader's buffer of batches that no proposal names yet.
 //!
-//! Invariant: whatever an owner sends affects only its own lanes, and the batch that extends a lane's chain always
-//! fits. Signatures are not checked here; the leader verifies the tips that it proposes.
-//! Memory: one window per lane, at the leader and at a member that may be about to lead.
+//! Invariant: the batch that extends a lane's chain always fits its window. Signatures are not checked here; the
+//! leader verifies the tips that it proposes.
+//!
+//! The other members' lanes share one limit. Above it, the largest main lane loses its newest batches down to
+//! [`MAX_UNPACED_BATCH_BYTES`], and then the bulk lane that has waited least. Their owners send them again. The limit
+//! holds more than `f` bulk windows, so the large messages of correct owners complete in the order of their arrival.
+//!
+//! Memory: [`LaneCollector::get_max_bytes`], at the leader and at a member that may be about to lead. The own batches
+//! are shared with their sender.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
-use stockade_types::{Batch, LaneId, LaneTip, Membership, Reason, ReplicaId};
+use stockade_types::{
+    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, Membership, Message, Reason, ReplicaId,
+};
+
+use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_RESEND_TIMEOUT};
+
+fn get_memory_bytes(batch: &Batch) -> u64 {
+    BATCH_CHARGE_BYTES + (batch.encoding.len() + batch.messages.capacity() * size_of::<Message>()) as u64
+}
 
 #[derive(Debug, Default)]
 struct LaneBuffer {
     /// By sequence.
     batches: BTreeMap<u64, Arc<Batch>>,
     charged_bytes: u64,
+    memory_bytes: u64,
+    /// The number of the arrival since which the lane has held batches above one base. `None` for an own lane.
+    waiting_since: Option<(u64, LaneTip)>,
     /// The base of the last call, and the end of the gap-free chain above it.
     chain: Option<(LaneTip, LaneTip)>,
 }
@@ -27,12 +44,25 @@ impl LaneBuffer {
     /// Drops the batches up to `base`, and returns the end of the chain above it.
     fn advance_base(&mut self, base: LaneTip) -> LaneTip {
         while let Some(entry) = self.batches.first_entry().filter(|entry| *entry.key() <= base.sequence) {
-            self.charged_bytes -= entry.remove().charge_bytes;
+            let batch = entry.remove();
+            self.release_batch(&batch);
         }
         let start = self.chain.filter(|chain| chain.0 == base).map_or(base, |chain| chain.1);
         let head = self.get_chain(start).last().map_or(start, |batch| batch.to_tip());
         self.chain = Some((base, head));
         head
+    }
+
+    fn release_batch(&mut self, batch: &Batch) {
+        self.charged_bytes -= batch.charge_bytes;
+        self.memory_bytes -= get_memory_bytes(batch);
+    }
+
+    fn drop_highest_batch(&mut self) {
+        if let Some((_, batch)) = self.batches.pop_last() {
+            self.release_batch(&batch);
+            self.chain = None;
+        }
     }
 }
 
@@ -40,9 +70,19 @@ impl LaneBuffer {
 #[derive(Debug, Default)]
 pub struct LaneCollector {
     lanes: BTreeMap<LaneId, LaneBuffer>,
+    arrival_count: u64,
 }
 
 impl LaneCollector {
+    /// Returns the limit on the memory of the other members' batches. Ordering that much takes longer than an evicted
+    /// batch needs to arrive again, so an eviction leaves no capacity unused.
+    pub fn get_max_bytes(membership: &Membership) -> u64 {
+        let (thresholds, parameters) = (membership.thresholds, &membership.epoch.parameters);
+        let bulk_bytes = thresholds.one_honest as u64 * BULK_WINDOW_BYTES;
+        (bulk_bytes + thresholds.member_count as u64 * MAX_UNPACED_BATCH_BYTES)
+            .max(2 * STREAM_RESEND_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
+    }
+
     /// Stores a batch from its owner's link. A batch that is useless or has no room is dropped before it is hashed.
     pub fn collect_batch(
         &mut self,
@@ -72,9 +112,35 @@ impl LaneCollector {
         };
         if is_useful {
             let batch = Batch::decode(membership.group_id, encoding).map_err(|_| Reason::MalformedFrame)?;
+            self.arrival_count += 1;
+            if buffer.batches.is_empty() || buffer.waiting_since.is_none_or(|(_, tip)| tip != base) {
+                buffer.waiting_since = Some((self.arrival_count, base));
+            }
             self.insert_batch(Arc::new(batch), base, window_bytes);
+            self.evict_batches(Self::get_max_bytes(membership), get_base);
         }
         Ok(())
+    }
+
+    /// Returns the memory of the other members' batches.
+    pub fn get_collected_bytes(&self) -> u64 {
+        let collected = self.lanes.values().filter(|buffer| buffer.waiting_since.is_some());
+        collected.map(|buffer| buffer.memory_bytes).sum()
+    }
+
+    fn evict_batches(&mut self, max_bytes: u64, get_base: impl Fn(LaneId) -> LaneTip) {
+        if self.get_collected_bytes() > max_bytes {
+            self.lanes.iter_mut().for_each(|(lane, buffer)| _ = buffer.advance_base(get_base(*lane)));
+        }
+        while self.get_collected_bytes() > max_bytes {
+            let candidates = self.lanes.iter_mut().filter_map(|(lane, buffer)| {
+                let (arrival, _) = buffer.waiting_since.filter(|_| !buffer.batches.is_empty())?;
+                let rank = if lane.is_bulk() { (false, arrival) } else { (true, buffer.memory_bytes) };
+                (lane.is_bulk() || buffer.memory_bytes > MAX_UNPACED_BATCH_BYTES).then_some((rank, buffer))
+            });
+            let Some((_, buffer)) = candidates.max_by_key(|(rank, _)| *rank) else { return };
+            buffer.drop_highest_batch();
+        }
     }
 
     /// Stores a batch above the lane's chain, in place of any other with its sequence.
@@ -84,13 +150,12 @@ impl LaneCollector {
             return;
         }
         buffer.charged_bytes += batch.charge_bytes;
-        let replaced = buffer.batches.insert(batch.header.sequence, batch);
-        buffer.charged_bytes -= replaced.map_or(0, |batch| batch.charge_bytes);
-        while buffer.charged_bytes > window_bytes
-            && let Some((_, highest)) = buffer.batches.pop_last()
-        {
-            buffer.charged_bytes -= highest.charge_bytes;
-            buffer.chain = None;
+        buffer.memory_bytes += get_memory_bytes(&batch);
+        if let Some(replaced) = buffer.batches.insert(batch.header.sequence, batch) {
+            buffer.release_batch(&replaced);
+        }
+        while buffer.charged_bytes > window_bytes {
+            buffer.drop_highest_batch();
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod fetcher;
 mod fetcher_model;
+mod lane_memory;
 mod lanes;
 mod network;
 mod slices;
