@@ -4,12 +4,14 @@
 //! be undone until its block is final.
 //! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets. A bucket is
 //! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
-//! Memory: at most `max_live_messages` entries of 21 bytes, in tables that are at least 7/16 full. A member may
+//! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`]. A member may
 //! add an entry only while it has fewer entries than are free, so hostile lanes cannot fill the table.
 
-use std::collections::{BTreeMap, hash_map::Entry};
+use std::collections::BTreeMap;
 
 use stockade_types::{Digest, MAX_MEMBERS, ReplicaId};
+
+use crate::id_map::IdMap;
 
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
@@ -21,8 +23,8 @@ pub(crate) type Key = [u8; 16];
 
 #[derive(Debug)]
 struct Bucket {
-    /// The low 32 bits of each message's index. The maps are never iterated, so their random seeds have no effect.
-    indexes: Box<[foldhash::HashMap<Key, u32>; TABLES_PER_BUCKET]>,
+    /// The low 32 bits of each message's index.
+    indexes: Box<[IdMap; TABLES_PER_BUCKET]>,
     counts: [u32; MAX_MEMBERS],
     /// No block below this height has added an entry.
     first_height: u64,
@@ -68,9 +70,9 @@ impl DedupTable {
 
     /// Returns the message's index, given that it is below `end_index`.
     pub fn find_index(&self, id: Digest, expires_at_ms: u64, end_index: u64) -> Option<u64> {
-        let low_bits = *self.buckets.get(&(expires_at_ms / BUCKET_MS))?.indexes
+        let low_bits = self.buckets.get(&(expires_at_ms / BUCKET_MS))?.indexes
             [get_table_index(expires_at_ms)]
-        .get(&to_key(id))?;
+        .get_value(&to_key(id))?;
         end_index.checked_sub((end_index as u32).wrapping_sub(low_bits).into())
     }
 
@@ -97,12 +99,9 @@ impl DedupTable {
             counts: [0; MAX_MEMBERS],
             first_height: height,
         });
-        let Entry::Vacant(slot) =
-            bucket.indexes[get_table_index(entry.expires_at_ms)].entry(to_key(entry.id))
-        else {
+        if !bucket.indexes[get_table_index(entry.expires_at_ms)].insert_key(to_key(entry.id), index as u32) {
             return false;
-        };
-        slot.insert(index as u32);
+        }
         bucket.first_height = bucket.first_height.min(height);
         bucket.counts[entry.owner.to_index()] += 1;
         self.counts[entry.owner.to_index()] += 1;
@@ -113,7 +112,7 @@ impl DedupTable {
     /// Undoes [`Self::insert_entry`], with the clock as it was then.
     pub fn remove_entry(&mut self, entry: DedupEntry) {
         let Some(bucket) = self.buckets.get_mut(&(entry.expires_at_ms / BUCKET_MS)) else { return };
-        if bucket.indexes[get_table_index(entry.expires_at_ms)].remove(&to_key(entry.id)).is_some() {
+        if bucket.indexes[get_table_index(entry.expires_at_ms)].remove_key(&to_key(entry.id)) {
             bucket.counts[entry.owner.to_index()] -= 1;
             self.counts[entry.owner.to_index()] -= 1;
             self.total_count -= 1;
