@@ -3,8 +3,8 @@
 //! Invariant: the API sees admissions, epoch changes and blocks in the order in which the replica produced them.
 //! Rationale: a wake-up costs more than a message, so submissions wait for the event loop's next tick or for the
 //! seal of their batch, and admissions that need no reply wait for the next block.
-//! Memory: [`MAX_QUEUED_SUBMISSION_BYTES`] plus one submission, and [`MAX_QUEUED_EVENT_BYTES`] plus the output of
-//! one iteration of the event loop.
+//! Memory: [`MAX_QUEUED_SUBMISSION_BYTES`] plus one submission, and `max_event_bytes` plus the output of one iteration
+//! of the event loop, both in the queue and in the API.
 
 use std::{
     collections::VecDeque,
@@ -24,8 +24,6 @@ use crate::NodeSnapshot;
 
 /// Beyond it, submissions fail with [`SubmitError::QueueFull`].
 pub const MAX_QUEUED_SUBMISSION_BYTES: usize = 8 << 20;
-/// Beyond it, the event loop waits for the API before it takes more input.
-pub const MAX_QUEUED_EVENT_BYTES: usize = 32 << 20;
 /// Charged per queue entry and per message, in addition to the encoding.
 const ENTRY_OVERHEAD_BYTES: usize = 128;
 /// Charged per governance record, since each costs signature checks on the event loop.
@@ -92,6 +90,8 @@ struct Shared {
     event_notify: Notify,
     snapshot: Mutex<Arc<NodeSnapshot>>,
     waker: Option<Waker>,
+    /// Beyond it, the event loop waits for the API before it takes more input.
+    max_event_bytes: usize,
 }
 
 impl Shared {
@@ -129,6 +129,7 @@ pub struct DriverHandle(Arc<Shared>);
 pub fn create_handles(
     snapshot: NodeSnapshot,
     waker: Option<Waker>,
+    max_event_bytes: usize,
 ) -> (NodeHandle, EventReceiver, DriverHandle) {
     let shared = Arc::new(Shared {
         submissions: Queue::new(),
@@ -136,6 +137,7 @@ pub fn create_handles(
         event_notify: Notify::new(),
         snapshot: Mutex::new(Arc::new(snapshot)),
         waker,
+        max_event_bytes,
     });
     (NodeHandle(shared.clone()), EventReceiver(shared.clone()), DriverHandle(shared))
 }
@@ -225,16 +227,16 @@ impl DriverHandle {
         };
         let mut queue = lock(&self.0.events);
         queue.push_entry((Instant::now(), event), size_bytes);
-        let is_full = queue.size_bytes > MAX_QUEUED_EVENT_BYTES;
+        let is_full = queue.size_bytes > self.0.max_event_bytes;
         drop(queue);
         if is_urgent || is_full {
             self.0.event_notify.notify_one();
         }
     }
 
-    /// Returns whether the API is more than [`MAX_QUEUED_EVENT_BYTES`] behind.
+    /// Returns whether the API is more than `max_event_bytes` behind.
     pub fn is_event_queue_full(&self) -> bool {
-        lock(&self.0.events).size_bytes > MAX_QUEUED_EVENT_BYTES
+        lock(&self.0.events).size_bytes > self.0.max_event_bytes
     }
 
     pub fn set_snapshot(&self, snapshot: NodeSnapshot) {

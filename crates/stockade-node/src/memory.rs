@@ -4,30 +4,26 @@
 //! is therefore enforced once, against this sum. Kernel socket buffers and the page cache are not included.
 
 use serde::Serialize;
+use stockade_consensus::DEDUPLICATION_ENTRY_BYTES;
 use stockade_replica::get_max_data_path_bytes;
 use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
 use stockade_types::{Membership, Thresholds};
 
-use crate::{
-    ConfigError, NodeConfig,
-    handle::{MAX_QUEUED_EVENT_BYTES, MAX_QUEUED_SUBMISSION_BYTES},
-};
+use crate::{ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
 
 /// Code, stacks, storage indexes, votes and proposals.
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
-/// Results and queued queries of a service. A program may embed one without any configuration.
+/// Results and queued queries of a service.
 const SERVICE_BYTES: u64 = 32 << 20;
-/// An entry of 21 bytes, in a table that is at least 7/16 full.
-const DEDUPLICATION_ENTRY_BYTES: u64 = 48;
 
 /// Worst-case memory by component, with `f` hostile members and hostile clients.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct MemoryBudget {
     pub base_bytes: u64,
-    /// One window of each lane at the leader, each member's symbols, and the bodies of recent blocks.
+    /// The lanes at the leader, each member's symbols, and the bodies of recent blocks.
     pub lane_bytes: u64,
     pub deduplication_bytes: u64,
     pub transport_bytes: u64,
@@ -37,19 +33,25 @@ pub struct MemoryBudget {
 }
 
 impl MemoryBudget {
+    /// Does not know of a service that a program embeds. The start of that program counts it.
     pub fn from_config(config: &NodeConfig, membership: &Membership) -> Self {
+        Self::from_parts(config, membership, config.service.socket_path.is_some())
+    }
+
+    pub(crate) fn from_parts(config: &NodeConfig, membership: &Membership, has_service: bool) -> Self {
         let Thresholds { member_count, max_faulty, .. } = membership.thresholds;
         let parameters = &membership.epoch.parameters;
         let limits = config.to_transport_limits(parameters, member_count);
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
         let send_bytes = max_faulty * MemoryBound::from_limits(&limits).send_bytes_per_peer;
-        let queue_bytes = MAX_QUEUED_SUBMISSION_BYTES + MAX_QUEUED_EVENT_BYTES + BACK_PRESSURE_BYTES;
+        let queue_bytes =
+            MAX_QUEUED_SUBMISSION_BYTES + 2 * config.api.get_max_event_bytes() + BACK_PRESSURE_BYTES;
         Self {
             base_bytes: BASE_BYTES,
             lane_bytes: get_max_data_path_bytes(membership),
             deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
             transport_bytes: (receive_bytes + send_bytes) as u64,
-            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + SERVICE_BYTES,
+            queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * SERVICE_BYTES,
             api_bytes: config.api.get_memory_bound_bytes(),
         }
     }
@@ -65,5 +67,21 @@ impl MemoryBudget {
         (required_bytes <= max_memory_bytes)
             .then_some(())
             .ok_or(ConfigError::MemoryLimitTooLow { max_memory_bytes, required_bytes })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{Parameters, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn default_configuration_of_40_members_declares_at_most_768_mib() {
+        let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        let budget = MemoryBudget::from_config(&config, &membership);
+        assert!(budget.get_total_bytes() <= 768 << 20, "{budget:?}");
     }
 }

@@ -123,7 +123,9 @@ pub fn run_wrapped_service<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
-    MemoryBudget::from_config(config, epochs.get_newest()).check_limit(config.max_memory_bytes)?;
+    let has_service = service.is_some() || config.service.socket_path.is_some();
+    MemoryBudget::from_parts(config, epochs.get_newest(), has_service)
+        .check_limit(config.max_memory_bytes)?;
 
     let latencies = notifier.latencies.clone();
     let mut api_config = config.clone();
@@ -160,7 +162,7 @@ pub fn run_wrapped_service<P: Protocol>(
     let status = protocol.get_status(clock.get_now());
     let snapshot = NodeSnapshot::new(status, epochs.clone(), protocol.get_governance().clone());
     let height = snapshot.status.height;
-    let (node, events, api) = create_handles(snapshot, Some(waker));
+    let (node, events, api) = create_handles(snapshot, Some(waker), config.api.get_max_event_bytes());
     started_node.get_or_init(|| node.clone());
     admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
     let server = runtime.spawn(serve_api(

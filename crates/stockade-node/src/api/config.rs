@@ -19,8 +19,8 @@ pub struct ApiConfig {
     /// Lowered at start if the limit on file descriptors would otherwise leave too few for storage and peers.
     pub max_connections: usize,
     pub client_max_connections: usize,
-    /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for streams has
-    /// a separate budget of the same size.
+    /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for connections
+    /// and streams has a separate budget of the same size.
     pub max_in_flight_bytes: usize,
     pub client_max_in_flight_bytes: usize,
     /// Response bytes that clients have not taken yet. At the limit no read starts.
@@ -68,8 +68,8 @@ impl Default for ApiConfig {
             client_max_connections: 512,
             max_in_flight_bytes: 32 << 20,
             client_max_in_flight_bytes: 16 << 20,
-            max_unsent_bytes: 48 << 20,
-            client_max_unsent_bytes: 24 << 20,
+            max_unsent_bytes: 16 << 20,
+            client_max_unsent_bytes: 8 << 20,
             client_max_reads: 2,
             max_subscriptions: 128,
             client_max_subscriptions: 64,
@@ -123,6 +123,12 @@ impl ApiConfig {
         {
             *path = directory.join(&*path);
         }
+    }
+
+    /// Returns the size of the events for the API beyond which the event loop waits. A higher message rate needs both
+    /// this and `max_in_flight_bytes` to be higher.
+    pub(crate) fn get_max_event_bytes(&self) -> usize {
+        self.max_in_flight_bytes.max(Self::default().max_in_flight_bytes) / 8
     }
 
     /// Returns the memory that clients can make the API hold under a valid configuration.

@@ -44,7 +44,7 @@ use super::{
     error::ApiError,
     grpc::{self, GrpcRouter},
     json, lock,
-    metered_stream::{MeteredStream, STREAM_BYTES, UNCHARGED_STREAM_COUNT},
+    metered_stream::MeteredStream,
     quota::{ClientKey, ClientQuota},
 };
 
@@ -57,8 +57,9 @@ pub(super) const CLIENT_MAX_LARGE_WINDOWS: usize = 8;
 pub(super) const LARGE_WINDOW_POOL_BYTES: usize = MAX_LARGE_WINDOWS * LARGE_WINDOW_BYTES as usize;
 /// Bounds HTTP/1 headers and the read buffer, and each HTTP/2 frame.
 const BUFFER_BYTES: u32 = 16 << 10;
-pub(super) const CONNECTION_BYTES: usize =
-    (RECEIVE_WINDOW_BYTES + 2 * BUFFER_BYTES) as usize + UNCHARGED_STREAM_COUNT * STREAM_BYTES;
+pub(super) const CONNECTION_BYTES: usize = 2 * BUFFER_BYTES as usize;
+/// Charged to the client of an HTTP/2 connection, in addition to its streams.
+pub(super) const HTTP2_CONNECTION_BYTES: usize = RECEIVE_WINDOW_BYTES as usize;
 /// Compressed headers expand about a hundredfold, and the library decodes all that it can read before it passes on
 /// the first request.
 const READ_BYTES_PER_POLL: usize = 128 << 10;

@@ -4,8 +4,8 @@
 //! buffer for each frame that a handler has not taken. It reports none of this, so this wrapper reads the frame
 //! headers in both directions.
 //!
-//! Invariant: until it closes, a connection is charged for the most streams that it ever had open at once. A charge
-//! that does not fit closes the connection, because a refusal would be one more response to hold.
+//! Invariant: until it closes, a connection is charged for its receive window and for the most streams that it ever had
+//! open at once. A charge that does not fit closes the connection, because a refusal would be one more response to hold.
 //! Memory: one id per charged stream.
 
 use std::{
@@ -18,12 +18,14 @@ use std::{
 use foldhash::HashSet;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-use super::{connection::Connection, error::ApiError, quota::Charge};
+use super::{
+    connection::{Connection, HTTP2_CONNECTION_BYTES},
+    error::ApiError,
+    quota::Charge,
+};
 
 /// The library's tables, task and queued frames for one stream whose request is refused or finished.
-pub(super) const STREAM_BYTES: usize = 3 << 10;
-/// Covered by the fixed allowance of a connection.
-pub(super) const UNCHARGED_STREAM_COUNT: usize = 8;
+const STREAM_BYTES: usize = 3 << 10;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -105,7 +107,7 @@ impl<S> MeteredStream<S> {
         let Some(preface) = self.expected_preface else { return Ok(()) };
         let preface_length = preface.len().min(bytes.len());
         self.expected_preface = preface.strip_prefix(&bytes[..preface_length]);
-        if self.expected_preface.is_none() {
+        if self.expected_preface.is_none_or(|remainder| !remainder.is_empty()) {
             return Ok(());
         }
         bytes = &bytes[preface_length..];
@@ -125,8 +127,7 @@ impl<S> MeteredStream<S> {
             }
         }
         let stream_count = self.open_stream_ids.len() + self.reset_stream_count;
-        self.stream_charge
-            .try_raise_to(stream_count.saturating_sub(UNCHARGED_STREAM_COUNT) * STREAM_BYTES, 100)
+        self.stream_charge.try_raise_to(HTTP2_CONNECTION_BYTES + stream_count * STREAM_BYTES, 100)
     }
 
     fn record_sent(&mut self, mut bytes: &[u8]) {

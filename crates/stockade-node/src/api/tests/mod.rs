@@ -253,7 +253,7 @@ impl TestServer {
             ..StorageConfig::new(directory.path(), group.membership.group_id, group.keys[0].get_public_key())
         };
         let storage = stockade_storage::open(&storage_config, |_| {}).unwrap();
-        let (node, events, driver) = create_handles(create_snapshot(&group, true), None);
+        let (node, events, driver) = create_handles(create_snapshot(&group, true), None, usize::MAX);
         let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
         let (address, epochs) = (listener.local_addr().unwrap(), group.epochs.clone());
         let tls = config.tls.as_ref().map(|tls| watch::Sender::new(Arc::new(tls.load_context().unwrap())));
