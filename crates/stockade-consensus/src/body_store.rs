@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, Membership, Signature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, Membership, TipSignature};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -62,7 +62,7 @@ impl BatchMap {
 struct Body {
     batches: BatchMap,
     /// One per tip, from the proposal. Not verified.
-    tip_signatures: Vec<Signature>,
+    tip_signatures: Vec<TipSignature>,
     /// Set by the first decoded copy, so that further copies cannot grow the body.
     has_decoded_copy: bool,
     /// `batches` is exactly what the block orders.
@@ -84,14 +84,16 @@ impl BodyStore {
         self.recovered.insert_batch(batch);
     }
 
-    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<Signature>) {
+    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<TipSignature>) {
         self.bodies.entry(block).or_default().tip_signatures = tip_signatures;
     }
 
     /// Returns the signature that the proposal or the body gives for the tip at `index` of the block's cut.
-    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<Signature> {
+    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<TipSignature> {
         let announced = self.bodies.get(&block).and_then(|body| body.tip_signatures.get(index).copied());
-        announced.or_else(|| Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.signature))
+        announced.or_else(|| {
+            Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
+        })
     }
 
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {

@@ -25,6 +25,7 @@ pub struct LaneWriter {
     group_id: Digest,
     key: SecretKey,
     incarnation: u64,
+    start_id: u32,
     /// The newest signed batch of the main lane and of the bulk lane.
     tips: [LaneTip; 2],
     pending: VecDeque<Message>,
@@ -44,11 +45,18 @@ pub fn is_large_message(message: &Message) -> bool {
 }
 
 impl LaneWriter {
-    pub fn new(group_id: Digest, key: SecretKey, incarnation: u64, tips: [LaneTip; 2]) -> Self {
+    pub fn new(
+        group_id: Digest,
+        key: SecretKey,
+        incarnation: u64,
+        start_id: u32,
+        tips: [LaneTip; 2],
+    ) -> Self {
         Self {
             group_id,
             key,
             incarnation,
+            start_id,
             tips,
             pending: VecDeque::new(),
             pending_bytes: 0,
@@ -148,7 +156,14 @@ impl LaneWriter {
     }
 
     fn seal_batch(&mut self, tip_index: usize, content: BatchContent) -> Arc<Batch> {
-        let batch = Batch::seal(self.group_id, &self.key, self.incarnation, self.tips[tip_index], content);
+        let batch = Batch::seal_with_start_id(
+            self.group_id,
+            &self.key,
+            self.incarnation,
+            self.start_id,
+            self.tips[tip_index],
+            content,
+        );
         self.tips[tip_index] = batch.to_tip();
         Arc::new(batch)
     }

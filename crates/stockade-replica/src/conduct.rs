@@ -31,8 +31,6 @@ struct Observations {
     forwarded_count: u16,
     watched_counts: (u16, u64),
     skipped_interval_count: u32,
-    /// Whether a batch that it stated on the current link has been proposed.
-    has_proposed_batch: bool,
     rejected_frame_count: u64,
     throttled_at: Option<Instant>,
 }
@@ -84,10 +82,6 @@ impl Conduct {
             Observations { excused_height: final_height, ..Observations::default() };
     }
 
-    pub fn reset_link(&mut self, member: ReplicaId) {
-        self.members[member.to_index()].has_proposed_batch = false;
-    }
-
     /// Counts a violation, and returns whether the transport is due to be told again.
     pub fn record_violation(&mut self, now: Instant, member: ReplicaId) -> bool {
         let observations = &mut self.members[member.to_index()];
@@ -108,11 +102,9 @@ impl Conduct {
 
     /// Compares the tips of a new block with what their owners have stated to this replica.
     ///
-    /// An honest member that restarts from a backup may sign a sequence again while the only holder of the first batch
-    /// is cut off. A fork is harmless, because a header selects one chain, so a conflict counts only once the lane has
-    /// advanced with the statements of the owner's current link.
+    /// A correct member signs a sequence once per start, and batches of different starts are no proof.
     pub fn compare_tips(
-        &mut self,
+        &self,
         group: &Group,
         orderer: &Orderer,
         gossip: &mut Gossip,
@@ -127,16 +119,15 @@ impl Conduct {
             else {
                 continue;
             };
-            let has_proposed_batch = &mut self.members[owner.to_index()].has_proposed_batch;
-            if first.0.digest == tip.digest {
-                *has_proposed_batch = true;
-            } else if *has_proposed_batch && let Some(signature) = orderer.get_tip_signature(proposal, index)
+            if first.0.digest != tip.digest
+                && let Some(signed) = orderer.get_tip_signature(proposal, index)
+                && signed.start_id == first.0.start_id
             {
                 proofs.extend(verify_batch_conflict(
                     group,
                     gossip,
                     first,
-                    (BatchStatement { digest: tip.digest, ..first.0 }, signature),
+                    (BatchStatement { digest: tip.digest, ..first.0 }, signed.signature),
                 ));
             }
         }

@@ -83,8 +83,15 @@ impl OwnLanes {
     ///
     /// A crash can leave a batch in the log that the signing state does not cover. It was never sent, and its sequence
     /// is signed again, so only the ancestors of `tips` are sent.
-    pub fn start_writing(&mut self, context: &Context, key: SecretKey, incarnation: u64, tips: [LaneTip; 2]) {
-        self.writer = Some(LaneWriter::new(context.membership.group_id, key, incarnation, tips));
+    pub fn start_writing(
+        &mut self,
+        context: &Context,
+        key: SecretKey,
+        incarnation: u64,
+        start_id: u32,
+        tips: [LaneTip; 2],
+    ) {
+        self.writer = Some(LaneWriter::new(context.membership.group_id, key, incarnation, start_id, tips));
         self.synced_sequences = tips.map(|tip| tip.sequence);
         let recovered = std::mem::take(&mut self.recovered);
         for (sender, tip) in self.senders.iter_mut().zip(tips) {

@@ -4,6 +4,8 @@
 //! this key and the signing state covers them all. A replica that may have forgotten a signature signs only a
 //! rejoin request, and votes again from the epoch that adopts the request's fresh nonce. The nonce is stored, so that
 //! a restart during the rejoin does not cost another rate-limited epoch change.
+//! Those members need not hold the newest batches, so a start may sign a sequence again. Its own start id keeps the
+//! two batches from being a proof.
 
 use stockade_consensus::Orderer;
 use stockade_types::{
@@ -59,6 +61,11 @@ impl SigningGuard {
     pub fn discard_state(&mut self) -> Digest {
         *self = Self::new(&self.nonce.0, None);
         self.nonce
+    }
+
+    /// Returns what distinguishes the batches of this start from those that the disk may have forgotten.
+    pub fn get_start_id(&self) -> u32 {
+        u32::from_le_bytes(std::array::from_fn(|index| self.nonce.0[index]))
     }
 
     pub fn enter_epoch(&mut self) {

@@ -117,7 +117,10 @@ mod tests {
             votes: [(Phase::Prepare, None), (Phase::Commit, Some(digest))]
                 .map(|(phase, summary)| Vote { phase, height: 0, digest, summary, signature })
                 .repeat(VOTES_PER_PHASE),
-            batch: Some((BatchStatement { lane: LaneId(0), incarnation: 0, sequence: 0, digest }, signature)),
+            batch: Some((
+                BatchStatement { lane: LaneId(0), incarnation: 0, start_id: 0, sequence: 0, digest },
+                signature,
+            )),
             ..Status::default()
         };
         assert!(get_frame_bytes(status) <= MAX_DATAGRAM_FRAME_BYTES);

@@ -4,7 +4,7 @@
 //! not checked on decoding, because a batch that is named by its digest needs none.
 //! Encoding: [`BatchHeader`], signature, body.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -54,7 +54,11 @@ pub struct BatchHeader {
     pub lane: LaneId,
     pub kind: BatchKind,
     /// The owner's [`crate::Member::incarnation`].
+    #[borsh(serialize_with = "write_incarnation", deserialize_with = "read_incarnation")]
     pub incarnation: u64,
+    /// Drawn at each start of the owner's process, because a start from a stale disk cannot know which sequences an
+    /// earlier one has signed. Release 0.1 wrote 0.
+    pub start_id: u32,
     /// 1 for a lane's first batch. Sequence numbers continue across incarnations.
     pub sequence: u64,
     /// Charged bytes of the lane up to and including this batch.
@@ -67,9 +71,32 @@ pub struct BatchHeader {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct BatchStatement {
     pub lane: LaneId,
+    #[borsh(serialize_with = "write_incarnation", deserialize_with = "read_incarnation")]
     pub incarnation: u64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub start_id: u32,
     pub sequence: u64,
     pub digest: Digest,
+}
+
+/// What a verifier needs, beside a tip and the membership, to check that the lane's owner signed the tip.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct TipSignature {
+    pub start_id: u32,
+    pub signature: Signature,
+}
+
+/// An incarnation is encoded in 32 bits. With the `start_id` that follows, those are the 64 bits of release 0.1.
+fn write_incarnation(incarnation: &u64, writer: &mut impl io::Write) -> io::Result<()> {
+    BorshSerialize::serialize(&u32::try_from(*incarnation).unwrap_or(u32::MAX), writer)
+}
+
+fn read_incarnation(reader: &mut impl io::Read) -> io::Result<u64> {
+    u32::deserialize_reader(reader).map(u64::from)
+}
+
+fn is_zero(value: &u32) -> bool {
+    *value == 0
 }
 
 impl Statement for BatchStatement {
@@ -135,11 +162,23 @@ fn compute_digest(header: &BatchHeader, body: &[u8], messages: &[Message]) -> Di
 }
 
 impl Batch {
-    /// Creates and signs the batch that follows `parent`. The body must not exceed [`MAX_BATCH_BODY_BYTES`].
+    /// Like [`Self::seal_with_start_id`], with a `start_id` of 0.
     pub fn seal(
         group_id: Digest,
         key: &SecretKey,
         incarnation: u64,
+        parent: LaneTip,
+        content: BatchContent,
+    ) -> Self {
+        Self::seal_with_start_id(group_id, key, incarnation, 0, parent, content)
+    }
+
+    /// Creates and signs the batch that follows `parent`. The body must not exceed [`MAX_BATCH_BODY_BYTES`].
+    pub fn seal_with_start_id(
+        group_id: Digest,
+        key: &SecretKey,
+        incarnation: u64,
+        start_id: u32,
         parent: LaneTip,
         content: BatchContent,
     ) -> Self {
@@ -155,12 +194,14 @@ impl Batch {
             lane: parent.lane,
             kind,
             incarnation,
+            start_id,
             sequence: parent.sequence + 1,
             offset: parent.offset + charge_bytes,
             parent: parent.digest,
         };
         let digest = compute_digest(&header, &opaque_body, &messages);
-        let statement = BatchStatement { lane: header.lane, incarnation, sequence: header.sequence, digest };
+        let statement =
+            BatchStatement { lane: header.lane, incarnation, start_id, sequence: header.sequence, digest };
         let signature = key.sign_statement(group_id, &statement);
         let prefix = encode(&(header, signature));
         let message_encodings = messages.iter().map(|message| message.get_encoding().as_ref());
@@ -229,8 +270,12 @@ impl Batch {
     }
 
     pub fn to_statement(&self) -> BatchStatement {
-        let BatchHeader { lane, incarnation, sequence, .. } = self.header;
-        BatchStatement { lane, incarnation, sequence, digest: self.digest }
+        let BatchHeader { lane, incarnation, start_id, sequence, .. } = self.header;
+        BatchStatement { lane, incarnation, start_id, sequence, digest: self.digest }
+    }
+
+    pub fn to_tip_signature(&self) -> TipSignature {
+        TipSignature { start_id: self.header.start_id, signature: self.signature }
     }
 
     pub fn verify_signature(&self, membership: &Membership) -> bool {

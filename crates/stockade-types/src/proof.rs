@@ -18,7 +18,7 @@ pub enum Proof {
     Prepare { signer: ReplicaId, first: (PrepareStatement, Signature), second: (PrepareStatement, Signature) },
     /// Commit votes for different blocks at one epoch, view and height.
     Commit { signer: ReplicaId, first: (CommitStatement, Signature), second: (CommitStatement, Signature) },
-    /// Different batches at one lane, incarnation and sequence.
+    /// Different batches at one lane, incarnation, start id and sequence.
     Batch { first: (BatchStatement, Signature), second: (BatchStatement, Signature) },
 }
 

@@ -170,8 +170,13 @@ impl Log {
         let (lane, incarnation) =
             (LaneId::bulk_of(to_replica(culprit)), self.get_member(culprit).incarnation);
         let [first, second] = [1, 2].map(|digest_byte| {
-            let statement =
-                BatchStatement { lane, incarnation, sequence: 1, digest: Digest([digest_byte; 32]) };
+            let statement = BatchStatement {
+                lane,
+                incarnation,
+                start_id: 0,
+                sequence: 1,
+                digest: Digest([digest_byte; 32]),
+            };
             (statement, self.get_key(culprit).sign_statement(self.epochs.get_group_id(), &statement))
         });
         Record::Proof(Proof::Batch { first, second })

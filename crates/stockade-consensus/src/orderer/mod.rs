@@ -20,7 +20,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
     Batch, Certificate, Digest, Instant, LaneId, LaneTip, LogRecord, Membership, Proof, Proposal, Reason,
-    ReplicaId, SecretKey, Signature, SigningState,
+    ReplicaId, SecretKey, SigningState, TipSignature,
 };
 
 pub use self::repair::{BlockArtifact, Need};
@@ -39,7 +39,7 @@ pub const VOTES_PER_PHASE: usize = 3;
 pub struct SignedProposal {
     pub proposal: Arc<Proposal>,
     /// The owner's signature of each tip of the cut. Empty if an anchor is proposed again.
-    pub tip_signatures: Vec<Signature>,
+    pub tip_signatures: Vec<TipSignature>,
 }
 
 /// What is erasure-coded. It repeats the proposal, so that a member whom the leader skips gets that too.
@@ -306,7 +306,7 @@ impl Orderer {
     }
 
     /// Returns the signature, not verified, that the leader gave for the tip at `index` of the proposal's cut.
-    pub fn get_tip_signature(&self, proposal: &Proposal, index: usize) -> Option<Signature> {
+    pub fn get_tip_signature(&self, proposal: &Proposal, index: usize) -> Option<TipSignature> {
         self.bodies.get_tip_signature(proposal.to_block_ref().into(), index, proposal.header.cut.get(index)?)
     }
 

@@ -8,8 +8,8 @@
 use std::{sync::Arc, time::Duration};
 
 use stockade_types::{
-    Batch, BlockHeader, FORMAT_VERSION, Instant, LaneId, LaneTip, MemberSet, Proposal, Reason, Signature,
-    Statement,
+    Batch, BlockHeader, FORMAT_VERSION, Instant, LaneId, LaneTip, MemberSet, Proposal, Reason, Statement,
+    TipSignature,
 };
 
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, voting::log_body};
@@ -144,7 +144,7 @@ impl Orderer {
             if let Some(tip) = queue.batches[..choice.ordered_count].last() {
                 backlog_bytes += tip.header.offset - queue.previous.offset;
                 cut.push(tip.to_tip());
-                tip_signatures.push(tip.signature);
+                tip_signatures.push(tip.to_tip_signature());
             }
         }
         let header = BlockHeader {
@@ -189,7 +189,7 @@ impl Orderer {
         &mut self,
         context: &Context,
         header: BlockHeader,
-        tip_signatures: Vec<Signature>,
+        tip_signatures: Vec<TipSignature>,
         batches: Option<Vec<bytes::Bytes>>,
     ) {
         let block = BlockId { height: header.height, digest: header.compute_digest() };

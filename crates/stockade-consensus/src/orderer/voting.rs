@@ -294,13 +294,20 @@ impl Orderer {
             let create_check = |(index, tip): (usize, &stockade_types::LaneTip)| {
                 let (lane, owner) = (tip.lane, tip.lane.get_owner());
                 let incarnation = membership.epoch.get_member(owner)?.incarnation;
-                let statement =
-                    BatchStatement { lane, incarnation, sequence: tip.sequence, digest: tip.digest };
-                if context.peers[owner].has_stated_batch(&statement) {
+                let create_statement = |start_id| BatchStatement {
+                    lane,
+                    incarnation,
+                    start_id,
+                    sequence: tip.sequence,
+                    digest: tip.digest,
+                };
+                let mut stated = context.peers[owner].recent_batches.iter().rev();
+                if stated.any(|(stated, _)| *stated == create_statement(stated.start_id)) {
                     return Some(None);
                 }
-                let signature = self.bodies.get_tip_signature(block.get_id(), index, tip)?;
-                Some(Some((owner, statement.to_signed_bytes(membership.group_id), signature)))
+                let signed = self.bodies.get_tip_signature(block.get_id(), index, tip)?;
+                let signed_bytes = create_statement(signed.start_id).to_signed_bytes(membership.group_id);
+                Some(Some((owner, signed_bytes, signed.signature)))
             };
             let checks: Option<Vec<_>> =
                 block.proposal.header.cut.iter().enumerate().map(create_check).collect();

@@ -191,6 +191,7 @@ impl Replica {
                         &self.group.to_context(),
                         self.group.key.clone(),
                         incarnation,
+                        self.guard.get_start_id(),
                         tips,
                     );
                     self.orderer.record_lanes(incarnation, tips);

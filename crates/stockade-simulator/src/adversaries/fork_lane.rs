@@ -41,7 +41,15 @@ impl Strategy for ForkLane {
                 } else {
                     BatchContent::Messages(batch.messages.iter().skip(1).cloned().collect())
                 };
-                let fork = Batch::seal(group_id, &identity.key, batch.header.incarnation, parent, content);
+                let (incarnation, start_id) = (batch.header.incarnation, batch.header.start_id);
+                let fork = Batch::seal_with_start_id(
+                    group_id,
+                    &identity.key,
+                    incarnation,
+                    start_id,
+                    parent,
+                    content,
+                );
                 self.counterparts.insert(batch.digest, fork.to_tip());
                 *encoding = fork.encoding;
             }

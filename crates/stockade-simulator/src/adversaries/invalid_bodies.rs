@@ -31,7 +31,7 @@ impl Strategy for InvalidBodies {
                 }
                 body = altered.encode_body(leader, members);
             }
-            6 => altered.signed.tip_signatures.fill(Signature([0; 64])),
+            6 => altered.signed.tip_signatures.iter_mut().for_each(|tip| tip.signature = Signature([0; 64])),
             _ => return false,
         }
         let others = (members - victims).without(leader);

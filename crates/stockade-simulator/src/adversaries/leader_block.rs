@@ -20,9 +20,10 @@ impl LeaderBlock {
     /// Signs `header` in `view`. A tip that is not among `batches` gets an invalid signature.
     pub fn new(key: &SecretKey, view: u64, header: BlockHeader, batches: &[&Batch]) -> Self {
         let find_signature =
-            |tip| batches.iter().find(|batch| batch.to_tip() == tip).map(|batch| batch.signature);
+            |tip| batches.iter().find(|batch| batch.to_tip() == tip).map(|batch| batch.to_tip_signature());
+        let invalid_signature = stockade_types::TipSignature { start_id: 0, signature: Signature([0; 64]) };
         let tip_signatures =
-            header.cut.iter().map(|&tip| find_signature(tip).unwrap_or(Signature([0; 64]))).collect();
+            header.cut.iter().map(|&tip| find_signature(tip).unwrap_or(invalid_signature)).collect();
         let signed = SignedProposal { proposal: sign_proposal(key, view, header), tip_signatures };
         Self { signed, batches: batches.iter().map(|batch| batch.encoding.clone()).collect() }
     }

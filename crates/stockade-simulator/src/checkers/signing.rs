@@ -213,7 +213,7 @@ impl FrameCheck<'_> {
     }
 
     fn check_batch_statement(&mut self, statement: &BatchStatement) -> Result<(), Violation> {
-        let BatchStatement { lane, incarnation, sequence, digest } = *statement;
+        let BatchStatement { lane, incarnation, sequence, digest, .. } = *statement;
         if self.record_statement(Slot::Batch { lane, incarnation, sequence }, digest)? {
             let is_covered = self.synced.incarnation == Some(incarnation)
                 && self.synced.lane_tips.iter().any(|tip| tip.lane == lane && tip.sequence >= sequence);

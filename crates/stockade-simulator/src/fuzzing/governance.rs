@@ -49,7 +49,7 @@ pub(super) fn draw_record(
         5 => {
             let (lane, sequence) = (LaneId::main_of(author), draw_near(input, 1)?);
             let [first, second] = digests.map(|digest| {
-                let statement = BatchStatement { lane, incarnation: epoch, sequence, digest };
+                let statement = BatchStatement { lane, incarnation: epoch, start_id: 0, sequence, digest };
                 (statement, key.sign_statement(group_id, &statement))
             });
             Record::Proof(Proof::Batch { first, second })

@@ -2,13 +2,17 @@
 
 use std::time::Duration;
 
-use stockade_replica::{Role, wire::Frame};
+use stockade_replica::{
+    Role,
+    wire::{Control, Frame},
+};
 use stockade_simulator::{
     Config, Fault, MembershipChange, Simulation, Violation,
     adversaries::{LeaderBlock, create_slice_frames, find_strategy},
 };
 use stockade_types::{
-    Batch, BatchKind, BatchStatement, Class, Digest, LaneId, LaneTip, MemberSet, Proof, Record,
+    Batch, BatchContent, BatchKind, BatchStatement, Class, Digest, EvidenceError, LaneId, LaneTip, MemberSet,
+    Proof, Record, encode,
 };
 
 use crate::script::*;
@@ -42,7 +46,8 @@ fn keeps_an_accused_member_when_removing_its_accusers_lowers_the_threshold() -> 
     for culprit in [8, 9] {
         let [first, second] = [1, 2].map(|byte| {
             let lane = LaneId::main_of(to_replica(culprit));
-            let statement = BatchStatement { lane, incarnation: 0, sequence: 1, digest: Digest([byte; 32]) };
+            let statement =
+                BatchStatement { lane, incarnation: 0, start_id: 0, sequence: 1, digest: Digest([byte; 32]) };
             (statement, simulation.get_key(culprit).sign_statement(group_id, &statement))
         });
         simulation.submit_record(0, &Record::Proof(Proof::Batch { first, second })).unwrap();
@@ -194,6 +199,53 @@ fn keeps_a_member_that_signs_a_sequence_again_while_its_only_holder_is_cut_off()
         );
     }
     assert!(!is_disconnected(&simulation, 2, 1));
+    Ok(())
+}
+
+/// Hostile host 6 alone hears the statement of host 1's newest batch. Host 1 restarts from a backup that lacks the batch,
+/// and signs its sequence again. Host 6 then has the two signatures ordered in its own lane.
+#[test]
+fn keeps_a_member_that_signs_a_sequence_again_while_a_hostile_member_holds_the_older_batch() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(7))?;
+    simulation.mark_hostile(6);
+    let height = simulation.get_blocks().len();
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > height)?;
+    simulation.run_for(Duration::from_millis(100))?;
+    simulation.apply_fault(Fault::BackUpDisk(1))?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![1], receivers: (0..6).collect() })?;
+    let sequence = get_main_tip(&simulation, 1).sequence + 1;
+    let wait_for_statement = |simulation: &mut Simulation| {
+        let frames = FrameLog::install(simulation, |_, _, _| true);
+        let find_statement = || {
+            frames.find_frame(|sender, frame| match frame {
+                Frame::Control { body: Control::Status(status), .. } if sender == 1 => {
+                    status.batch.filter(|(statement, _)| statement.sequence == sequence)
+                }
+                _ => None,
+            })
+        };
+        simulation.run_until(TIMEOUT, |_| find_statement().is_some()).map(|()| find_statement().unwrap())
+    };
+    submit_payload(&mut simulation, 1, 16);
+    let first = wait_for_statement(&mut simulation)?;
+    simulation.apply_fault(Fault::RestoreDisk { host: 1, is_exposed: false })?;
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![6], receivers: vec![1] })?;
+    simulation.apply_fault(Fault::Restart(1))?;
+    let second = wait_for_statement(&mut simulation)?;
+    assert_eq!(first.0.incarnation, second.0.incarnation);
+    assert_ne!(first.0.digest, second.0.digest);
+
+    let proof = Proof::Batch { first, second };
+    let (group_id, parent) = (simulation.get_epochs().get_group_id(), get_main_tip(&simulation, 6));
+    let content = BatchContent::Record(encode(&Record::Proof(proof.clone())).into());
+    let batch = Batch::seal(group_id, simulation.get_key(6), 0, parent, content);
+    let tip = batch.to_tip();
+    inject_batches(&mut simulation, 6, 0, &[batch]);
+    simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, 6) == tip)?;
+    simulation.verify_recovery()?;
+    assert!(!is_disconnected(&simulation, 2, 1));
+    assert_eq!(proof.verify(simulation.get_epochs()), Err(EvidenceError::NoConflict));
     Ok(())
 }
 

@@ -28,7 +28,7 @@ fn create_proof_cases(fixture: &Fixture) -> Vec<Case> {
         Proof::Commit { signer: to_replica(3), first, second }
     };
     let lane = LaneId::main_of(to_replica(2));
-    let batch = BatchStatement { lane, incarnation: 0, sequence: 9, digest: Digest([1; 32]) };
+    let batch = BatchStatement { lane, incarnation: 0, start_id: 0, sequence: 9, digest: Digest([1; 32]) };
     let fork = BatchStatement { digest: Digest([2; 32]), ..batch };
     let pair_batches = |first, second| Proof::Batch {
         first: fixture.sign_statement(0, 2, first),

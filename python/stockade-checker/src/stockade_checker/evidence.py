@@ -29,7 +29,8 @@ class Finding(NamedTuple):
 def encode_statement(kind: str, statement: Json) -> tuple[bytes, bytes, bytes]:
     """Return the statement's encoding in three parts: the slot, the digest that it names, and the remainder."""
     if kind == "batch":
-        slot = struct.pack("<BQQ", statement["lane"], statement["incarnation"], statement["sequence"])
+        start_id = statement.get("start_id", 0)
+        slot = struct.pack("<BIIQ", statement["lane"], statement["incarnation"], start_id, statement["sequence"])
         return slot, decode_hex(statement["digest"]), b""
     if kind not in ("prepare", "commit"):
         raise VerificationError(f"proof kind {kind!r} is unknown")

@@ -103,6 +103,7 @@ impl AdvertFlood {
             let statement = BatchStatement {
                 lane: LaneId::main_of(context.id),
                 incarnation: 0,
+                start_id: 0,
                 sequence,
                 digest: Digest::ZERO,
             };
