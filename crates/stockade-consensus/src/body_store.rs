@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, Signature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -62,7 +62,7 @@ impl BatchMap {
 struct Body {
     batches: BatchMap,
     /// One per tip, from the proposal. Not verified.
-    tip_signatures: Vec<Signature>,
+    tip_signatures: Vec<TipSignature>,
     /// Set by the first decoded copy, so that further copies cannot grow the body.
     has_decoded_copy: bool,
     /// `batches` is exactly what the block orders.
@@ -84,14 +84,16 @@ impl BodyStore {
         self.recovered.insert_batch(batch);
     }
 
-    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<Signature>) {
+    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<TipSignature>) {
         self.bodies.entry(block).or_default().tip_signatures = tip_signatures;
     }
 
     /// Returns the signature that the proposal or the body gives for the tip at `index` of the block's cut.
-    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<Signature> {
+    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<TipSignature> {
         let announced = self.bodies.get(&block).and_then(|body| body.tip_signatures.get(index).copied());
-        announced.or_else(|| Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.signature))
+        announced.or_else(|| {
+            Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
+        })
     }
 
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {
@@ -216,7 +218,7 @@ impl BodyStore {
     pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_in_use: impl Fn(BlockId) -> bool) {
         // Even without batches, an entry costs the memory of a cut and of its signatures.
         let get_bytes =
-            |body: &Body| body.batches.charged_bytes + (2 * MAX_LANES * size_of::<Signature>()) as u64;
+            |body: &Body| body.batches.charged_bytes + (2 * MAX_LANES * size_of::<TipSignature>()) as u64;
         let unfinalized = || self.bodies.iter().rev().take_while(|(block, _)| block.height > final_height);
         let mut total_bytes: u64 = unfinalized().map(|(_, body)| get_bytes(body)).sum();
         if total_bytes <= limit_bytes {
