@@ -18,7 +18,7 @@ use crate::{
     ports::DEFAULT_BASE_PORT,
     report::{Report, render_html, render_text},
     runner::{FleetOptions, RunOptions, execute_run, get_fleet_end_s, list_files},
-    scenario::{GroupLayout, Scenario},
+    scenario::{FaultKind, GroupLayout, Scenario},
 };
 
 pub(crate) const VIOLATION_EXIT_CODE: u8 = 1;
@@ -106,6 +106,9 @@ pub struct RunArguments {
     /// The replica binary [default: stockade beside this program]
     #[arg(long, value_name = "FILE")]
     stockade_binary: Option<PathBuf>,
+    /// The replica binary of an earlier release, which runs until the scenario's upgrade fault
+    #[arg(long, value_name = "FILE")]
+    previous_binary: Option<PathBuf>,
     /// First of the 1,300 ports in which free ones are sought; with --inventory, each host's first port
     #[arg(long, default_value_t = DEFAULT_BASE_PORT)]
     base_port: u16,
@@ -142,7 +145,13 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
         "the replica binary {} does not exist; build it with `cargo build --release --workspace`, or pass --stockade-binary",
         stockade_binary.display()
     );
+    let has_upgrade = scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::Upgrade { .. }));
+    ensure!(
+        has_upgrade == arguments.previous_binary.is_some(),
+        "--previous-binary and a fault of kind \"upgrade\" must be given together"
+    );
     let options = RunOptions {
+        previous_binary: arguments.previous_binary.as_ref().map(std::path::absolute).transpose()?,
         testbed_binary,
         stockade_binary: std::path::absolute(stockade_binary)?,
         work_directory: arguments.work_directory.clone(),
@@ -222,10 +231,10 @@ async fn run_host_share(
             execute_run(scenario, kind, &options).await.with_context(|| format!("{kind} run"))?;
         let mut encoder = GzEncoder::new(Vec::new(), Compression::best());
         encoder.write_all(&serde_json::to_vec(&measurements)?)?;
-        fs::write(
-            fleet.output_directory.join(format!("{}-{kind}{MEASUREMENTS_SUFFIX}", fleet.host)),
-            encoder.finish()?,
-        )?;
+        // `merge` never finds an incomplete file.
+        let path = fleet.output_directory.join(format!("{}-{kind}{MEASUREMENTS_SUFFIX}", fleet.host));
+        fs::write(path.with_extension("new"), encoder.finish()?)?;
+        fs::rename(path.with_extension("new"), path)?;
         if fleet.get_resume_directory().exists() {
             fs::remove_dir_all(fleet.get_resume_directory())?;
         }

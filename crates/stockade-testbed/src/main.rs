@@ -14,7 +14,7 @@ const ERROR_EXIT_CODE: u8 = 2;
 #[derive(Parser)]
 #[command(version, after_help = "Example:\n  stockade-testbed run scenarios/ci.toml --report ci.json")]
 enum Command {
-    Run(commands::RunArguments),
+    Run(Box<commands::RunArguments>),
     Merge(commands::MergeArguments),
     Placement(commands::PlacementArguments),
     /// Run a scenario in the deterministic simulator, and print its ratios

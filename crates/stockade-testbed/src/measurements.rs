@@ -9,7 +9,7 @@ use stockade_types::{Digest, ReplicaId};
 
 use crate::{adversary::plan::AdversaryResult, histogram::DurationHistogram};
 
-pub const MEASUREMENTS_FORMAT_VERSION: u16 = 3;
+pub const MEASUREMENTS_FORMAT_VERSION: u16 = 4;
 /// Resolution of [`ReceiptTimes`].
 const SLOT_MS: u64 = 10;
 
@@ -80,11 +80,22 @@ pub struct MachineMeasurements {
     pub steal_percent: f64,
     /// Time in which the cores were not idle, for any process or the kernel.
     pub cpu_busy_percent: f64,
-    /// Per time bin: the sum of `cpu_busy_percent` over its seconds.
-    pub busy_percent_sums: Vec<u32>,
+    /// One value per time bin.
+    pub bins: Vec<MachineBin>,
     /// Time from when each message was scheduled until the generator submitted it.
     pub generator_lag: DurationHistogram,
     pub emulator: Option<EmulatorMeasurements>,
+}
+
+/// Sums over the bin's sampled seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct MachineBin {
+    pub second_count: u64,
+    pub busy_permille_sum: u64,
+    pub pressure_permille_sum: u64,
+    pub steal_permille_sum: u64,
+    pub runner_cpu_ms: u64,
+    pub hostile_cpu_ms: u64,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -302,6 +313,12 @@ impl GroupMeasurements {
     /// Returns the replicas that were honest in this run.
     pub fn iter_measured_replicas(&self) -> impl Iterator<Item = (ReplicaId, &ReplicaMeasurements)> {
         self.replicas.iter().filter_map(|(&id, replica)| Some((id, replica.as_ref()?)))
+    }
+
+    /// Returns the first leader if another member led later in the run.
+    pub fn get_replaced_leader(&self) -> Option<ReplicaId> {
+        let first = self.leaders.first()?.leader;
+        self.leaders.iter().any(|observed| observed.leader != first).then_some(first)
     }
 
     /// Returns the members that the scenario's operators removed or replaced.

@@ -75,8 +75,8 @@ struct Comparer<'a> {
     control: Option<Sample<'a>>,
     max_p99_ratio: Option<f64>,
     has_attack_limits: bool,
-    /// It counts toward the group, but is not compared with itself.
-    exempt_entry: Option<ReplicaId>,
+    /// It led during the reference, so its messages skipped the hop to the leader. Its reference p99 is at least the group's.
+    replaced_leader: Option<ReplicaId>,
 }
 
 /// A reference that did not save its own load justifies nothing.
@@ -87,6 +87,11 @@ pub fn compute_p99_ratio(p99_ms: f64, reference_p99_ms: f64) -> f64 {
 impl Comparer<'_> {
     fn compare_entry(&self, entry: Option<ReplicaId>) -> Option<Comparison> {
         let (figures, reference) = (self.actual.get_figures(entry)?, self.reference.get_figures(entry)?);
+        let group_reference = self
+            .replaced_leader
+            .filter(|&id| Some(id) == entry)
+            .and_then(|_| self.reference.get_figures(None));
+        let reference_p99_ms = group_reference.map_or(0.0, |group| group.p99_ms).max(reference.p99_ms);
         let control_p99_ms = self.control.and_then(|control| Some(control.get_figures(entry)?.p99_ms));
         let get_ratio = |get_value: fn(&Figures) -> f64, undefined: f64| {
             Some(get_value(&figures) / get_value(&reference))
@@ -97,8 +102,8 @@ impl Comparer<'_> {
             name: entry.map_or(self.name.clone(), |entry| format!("{}, entry replica {entry}", self.name)),
             entry,
             p99_ms: figures.p99_ms,
-            reference_p99_ms: reference.p99_ms,
-            p99_ratio: compute_p99_ratio(figures.p99_ms, reference.p99_ms),
+            reference_p99_ms,
+            p99_ratio: compute_p99_ratio(figures.p99_ms, reference_p99_ms),
             max_p99_ratio: self.max_p99_ratio,
             control_p99_ms,
             control_ratio: control_p99_ms
@@ -118,11 +123,7 @@ impl Comparer<'_> {
     fn compare_all(&self) -> Vec<Comparison> {
         let mut comparisons = Vec::from_iter(self.compare_entry(None));
         let [GroupRun { measurements, .. }] = self.actual.runs else { return comparisons };
-        let ids = measurements
-            .load
-            .entries
-            .keys()
-            .filter(|&&id| !measurements.hostile.contains(&id) && Some(id) != self.exempt_entry);
+        let ids = measurements.load.entries.keys().filter(|&&id| !measurements.hostile.contains(&id));
         let entries: Vec<_> = ids.filter_map(|&id| self.compare_entry(Some(id))).collect();
         let criteria: [fn(&Comparison) -> Option<f64>; 4] = [
             |entry| Some(entry.p99_ratio),
@@ -206,7 +207,7 @@ impl<'a> RunSet<'a> {
                 max_p99_ratio: is_asserted
                     .then(|| window.max_p99_ratio.unwrap_or(scenario.expect.max_p99_ratio)),
                 has_attack_limits: is_asserted && window.max_p99_ratio.is_none(),
-                exempt_entry: None,
+                replaced_leader: None,
             };
             comparer.compare_all()
         };
@@ -228,8 +229,7 @@ impl<'a> RunSet<'a> {
             control: None,
             max_p99_ratio: Some(scenario.expect.max_p99_ratio),
             has_attack_limits: false,
-            // A leader's own messages skip the hop to the leader, which no recovery from its fault can give back.
-            exempt_entry: reference.runs[0].measurements.leaders.first().map(|first| first.leader),
+            replaced_leader: run.measurements.get_replaced_leader(),
         };
         let compare_interval = |name, start_s, end_s| create_comparer(name, start_s, end_s).compare_all();
         let affected: Vec<_> = disturbances.iter().map(Disturbance::to_interval).collect();

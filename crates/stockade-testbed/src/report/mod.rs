@@ -4,6 +4,7 @@
 
 mod comparison;
 mod figures;
+mod hosts;
 mod html;
 mod promises;
 mod sanctions;
@@ -22,6 +23,7 @@ use stockade_types::ReplicaId;
 use comparison::{Comparison, RunSet};
 pub use comparison::{MIN_ENTRY_MESSAGES, compute_p99_ratio};
 use figures::{Figures, GroupRun};
+use hosts::HostLoad;
 pub use html::render_html;
 pub use text::render_text;
 use validity::MachineReport;
@@ -87,9 +89,9 @@ pub struct IntervalReport {
     pub interval: Interval,
     #[serde(flatten)]
     pub figures: Figures,
-    /// The mean over the hosts. Only the windows of a whole run have it.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub cpu_busy_percent: Option<f64>,
+    /// Only the windows of a whole run have them.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<HostLoad>,
 }
 
 #[derive(Debug, Serialize)]
@@ -231,7 +233,7 @@ fn create_window_reports(scenario: &Scenario, group_runs: &[GroupRun<'_>]) -> Ve
             name,
             interval,
             figures: Figures::of_honest_entries(group_runs, &[interval]),
-            cpu_busy_percent: None,
+            hosts: Vec::new(),
         })
         .collect()
 }
@@ -277,10 +279,8 @@ fn create_run_report(
     let mut windows = create_window_reports(scenario, group_runs);
     for window in &mut windows {
         let bins = group_runs[0].select_bins(&[window.interval]);
-        let sums = (run.hosts.iter())
-            .flat_map(|host| bins.iter().filter_map(|&(index, _)| host.machine.busy_percent_sums.get(index)));
-        let host_seconds = run.hosts.len() as f64 * window.interval.get_length_s() as f64;
-        window.cpu_busy_percent = Some(sums.map(|&sum| f64::from(sum)).sum::<f64>() / host_seconds);
+        let bin_indexes: Vec<_> = bins.iter().map(|&(index, _)| index).collect();
+        window.hosts = hosts::list_host_loads(&run.hosts, &bin_indexes);
     }
     let measured = [scenario.get_measured_interval()];
     let mut ranking: Vec<_> = (0..groups.len()).collect();
@@ -296,7 +296,7 @@ fn create_run_report(
             name: String::new(),
             interval,
             figures: Figures::of_all_entries(group_runs, &[interval]),
-            cpu_busy_percent: None,
+            hosts: Vec::new(),
         }
     });
     RunReport {

@@ -290,18 +290,26 @@ fn control_is_silent_exactly_during_the_strategies() {
 }
 
 #[test]
-fn recovery_covers_each_entry_replica_except_the_first_leader() {
+fn recovery_compares_a_replaced_leader_with_the_group_and_every_other_entry_with_itself() {
     let scenario = Scenario::from_toml(SCENARIO, &[]).unwrap();
-    for (slow_entry, expected) in [(0, false), (1, true)] {
-        let get_latency_ms = |entry, second| if entry == slow_entry && second < 20 { 150 } else { 200 };
+    for (fast_entry, next_leader, later_ms, expected) in
+        [(0, 2, 200, false), (0, 2, 250, true), (0, 0, 200, true), (1, 2, 200, true)]
+    {
+        let get_latency_ms = |entry, second| match (entry == fast_entry, second < 20) {
+            (true, true) => 150,
+            (true, false) => later_ms,
+            (false, _) => 200,
+        };
         let mut run = create_run(&scenario, RunKind::Baseline, get_latency_ms);
-        let first = ObservedLeader { epoch: 0, view: 0, second: 0, leader: ReplicaId::from_index(0) };
-        run.groups.get_mut(&0).unwrap().record_leader(first);
+        for (view, second, leader) in [(0, 0, 0), (1, 21, next_leader)] {
+            let observed = ObservedLeader { epoch: 0, view, second, leader: ReplicaId::from_index(leader) };
+            run.groups.get_mut(&0).unwrap().record_leader(observed);
+        }
         let report = Report::create(&scenario, vec![run]).unwrap();
         assert_eq!(
-            has_violation(&report, Promise::Performance, "after partition"),
+            has_violation(&report, Promise::Performance, &format!("20 s, entry replica {fast_entry}:")),
             expected,
-            "slow_entry={slow_entry}"
+            "fast_entry={fast_entry}, next_leader={next_leader}, later_ms={later_ms}"
         );
     }
 }

@@ -1,6 +1,9 @@
 //! The report as tables, which the text and HTML outputs share, and the text output.
 
-use super::{Figures, GroupReport, Report, RunReport, comparison::Comparison};
+use std::{cmp::Ordering, collections::BTreeMap};
+
+use super::{Figures, GroupReport, Report, RunReport, comparison::Comparison, hosts::HostLoad};
+use crate::measurements::Promise;
 
 /// Longer lists are cut in the tables; the JSON report has all of them.
 const MAX_LIST_ROWS: usize = 40;
@@ -49,19 +52,63 @@ fn format_number(value: Option<f64>) -> String {
     value.map_or("-".into(), |value| format!("{value:.2}"))
 }
 
-/// Returns each window's p99 and ratios: of all groups together, the median group, the worst group and the worst
+/// Returns the median and the last of `values`, which are ranked by `compare`.
+fn find_median_and_worst(mut values: Vec<f64>, compare: fn(&f64, &f64) -> Ordering) -> [Option<f64>; 2] {
+    values.sort_by(compare);
+    [values.get(values.len() / 2).copied(), values.last().copied()]
+}
+
+fn create_row(window: &str, figure: &str, numbers: &[Option<f64>]) -> Vec<String> {
+    [window.to_owned(), figure.to_owned()]
+        .into_iter()
+        .chain(numbers.iter().copied().map(format_number))
+        .collect()
+}
+
+/// Returns each window's CPU load: the mean, the median host and the worst host.
+fn summarize_hosts(run: &RunReport) -> Vec<Vec<String>> {
+    type GetValue = fn(&HostLoad) -> f64;
+    let figures: [(&str, GetValue); 5] = [
+        ("CPU busy %", |load| load.cpu_busy_percent),
+        ("CPU pressure %", |load| load.cpu_pressure_percent),
+        ("steal %", |load| load.steal_percent),
+        ("runner cores", |load| load.runner_cores),
+        ("hostile cores", |load| load.hostile_cores),
+    ];
+    let mut rows = Vec::new();
+    for window in run.windows.iter().filter(|window| !window.hosts.is_empty()) {
+        for (figure, get_value) in figures {
+            let values: Vec<_> = window.hosts.iter().map(get_value).collect();
+            let mean = values.iter().sum::<f64>() / values.len() as f64;
+            let [median, worst] = find_median_and_worst(values, f64::total_cmp);
+            rows.push(create_row(&window.name, figure, &[Some(mean), median, worst]));
+        }
+    }
+    rows
+}
+
+/// Returns each window's figures and ratios: of all groups together, the median group, the worst group and the worst
 /// entry replica. The groups are ranked anew for each figure.
 fn summarize_groups(run: &RunReport) -> Vec<Vec<String>> {
-    let create_row =
-        |window: &str, figure: &str, total: Option<f64>, mut values: Vec<f64>, worst_entry: Option<f64>| {
-            values.sort_by(f64::total_cmp);
-            let numbers = [total, values.get(values.len() / 2).copied(), values.last().copied(), worst_entry];
-            [window.to_owned(), figure.to_owned()].into_iter().chain(numbers.map(format_number)).collect()
-        };
+    type Ranking = (&'static str, fn(&Figures) -> f64, fn(&f64, &f64) -> Ordering);
+    let rankings: [Ranking; 5] = [
+        ("saved/s", |figures| figures.saved_per_s, |first, second| second.total_cmp(first)),
+        ("p50 ms", |figures| figures.p50_ms, f64::total_cmp),
+        ("p99 ms", |figures| figures.p99_ms, f64::total_cmp),
+        ("cores", |figures| figures.cpu_cores_per_replica, f64::total_cmp),
+        ("RSS MiB", |figures| figures.peak_rss_bytes as f64 / f64::from(1 << 20), f64::total_cmp),
+    ];
     let mut rows = Vec::new();
     for (index, window) in run.windows.iter().enumerate() {
-        let values = run.groups.iter().map(|group| group.windows[index].figures.p99_ms).collect();
-        rows.push(create_row(&window.name, "p99 ms", Some(window.figures.p99_ms), values, None));
+        for (figure, get_value, compare) in rankings {
+            let values = run.groups.iter().map(|group| get_value(&group.windows[index].figures)).collect();
+            let [median, worst] = find_median_and_worst(values, compare);
+            rows.push(create_row(
+                &window.name,
+                figure,
+                &[Some(get_value(&window.figures)), median, worst, None],
+            ));
+        }
     }
     type GetRatio = fn(&Comparison) -> Option<f64>;
     let ratios: [(&str, GetRatio); 2] = [
@@ -75,13 +122,9 @@ fn summarize_groups(run: &RunReport) -> Vec<Vec<String>> {
             let values =
                 iter_comparisons().filter(|group| group.name == total.name).filter_map(get_ratio).collect();
             let entries = iter_comparisons().filter(|entry| entry.name.starts_with(&entry_prefix));
-            rows.push(create_row(
-                &total.name,
-                figure,
-                get_ratio(total),
-                values,
-                entries.filter_map(get_ratio).reduce(f64::max),
-            ));
+            let [median, worst] = find_median_and_worst(values, f64::total_cmp);
+            let worst_entry = entries.filter_map(get_ratio).reduce(f64::max);
+            rows.push(create_row(&total.name, figure, &[get_ratio(total), median, worst, worst_entry]));
         }
     }
     rows
@@ -102,6 +145,7 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
     );
     let mut groups =
         create_table("Groups", &["run", "window", "figure"], &["all", "median", "worst", "worst entry"]);
+    let mut hosts = create_table("Hosts", &["run", "window", "figure"], &["mean", "median", "worst"]);
     let mut faults = create_table(
         "Faults",
         &["run", "fault", "replicas"],
@@ -135,14 +179,10 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
             );
         }
         details.rows.push(vec![kind.to_string(), detail]);
-        if run.windows.len() > 1 {
-            let shares = run
-                .windows
-                .iter()
-                .filter_map(|window| Some(format!("{} {:.0}%", window.name, window.cpu_busy_percent?)));
-            details
+        if machine.host_count > 1 {
+            hosts
                 .rows
-                .push(vec![kind.to_string(), format!("CPU busy: {}", shares.collect::<Vec<_>>().join(", "))]);
+                .extend(summarize_hosts(run).into_iter().map(|row| [vec![kind.to_string()], row].concat()));
         }
     }
     for (label, group) in select_groups(report) {
@@ -205,7 +245,10 @@ pub(super) fn create_tables(report: &Report) -> Vec<Table> {
             .filter(|line| !line.is_empty());
         details.rows.extend(lines.map(|line| vec![label.clone(), line]));
     }
-    [figures, groups, ratios, faults, details].into_iter().filter(|table| !table.rows.is_empty()).collect()
+    [figures, groups, hosts, ratios, faults, details]
+        .into_iter()
+        .filter(|table| !table.rows.is_empty())
+        .collect()
 }
 
 /// Returns one line per violation and per cause of an invalid run, or one line that says there is none.
@@ -213,7 +256,15 @@ pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
     let invalid_lines = (report.runs.iter()).flat_map(|(kind, run)| {
         run.invalid_causes.iter().map(move |cause| format!("INVALID {kind}: {cause}"))
     });
-    let violation_lines = report.violations.iter().map(|violation| {
+    // A long list is cut, so the violations that do not depend on timing come first.
+    let mut violations: Vec<_> = report.violations.iter().collect();
+    violations.sort_by_key(|violation| match violation.promise {
+        Promise::Durability => 0,
+        Promise::Accountability | Promise::Resources => 1,
+        Promise::Overload | Promise::Expectation => 2,
+        Promise::Performance => 3,
+    });
+    let violation_lines = violations.iter().map(|violation| {
         format!(
             "VIOLATION {}, group {}, {:?}: {}",
             violation.run, violation.group, violation.promise, violation.message
@@ -227,7 +278,12 @@ pub(super) fn create_verdict_lines(report: &Report) -> Vec<String> {
         }
         lines.extend(list);
     }
-    if report.violations.is_empty() {
+    if violations.len() > MAX_LIST_ROWS {
+        let mut counts = BTreeMap::<_, usize>::new();
+        violations.iter().for_each(|violation| *counts.entry(violation.promise).or_default() += 1);
+        lines.push(format!("Violations by promise: {counts:?}"));
+    }
+    if violations.is_empty() {
         lines.push("No violations.".into());
     }
     lines

@@ -11,7 +11,9 @@ use anyhow::{Context, ensure};
 use nix::sys::signal::Signal;
 use stockade_types::MemberSet;
 
-use super::{Timeline, disk, group::Group, hostile, join_tasks, lock, members, process::ReplicaProcess};
+use super::{
+    Timeline, disk, group::Group, hostile, join_tasks, lock, members, process::ReplicaProcess, upgrade,
+};
 use crate::{
     emulator::LinkRule,
     measurements::{ExecutedFault, Promise},
@@ -141,6 +143,7 @@ impl ActiveFault {
                 self.apply_rule(rule, self.group.placement.layout.members, direction, None).await?;
             }
             FaultKind::RollingRestart { drain } => self.restart_in_turn(drain).await?,
+            FaultKind::Upgrade { kill } => self.upgrade_in_turn(kill).await?,
             FaultKind::RemoveMember {} => {
                 for replica in self.iter_local_targets() {
                     members::remove_member(&self.group, replica).await;
@@ -241,6 +244,19 @@ impl ActiveFault {
                 group.record_violation(Promise::Expectation, format!("rolling restart: {error:#}"));
                 break;
             }
+        }
+        Ok(())
+    }
+
+    /// The turns do not wait for readiness, since an upgraded replica may have no quorum until later turns.
+    async fn upgrade_in_turn(&self, kill: bool) -> anyhow::Result<()> {
+        let turn_s = self.fault.duration_s.unwrap_or(0.0) / self.targets.len() as f64;
+        for replica in self.iter_local_targets() {
+            let turn = self.targets.iter().take_while(|&id| id != replica.id).count();
+            self.timeline.sleep_until(self.fault.start_s + turn_s * turn as f64).await;
+            self.stop_replica(replica, if kill { Signal::SIGKILL } else { Signal::SIGTERM }).await?;
+            upgrade::install_binary(&self.group.run.options.stockade_binary, replica)?;
+            replica.start()?;
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use stockade_types::{Digest, Epoch, EpochChain, FORMAT_VERSION, GroupFile, Membe
 
 use super::{
     POLL_INTERVAL, Run, Timeline, disk, faults, hostile, load::LoadRecorder, lock, members::derive_key,
-    placement::GroupPlacement, process::ReplicaProcess, records, resume,
+    placement::GroupPlacement, process::ReplicaProcess, records, resume, upgrade,
 };
 use crate::{
     artifact_service::read_arrivals,
@@ -128,7 +128,7 @@ impl Group {
             let replica = ReplicaProcess::new(
                 id,
                 directory.join(format!("replica-{id}")),
-                run.options.stockade_binary.clone().into(),
+                &run.options.stockade_binary,
             );
             if let Some(artifacts) = &scenario.artifacts {
                 fs::create_dir_all(&replica.directory)?;
@@ -146,7 +146,10 @@ impl Group {
                     &replica.directory.join(&config.key_file),
                     &derive_key(&run, placement.index, id, 0),
                 )?;
-                initialize_replica(&replica.get_config_path(), &config)?;
+                match &run.options.previous_binary {
+                    Some(binary) => upgrade::initialize_with_previous_binary(binary, &replica, &config)?,
+                    None => initialize_replica(&replica.get_config_path(), &config)?,
+                }
                 if run.is_resumed {
                     // This key may have signed on a disk that is gone, so it must not get a voting disk.
                     disk::empty_directory(&replica.get_data_directory())?;
@@ -155,6 +158,11 @@ impl Group {
                         placement.index
                     );
                 }
+            }
+            if let Some(binary) = &run.options.previous_binary
+                && upgrade::is_upgrade_pending(&replica)
+            {
+                replica.set_binary(binary);
             }
             let limit = scenario
                 .expect

@@ -2,9 +2,9 @@
 
 use std::time::Instant;
 
-use procfs::{CpuPressure, Current, CurrentSI, KernelStats};
+use procfs::{CpuPressure, Current, CurrentSI, KernelStats, process::Process};
 
-use crate::measurements::MachineMeasurements;
+use crate::measurements::{MachineBin, MachineMeasurements};
 
 #[derive(Clone, Copy)]
 pub(super) struct MachineCounters {
@@ -14,18 +14,32 @@ pub(super) struct MachineCounters {
     steal_ms: u64,
     idle_ms: u64,
     core_count: usize,
+    runner_cpu_ms: u64,
 }
 
 impl MachineCounters {
     pub fn read_current() -> anyhow::Result<Self> {
-        let statistics = KernelStats::current()?;
+        let (statistics, runner) = (KernelStats::current()?, Process::myself()?.stat()?);
         Ok(Self {
             read_at: Instant::now(),
             pressure_us: CpuPressure::current().ok().map(|pressure| pressure.some.total),
             steal_ms: statistics.total.steal_ms().unwrap_or(0),
             idle_ms: statistics.total.idle_ms() + statistics.total.iowait_ms().unwrap_or(0),
             core_count: statistics.cpu_time.len(),
+            runner_cpu_ms: (runner.utime + runner.stime) * 1000 / procfs::ticks_per_second(),
         })
+    }
+
+    /// `earlier` was read a second before `self`.
+    pub fn record_second(&self, earlier: &Self, bin: &mut MachineBin) {
+        let mut change = MachineMeasurements::default();
+        self.record_change(earlier, &mut change);
+        let to_permille = |percent: f64| (percent * 10.0).round() as u64;
+        bin.second_count += 1;
+        bin.busy_permille_sum += to_permille(change.cpu_busy_percent);
+        bin.pressure_permille_sum += change.cpu_pressure_percent.map_or(0, to_permille);
+        bin.steal_permille_sum += to_permille(change.steal_percent);
+        bin.runner_cpu_ms += self.runner_cpu_ms.saturating_sub(earlier.runner_cpu_ms);
     }
 
     pub fn record_change(&self, earlier: &Self, machine: &mut MachineMeasurements) {

@@ -18,6 +18,7 @@ mod placement;
 mod process;
 mod records;
 mod resume;
+mod upgrade;
 
 use std::{
     path::PathBuf,
@@ -40,16 +41,19 @@ pub(crate) use hostile::create_plan;
 pub(crate) use load::{compute_zipf_shares, create_schedule};
 use network::EmulatedNetwork;
 
-/// Equal time bins of a run: at most this many per host, and this many over all hosts, whose measurements must
-/// stay small enough to collect.
+/// Equal time bins of a run: `FLEET_BIN_COUNT` over all hosts, whose measurements must stay small enough to collect,
+/// and within the two limits for each.
+const MIN_BIN_COUNT: u64 = 10;
 const MAX_BIN_COUNT: u64 = 300;
-const FLEET_BIN_COUNT: u64 = 30_000;
+const FLEET_BIN_COUNT: u64 = 4_000;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone)]
 pub struct RunOptions {
     pub testbed_binary: PathBuf,
     pub stockade_binary: PathBuf,
+    /// What each replica runs until an `upgrade` fault.
+    pub previous_binary: Option<PathBuf>,
     /// Parent of the replicas' directories. `None` selects one by the scenario's `storage`.
     pub work_directory: Option<PathBuf>,
     pub records_directory: Option<PathBuf>,
@@ -157,7 +161,8 @@ pub async fn execute_run(
         scenario: scenario.clone(),
         kind,
         options: options.clone(),
-        bin_edges_s: scenario.get_bin_edges_s((FLEET_BIN_COUNT / host_count).clamp(1, MAX_BIN_COUNT)),
+        bin_edges_s: scenario
+            .get_bin_edges_s((FLEET_BIN_COUNT / host_count).clamp(MIN_BIN_COUNT, MAX_BIN_COUNT)),
         network: (fleet.is_none() && scenario.network.emulated)
             .then(|| EmulatedNetwork::start(scenario, options, &placements))
             .transpose()?,

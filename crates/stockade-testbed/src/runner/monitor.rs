@@ -15,7 +15,9 @@ use super::{
 };
 use crate::{
     emulator::EmulatorSecond,
-    measurements::{LoadBin, MachineMeasurements, ObservedLeader, Promise, ResourceBin, find_bin},
+    measurements::{
+        LoadBin, MachineBin, MachineMeasurements, ObservedLeader, Promise, ResourceBin, find_bin,
+    },
     scenario::Interval,
 };
 
@@ -37,11 +39,12 @@ pub(super) struct Monitor {
 
 impl Monitor {
     pub fn new(run: Arc<Run>, groups: Vec<Arc<Group>>, timeline: Timeline) -> Self {
+        let bins = vec![MachineBin::default(); run.bin_edges_s.len() - 1];
         Self {
             run,
             groups,
             timeline,
-            machine: MachineMeasurements::default(),
+            machine: MachineMeasurements { bins, ..MachineMeasurements::default() },
             first_counters: None,
             previous_counters: None,
             status_requests: JoinSet::new(),
@@ -71,10 +74,7 @@ impl Monitor {
             if let Some(previous) = self.previous_counters.replace(counters)
                 && let Some(index) = find_bin(&self.run.bin_edges_s, time_s.saturating_sub(1))
             {
-                let mut last_second = MachineMeasurements::default();
-                counters.record_change(&previous, &mut last_second);
-                self.machine.busy_percent_sums.resize(self.run.bin_edges_s.len() - 1, 0);
-                self.machine.busy_percent_sums[index] += last_second.cpu_busy_percent.round() as u32;
+                counters.record_second(&previous, &mut self.machine.bins[index]);
             }
             match &self.first_counters {
                 Some(first) => counters.record_change(first, &mut self.machine),
@@ -102,6 +102,9 @@ impl Monitor {
                 lock(&group.measurements)
                     .invalid_causes
                     .extend(exit.map(|description| format!("hostile {description}")));
+                if let Some((sample, index)) = replica.take_sample().zip(bin_index) {
+                    self.machine.bins[index].hostile_cpu_ms += sample.cpu_ms;
+                }
                 continue;
             }
             exit.into_iter()

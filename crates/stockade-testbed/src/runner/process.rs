@@ -6,7 +6,7 @@ use std::{
     ffi::OsString,
     fs,
     os::unix::process::CommandExt,
-    path::PathBuf,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Mutex,
     time::{Duration, Instant},
@@ -68,10 +68,10 @@ fn kill_with_parent(command: &mut Command) {
 }
 
 impl ReplicaProcess {
-    pub fn new(id: ReplicaId, directory: PathBuf, stockade_binary: OsString) -> Self {
-        let command_line =
-            vec![stockade_binary, "run".into(), "--config".into(), directory.join("config.toml").into()];
-        Self { id, directory, state: Mutex::new(State { command_line, ..State::default() }) }
+    pub fn new(id: ReplicaId, directory: PathBuf, stockade_binary: &Path) -> Self {
+        let replica = Self { id, directory, state: Mutex::default() };
+        replica.set_binary(stockade_binary);
+        replica
     }
 
     pub fn get_config_path(&self) -> PathBuf {
@@ -89,6 +89,16 @@ impl ReplicaProcess {
     /// Applies from the next start, like [`Self::set_environment`].
     pub fn set_command_line(&self, command_line: Vec<OsString>) {
         lock(&self.state).command_line = command_line;
+    }
+
+    pub fn set_binary(&self, stockade_binary: &Path) {
+        let config_path = self.get_config_path();
+        self.set_command_line(vec![
+            stockade_binary.into(),
+            "run".into(),
+            "--config".into(),
+            config_path.into(),
+        ]);
     }
 
     pub fn set_environment(&self, environment: Vec<(&'static str, OsString)>) {

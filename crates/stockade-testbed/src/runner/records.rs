@@ -224,7 +224,7 @@ pub(super) fn finish_records(group: &Group, timeline: Timeline) -> anyhow::Resul
         "duration_s": scenario.duration_s,
         "hostile": group.hostile.iter().collect::<Vec<_>>(),
         "scenario_hostile": measurements.hostile,
-        "first_leader": measurements.leaders.first().map(|first| first.leader),
+        "replaced_leader": measurements.get_replaced_leader(),
         "audited": audited,
         "removed_by_operators": measurements.get_removed_by_operators(),
         "faults": measurements.faults.values().collect::<Vec<_>>(),

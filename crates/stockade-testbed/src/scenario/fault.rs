@@ -46,6 +46,12 @@ pub enum FaultKind {
         #[serde(default)]
         drain: bool,
     },
+    /// Stops one target at a time, evenly spread over `duration_s`, and starts it at once with the current binary.
+    Upgrade {
+        /// Stops with SIGKILL instead of SIGTERM.
+        #[serde(default)]
+        kill: bool,
+    },
     /// Cuts the links between the targets and `from`, which defaults to all other members.
     Partition {
         from: Option<Selection>,
@@ -158,6 +164,7 @@ impl Fault {
                 FaultKind::Restart { .. }
                     | FaultKind::ReplaceMember {}
                     | FaultKind::RollingRestart { .. }
+                    | FaultKind::Upgrade { .. }
                     | FaultKind::External {}
             );
         ensure!(self.duration_s.is_some() || !needs_duration, "{kind} needs duration_s");
@@ -174,6 +181,13 @@ impl Fault {
             }
             &FaultKind::Delay { delay_ms, .. } => check_range("delay_ms", delay_ms, 0.0, 60_000.0),
             &FaultKind::ClockOffset { offset_s } => check_range("offset_s", offset_s, -1e9, 1e9),
+            FaultKind::Upgrade { .. } => {
+                ensure!(
+                    scenario.hostile.is_none() && scenario.artifacts.is_none(),
+                    "{kind} excludes [hostile] and [artifacts], whose members run the testbed's own binary"
+                );
+                Ok(())
+            }
             _ => Ok(()),
         }
     }

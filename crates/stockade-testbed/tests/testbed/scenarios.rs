@@ -2,10 +2,12 @@
 
 use std::{
     fs,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
     process::{Command, Output, Stdio},
 };
 
+use nix::sys::statfs::{TMPFS_MAGIC, statfs};
 use serde_json::Value;
 use stockade_testbed::{
     clock::get_unix_ms,
@@ -19,9 +21,12 @@ fn get_scenario_directory() -> PathBuf {
 
 fn create_command(directory: &Path, arguments: &str) -> Command {
     let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-testbed"));
+    // The runner checks that its work directory is of the scenario's `storage`.
+    let is_tmpfs = statfs(directory).unwrap().filesystem_type() == TMPFS_MAGIC;
     command
         .current_dir(directory)
         .args(arguments.split_whitespace())
+        .args(is_tmpfs.then_some("--set=storage=tmpfs"))
         .stdout(Stdio::piped())
         .stderr(Stdio::piped());
     command
@@ -72,9 +77,15 @@ fn group_survives_faults_and_only_a_planted_limit_is_violated() {
 }
 
 #[test]
-fn hosts_run_their_shares_and_merge_notices_a_missing_host() {
+fn hosts_run_their_shares_of_an_upgrade_and_merge_notices_a_missing_host() {
     let (directory, ports) = (create_directory(), reserve_ports(DEFAULT_BASE_PORT, 1).unwrap());
-    let scenario = "duration_s = 3\nsettle_s = 10\nload = { rate_per_s = 100, timeout_s = 4 }\nexpect.check_performance = false";
+    let scenario = "duration_s = 3\nsettle_s = 10\nload = { rate_per_s = 100, timeout_s = 4 }\nexpect.check_performance = false\n\
+        faults = [{ kind = 'upgrade', start_s = 1, duration_s = 1, targets = 2 }]";
+    // The previous release is the current one behind a script that records its subcommands.
+    let binary = Path::new(env!("CARGO_BIN_EXE_stockade-testbed")).with_file_name("stockade");
+    let script = format!("#!/bin/sh\necho $1 >> previous.log\nexec '{}' \"$@\"\n", binary.display());
+    fs::write(directory.path().join("previous"), script).unwrap();
+    fs::set_permissions(directory.path().join("previous"), fs::Permissions::from_mode(0o755)).unwrap();
     fs::write(directory.path().join("fleet.toml"), scenario).unwrap();
     fs::write(directory.path().join("hosts.txt"), "a 127.0.0.2\nb 127.0.0.3\nc 127.0.0.4\nd 127.0.0.5")
         .unwrap();
@@ -82,17 +93,20 @@ fn hosts_run_their_shares_and_merge_notices_a_missing_host() {
     let hosts = ["a", "b", "c", "d"].map(|host| {
         let arguments = format!(
             "run fleet.toml --inventory hosts.txt --host {host} --start-at-unix-ms {start_unix_ms} --base-port {port} \
-             --output-directory output/{host} --work-directory work"
+             --output-directory output/{host} --work-directory work --previous-binary previous"
         );
         create_command(directory.path(), &arguments).spawn().unwrap()
     });
     hosts.into_iter().for_each(|host| drop(expect_exit_code(host.wait_with_output().unwrap(), 0)));
+    let subcommands = fs::read_to_string(directory.path().join("previous.log")).unwrap();
+    assert_eq!(["replica", "run"].map(|name| subcommands.matches(name).count()), [4, 4], "{subcommands}");
     let merge = |options: &str| {
         create_command(directory.path(), &format!("merge fleet.toml output {options}")).output().unwrap()
     };
     let report: Value = serde_json::from_str(&expect_exit_code(merge("--json"), 0)).unwrap();
     assert_eq!(report["runs"]["baseline"]["groups"][0]["audited_replica_count"], 4);
     assert_eq!(report["runs"]["baseline"]["entry_replicas"].as_array().unwrap().len(), 4);
+    assert_eq!(report["runs"]["baseline"]["windows"][0]["hosts"].as_array().unwrap().len(), 4);
     expect_exit_code(merge("--set seed=2"), 2);
     fs::remove_dir_all(directory.path().join("output/c")).unwrap();
     assert!(expect_exit_code(merge(""), 3).contains("the measurements of 1 members are missing"));

@@ -111,9 +111,10 @@ def check_performance(run: Run, timings: list[Timing], baseline_timings: list[Ti
         first, *later_windows = sorted(run.windows, key=lambda window: window.start_s)
         reference_end_s = min([first.end_s, *(fault.start_s for fault in run.faults)])
         reference = compute_figures(timings, first.start_s, reference_end_s, run.hostile)
-        if run.first_leader is not None:
-            # A leader's own messages skip the hop to the leader, which no recovery from its fault can give back.
-            reference.entry_p99s_ms.pop(run.first_leader, None)
+        if run.replaced_leader is not None and run.replaced_leader in reference.entry_p99s_ms:
+            # While it led, its messages skipped the hop to the leader, so its reference is at least the group's.
+            own_p99_ms = reference.entry_p99s_ms[run.replaced_leader]
+            reference.entry_p99s_ms[run.replaced_leader] = max(own_p99_ms, reference.p99_ms)
         if reference_end_s < first.end_s:
             later_windows.insert(0, Window(first.name, max(first.start_s, reference_end_s), first.end_s))
         for window in later_windows:

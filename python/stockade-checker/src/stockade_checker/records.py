@@ -56,7 +56,8 @@ class Run(Struct):
     limits: Limits
     # Also in the baseline run, whose `hostile` is empty.
     scenario_hostile: set[int] = msgspec.field(default_factory=set)
-    first_leader: int | None = None
+    # The first leader, if another member led later.
+    replaced_leader: int | None = None
     overloads: list[Overload] = msgspec.field(default_factory=list)
 
 
