@@ -38,7 +38,8 @@ impl Succession {
         let proved_count =
             self.failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty as u32);
         let proved_slack = BASE_SLACK.saturating_mul(2u32.saturating_pow(proved_count) - 1);
-        (context.timing.get_host_delay() * self.failed_leader_count + proved_slack).min(MAX_TIMEOUT)
+        let measured_slack = context.timing.get_host_delay() * self.failed_leader_count.saturating_sub(1);
+        (measured_slack + proved_slack).min(MAX_TIMEOUT)
     }
 
     pub fn has_recent_predecessor(&self, now: Instant) -> bool {
