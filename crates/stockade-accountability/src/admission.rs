@@ -2,7 +2,10 @@
 //!
 //! Invariant: the checks that need no signature run first, so a replayed or redundant record costs only decoding.
 
-use stockade_types::{ComplaintStatement, EpochChain, EvidenceError, Membership, Record, ReplicaId};
+use stockade_types::{
+    ApprovalStatement, ComplaintStatement, EpochChain, EvidenceError, Membership, PublicKey, Record,
+    ReplicaId,
+};
 
 use crate::{ChangeError, Governance, apply_changes};
 
@@ -24,6 +27,8 @@ pub enum RecordError {
         "proposal has created_at_ms {created_at_ms}, but replacing the open proposal needs at least {minimum}"
     )]
     EarlyProposal { created_at_ms: u64, minimum: u64 },
+    #[error("the signature is not that of learner {0}")]
+    LearnerSignature(ReplicaId),
     #[error(transparent)]
     Evidence(#[from] EvidenceError),
     #[error(transparent)]
@@ -60,10 +65,16 @@ impl Governance {
                 self.schedule.check_rejoin(membership, &rejoin.statement)
             }
             Record::Approval(approval) => {
-                self.check_author(membership, approval.statement.approver)?;
+                if self.find_learner_key(&approval.statement).is_none() {
+                    self.check_author(membership, approval.statement.approver)?;
+                }
                 time_ms.map_or(Ok(()), |time_ms| approval.statement.proposal.check_time(time_ms))?;
                 self.schedule.check_approval(membership, &approval.statement)
             }
+            &Record::RemovalRequest { epoch } => (epoch == self.epoch
+                && self.schedule.is_removal_delayed(membership, &self.sanctions))
+            .then_some(())
+            .ok_or(RecordError::Redundant),
         }
     }
 
@@ -79,6 +90,12 @@ impl Governance {
         (!self.sanctions.is_redundant(statement)).then_some(()).ok_or(RecordError::Redundant)
     }
 
+    /// Returns the approver's key if it is a learner, and the proposal that names it waits for this approval.
+    fn find_learner_key(&self, statement: &ApprovalStatement) -> Option<PublicKey> {
+        let (learner, proposal) = self.find_awaited_learner(statement.approver)?;
+        (*proposal == statement.proposal).then_some(learner.public_key)
+    }
+
     fn check_author(&self, membership: &Membership, author: ReplicaId) -> Result<(), RecordError> {
         membership.require_member(author)?;
         (!self.sanctions.convictions.contains_key(&author))
@@ -91,6 +108,7 @@ impl Governance {
         let membership = epochs.require_membership(self.epoch)?;
         match record {
             Record::Proof(proof) => proof.verify(epochs)?,
+            Record::RemovalRequest { .. } => {}
             Record::Complaint(signed) => {
                 membership.check_signature(signed.statement.accuser, &signed.statement, &signed.signature)?;
             }
@@ -99,7 +117,16 @@ impl Governance {
             }
             Record::Approval(signed) => {
                 let (approver, proposal) = (signed.statement.approver, &signed.statement.proposal);
-                membership.check_signature(approver, &signed.statement, &signed.signature)?;
+                match self.find_learner_key(&signed.statement) {
+                    Some(key)
+                        if key.verify_statement(
+                            membership.group_id,
+                            &signed.statement,
+                            &signed.signature,
+                        ) => {}
+                    Some(_) => return Err(RecordError::LearnerSignature(approver)),
+                    None => membership.check_signature(approver, &signed.statement, &signed.signature)?,
+                }
                 if approver == proposal.proposer {
                     apply_changes(epochs, membership, &proposal.changes)?;
                 }

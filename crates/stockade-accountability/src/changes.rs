@@ -26,6 +26,15 @@ pub enum ChangeError {
     MalformedAddress { replica: ReplicaId, address: String },
     #[error("address {address:?} of replica {replica} is also the address of another member")]
     DuplicateAddress { replica: ReplicaId, address: String },
+    #[error(
+        "learner {0} has the id, the key or the peer address of a member, which keeps it while the learner syncs"
+    )]
+    LearnerConflict(ReplicaId),
+    #[error(
+        "a proposal that adds learners is adopted later, so it may only also set the leader order and remove one \
+         member per learner"
+    )]
+    DeferredChange,
     #[error("the resulting epoch is invalid: {0}")]
     Epoch(#[from] EpochError),
 }
@@ -36,6 +45,7 @@ pub fn apply_changes(
     membership: &Membership,
     changes: &[Change],
 ) -> Result<Epoch, ChangeError> {
+    check_learners(&membership.epoch, changes)?;
     let unchanged = create_successor(membership);
     let mut next = unchanged.clone();
     for change in changes {
@@ -49,6 +59,32 @@ pub fn apply_changes(
     Ok(Membership::new(membership.group_id, next)?.epoch)
 }
 
+/// Nobody can check the running members at the time of the adoption. These limits make that unnecessary: the quorum
+/// that closes the epoch, less the removed members and with the learners, is a quorum of the next one.
+fn check_learners(current: &Epoch, changes: &[Change]) -> Result<(), ChangeError> {
+    let (mut learner_count, mut removal_count, mut has_other_change) = (0, 0, false);
+    for change in changes {
+        match change {
+            Change::AddLearner { replica, public_key, peer_address, .. } => {
+                let is_conflict = |member: &Member| {
+                    member.replica == *replica
+                        || member.public_key == *public_key
+                        || member.peer_address.eq_ignore_ascii_case(peer_address)
+                };
+                if current.members.iter().any(is_conflict) {
+                    return Err(ChangeError::LearnerConflict(*replica));
+                }
+                learner_count += 1;
+            }
+            Change::Remove { replica } if current.get_member(*replica).is_some() => removal_count += 1,
+            Change::SetLeaderOrder { .. } => {}
+            _ => has_other_change = true,
+        }
+    }
+    let is_safe = learner_count == 0 || (removal_count <= learner_count && !has_other_change);
+    is_safe.then_some(()).ok_or(ChangeError::DeferredChange)
+}
+
 /// Returns the epoch after `membership` without any change.
 pub(crate) fn create_successor(membership: &Membership) -> Epoch {
     Epoch {
@@ -60,7 +96,8 @@ pub(crate) fn create_successor(membership: &Membership) -> Epoch {
 
 fn apply_change(epochs: &EpochChain, next: &mut Epoch, change: &Change) -> Result<(), ChangeError> {
     match change.clone() {
-        Change::Add { replica, public_key, peer_address, api_address } => {
+        Change::Add { replica, public_key, peer_address, api_address }
+        | Change::AddLearner { replica, public_key, peer_address, api_address } => {
             let incarnation = next.number;
             add_member(
                 next,

@@ -1,20 +1,28 @@
 //! The replicated governance state and its transition function.
 //!
 //! Invariant: the state depends only on the final blocks; the only clock is the block timestamp.
-//! Memory: two complaints per ordered pair of members, and O(1) proposals, requests and sanctions per replica id.
+//! Memory: three complaints per ordered pair of members, and O(1) proposals, requests and sanctions per replica id.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use stockade_types::{BlockHeader, Epoch, EpochChain, MemberSet, Membership, Record, ReplicaId};
+use stockade_types::{
+    BlockHeader, ChangeProposal, Epoch, EpochChain, Member, MemberSet, Membership, Record, ReplicaId,
+    Thresholds,
+};
 
-use crate::{rate_limit::RateLimit, sanctions::Sanctions, schedule::Schedule};
+use crate::{
+    rate_limit::RateLimit,
+    sanctions::Sanctions,
+    schedule::{OpenProposal, Schedule},
+};
 
 /// Signature checks that one lane's records may cause: 10 per second of block time. The excess is ignored.
 type CheckBudget = RateLimit<100, 64>;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(init = update_limited_members)]
 pub struct Governance {
     pub(crate) epoch: u64,
     pub(crate) members: MemberSet,
@@ -26,6 +34,9 @@ pub struct Governance {
     check_budgets: BTreeMap<ReplicaId, CheckBudget>,
     /// Before this block time, only a record or a closing block changes the state.
     deadline_ms: u64,
+    /// Derived from the tallies, so it is not part of the stored format.
+    #[borsh(skip)]
+    limited: MemberSet,
 }
 
 impl Governance {
@@ -38,7 +49,13 @@ impl Governance {
             schedule: Schedule::new(genesis),
             check_budgets: BTreeMap::new(),
             deadline_ms: u64::MAX,
+            limited: MemberSet::EMPTY,
         }
+    }
+
+    fn update_limited_members(&mut self) {
+        self.limited =
+            self.sanctions.select_limited_members(Thresholds::from_member_count(self.members.len()));
     }
 
     /// Applies the next final block. `this` keeps its allocation unless the state changes.
@@ -72,6 +89,7 @@ impl Governance {
             let state = Arc::make_mut(this);
             let membership = get_membership(state.epoch);
             state.sanctions.evaluate_thresholds(membership, time_ms);
+            state.update_limited_members();
             let freeze_at_ms =
                 state.schedule.plan_epoch(epochs, membership, &state.sanctions, leader_view, time_ms);
             state.deadline_ms = freeze_at_ms
@@ -108,6 +126,7 @@ impl Governance {
             Record::Complaint(complaint) => state.sanctions.insert_complaint(complaint),
             Record::Rejoin(rejoin) => state.schedule.insert_rejoin(rejoin.statement, time_ms),
             Record::Approval(approval) => state.schedule.insert_approval(approval.statement),
+            Record::RemovalRequest { .. } => state.schedule.lift_rate_limit(),
         }
         true
     }
@@ -135,6 +154,21 @@ impl Governance {
         self.schedule.get_pending_epoch()
     }
 
+    fn find_learner_proposal(&self) -> Option<&OpenProposal> {
+        self.schedule.find_learner_proposal(Thresholds::from_member_count(self.members.len()).quorum)
+    }
+
+    /// Returns the replicas that a quorum lets fetch the log before they become members.
+    pub fn list_learners(&self) -> Vec<Member> {
+        self.find_learner_proposal().into_iter().flat_map(|open| open.proposal.list_learners()).collect()
+    }
+
+    /// Returns the entry of learner `replica` and the proposal that waits for its approval.
+    pub fn find_awaited_learner(&self, replica: ReplicaId) -> Option<(Member, &ChangeProposal)> {
+        let open = self.find_learner_proposal().filter(|open| !open.approvers.contains(replica))?;
+        Some((open.proposal.list_learners().find(|learner| learner.replica == replica)?, &open.proposal))
+    }
+
     /// Returns the members with which no connection is kept: at most `f`.
     pub fn get_disconnected(&self) -> MemberSet {
         self.sanctions.disconnected
@@ -144,5 +178,10 @@ impl Governance {
     /// members, from which they are distinct, they are at most `f`.
     pub fn get_demoted(&self) -> MemberSet {
         self.sanctions.demoted
+    }
+
+    /// Returns the members whose lanes get a minimal share, because `c` services have reported them: at most `f`.
+    pub fn get_limited(&self) -> MemberSet {
+        self.limited
     }
 }

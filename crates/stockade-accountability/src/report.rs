@@ -23,6 +23,9 @@ pub enum MemberState {
 pub struct MemberStatus {
     pub replica: ReplicaId,
     pub state: MemberState,
+    /// Whether its lanes get a minimal share, because `c` services have reported its messages.
+    #[serde(default)]
+    pub is_lane_limited: bool,
 }
 
 /// The open complaints of one class about one member, without their signatures.
@@ -34,7 +37,7 @@ pub struct ComplaintTally {
     pub reasons: BTreeSet<Reason>,
 }
 
-/// A conviction or a current demotion, without its evidence.
+/// A conviction, a current demotion or a lane limit, without its evidence.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SanctionSummary {
     pub replica: ReplicaId,
@@ -82,7 +85,7 @@ pub struct SanctionReport {
     pub class: Class,
     pub reason: String,
     pub since_ms: u64,
-    /// Present for demotions.
+    /// Present for demotions and lane limits.
     pub expires_at_ms: Option<u64>,
     /// The input of `stockade verify`.
     pub document: EvidenceDocument,
@@ -104,6 +107,9 @@ pub struct PendingProposal {
     pub id: Digest,
     pub proposal: ChangeProposal,
     pub approvers: Vec<ReplicaId>,
+    /// The learners that must catch up before the adoption.
+    #[serde(default)]
+    pub awaited_learners: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -128,7 +134,12 @@ impl Governance {
     /// Returns the states of the current and the removed members, in ascending order of id.
     pub fn get_member_states(&self) -> Vec<MemberStatus> {
         let replicas = (self.members | self.removed).iter();
-        replicas.map(|replica| MemberStatus { replica, state: self.get_member_state(replica) }).collect()
+        let get_status = |replica| MemberStatus {
+            replica,
+            state: self.get_member_state(replica),
+            is_lane_limited: self.get_limited().contains(replica),
+        };
+        replicas.map(get_status).collect()
     }
 
     pub fn list_complaint_tallies(&self) -> Vec<ComplaintTally> {
@@ -150,7 +161,13 @@ impl Governance {
                 class: evidence.get_class(),
                 reason: evidence.get_reason_name().into(),
             });
-        summaries.collect()
+        let reason = Reason::InadmissibleMessages;
+        let limits = self.get_limited().iter().map(|replica| SanctionSummary {
+            replica,
+            class: reason.get_class(),
+            reason: reason.get_name().into(),
+        });
+        summaries.chain(limits).collect()
     }
 
     /// Builds the report. Each document contains the epoch proofs that it needs, taken from `epochs`.
@@ -171,7 +188,21 @@ impl Governance {
                 describe_sanction(&demotion.evidence, demotion.since_ms, Some(demotion.expires_at_ms))
             })
             .partition(|report| report.state == MemberState::Demoted);
-        let sanctions: Vec<_> = convictions.chain(demotions).collect();
+        let limits = self.get_limited().iter().filter_map(|replica| {
+            let membership = epochs.get_membership(self.epoch)?;
+            let mut certificate = self.sanctions.build_certificate(membership, replica, Class::Service, 0)?;
+            let statements = || certificate.complaints.iter().map(|complaint| complaint.statement);
+            let since_ms = statements().map(|statement| statement.timestamp_ms).max()?;
+            let expires_at_ms = statements().map(|statement| statement.expires_at_ms).min()?;
+            // All of the complaints count at the current block time, and so until the first one expires.
+            certificate.timestamp_ms = expires_at_ms - 1;
+            Some(describe_sanction(
+                &Evidence::ComplaintCertificate(certificate),
+                since_ms,
+                Some(expires_at_ms),
+            ))
+        });
+        let sanctions: Vec<_> = convictions.chain(demotions).chain(limits).collect();
         let proofs = (sanctions.iter().filter(|sanction| sanction.class == Class::Provable).cloned()).map(
             |SanctionReport { replica, class, reason, document, .. }| ProofReport {
                 replica,
@@ -197,7 +228,8 @@ impl Governance {
         let proposals = self.schedule.proposals.values().map(|open| PendingProposal {
             id: open.proposal.compute_digest(),
             proposal: ChangeProposal::clone(&open.proposal),
-            approvers: open.approvers.iter().collect(),
+            approvers: (open.approvers - open.get_learners()).iter().collect(),
+            awaited_learners: (open.get_learners() - open.approvers).iter().collect(),
         });
         ProposalReport {
             epoch: self.epoch,

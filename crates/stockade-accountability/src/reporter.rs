@@ -2,7 +2,7 @@
 //!
 //! Invariant: an entry is offered again, with backoff, until the log makes it redundant or it expires. The output
 //! rate stays within the lane's budget of signature checks, and no source can displace or starve another.
-//! Memory: two observations per member, and [`MAX_RECORDS_PER_SOURCE`] records per source.
+//! Memory: three observations per member, and [`MAX_RECORDS_PER_SOURCE`] records per source.
 
 use std::{
     collections::BTreeMap,
@@ -137,6 +137,9 @@ impl Reporter {
         let time_ms = now.instant.0 / 1_000;
         if time_ms < self.output_limit.get_available_at_ms(1).max(self.next_record_at_ms) {
             return None;
+        }
+        if governance.schedule.is_removal_delayed(membership, &governance.sanctions) {
+            self.queue_record(replica, Record::RemovalRequest { epoch: governance.epoch });
         }
         let record =
             [self.is_complaint_turn, !self.is_complaint_turn].into_iter().find_map(|is_complaint| {

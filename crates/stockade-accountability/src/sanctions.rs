@@ -3,6 +3,7 @@
 //! Invariant: every tallied complaint is unexpired and is between two current incarnations, neither convicted.
 //! Statistical complaints only demote. At most `f` members are disconnected or demoted, so sanctions alone never
 //! cost the group its quorum or its last leader candidate.
+//! Service complaints only limit lanes, of at most `f` members, so faulty services cannot stop the group.
 //! Memory: one complaint per (accused, class, accuser), and one conviction and one demotion per replica id.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
@@ -10,7 +11,7 @@ use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Class, Complaint, ComplaintCertificate, ComplaintStatement, Evidence, MemberSet, Membership, Proof,
-    ReplicaId,
+    ReplicaId, Thresholds,
 };
 
 /// A first demotion ends this long after the observations that justify it.
@@ -154,8 +155,18 @@ impl Sanctions {
         }
     }
 
+    /// Returns the members with `c` service complaints; of more than `f`, those with the most.
+    pub fn select_limited_members(&self, thresholds: Thresholds) -> MemberSet {
+        let mut candidates: Vec<_> = (self.tallies.iter())
+            .filter(|((_, class), tally)| *class == Class::Service && tally.len() >= thresholds.complaint)
+            .map(|(&(accused, _), tally)| (Reverse(tally.len()), accused))
+            .collect();
+        candidates.sort_unstable();
+        candidates.into_iter().take(thresholds.max_faulty).map(|(_, accused)| accused).collect()
+    }
+
     /// Returns the `c` newest complaints, newest first, if there are that many.
-    fn build_certificate(
+    pub fn build_certificate(
         &self,
         membership: &Membership,
         accused: ReplicaId,

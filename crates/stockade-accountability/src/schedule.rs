@@ -40,7 +40,18 @@ type AutomaticEpochLimit = RateLimit<30_000, AUTOMATIC_EPOCH_BURST>;
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct OpenProposal {
     pub proposal: Arc<ChangeProposal>,
+    /// Members, and the proposal's learners that have caught up.
     pub approvers: MemberSet,
+}
+
+impl OpenProposal {
+    pub fn get_learners(&self) -> MemberSet {
+        self.proposal.list_learners().map(|learner| learner.replica).collect()
+    }
+
+    fn has_quorum(&self, quorum: usize) -> bool {
+        (self.approvers - self.get_learners()).len() >= quorum
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +91,11 @@ pub(crate) struct Schedule {
 fn is_membership_change(change: &Change) -> bool {
     matches!(
         change,
-        Change::Add { .. } | Change::Remove { .. } | Change::Replace { .. } | Change::Reinstate { .. }
+        Change::Add { .. }
+            | Change::AddLearner { .. }
+            | Change::Remove { .. }
+            | Change::Replace { .. }
+            | Change::Reinstate { .. }
     )
 }
 
@@ -99,6 +114,11 @@ impl Schedule {
 
     pub fn get_pending_epoch(&self) -> Option<&Epoch> {
         self.pending.as_ref().map(|pending| pending.epoch.as_ref())
+    }
+
+    /// Returns the proposal whose learners may sync. There is one at a time, since two may name the same id.
+    pub fn find_learner_proposal(&self, quorum: usize) -> Option<&OpenProposal> {
+        self.proposals.values().find(|open| !open.get_learners().is_empty() && open.has_quorum(quorum))
     }
 
     pub fn check_rejoin(
@@ -183,7 +203,7 @@ impl Schedule {
                 self.last_adoption = Some((next.epoch.number, proposal.compute_digest()));
                 self.proposals.clear();
                 // A reinstated member rejoins next, and operators should not wait for that.
-                self.automatic_epochs = AutomaticEpochLimit::default();
+                self.lift_rate_limit();
                 if proposal.changes.iter().any(is_membership_change) {
                     self.removal_budget = next.thresholds.max_faulty as u64;
                 }
@@ -217,12 +237,15 @@ impl Schedule {
     ) -> u64 {
         let unconvicted = membership.members - sanctions.convictions.keys().copied().collect();
         self.rejoin_requests.retain(|&replica, _| unconvicted.contains(replica));
-        self.proposals.values_mut().for_each(|open| open.approvers = open.approvers & unconvicted);
+        self.proposals
+            .values_mut()
+            .for_each(|open| open.approvers = open.approvers & (unconvicted | open.get_learners()));
         if self.pending.is_some() {
             return u64::MAX;
         }
-        let mut approved =
-            self.proposals.values().filter(|open| open.approvers.len() >= membership.thresholds.quorum);
+        let mut approved = self.proposals.values().filter(|open| {
+            open.has_quorum(membership.thresholds.quorum) && (open.get_learners() - open.approvers).is_empty()
+        });
         let operator_change = approved.find_map(|open| {
             Some((
                 apply_changes(epochs, membership, &open.proposal.changes).ok()?,
@@ -254,6 +277,18 @@ impl Schedule {
         }
         self.pending = Some(PendingEpoch { epoch: Arc::new(epoch), proposal });
         u64::MAX
+    }
+
+    /// Returns whether a removal waits for the rate limit. The removal budget bounds how often that can be lifted.
+    pub fn is_removal_delayed(&self, membership: &Membership, sanctions: &Sanctions) -> bool {
+        let available_at_ms = self.automatic_epochs.get_available_at_ms(AUTOMATIC_EPOCH_BURST);
+        self.pending.is_none()
+            && (self.select_removals(membership, sanctions).first())
+                .is_some_and(|(since_ms, _)| since_ms.saturating_add(REMOVAL_COALESCING_MS) < available_at_ms)
+    }
+
+    pub fn lift_rate_limit(&mut self) {
+        self.automatic_epochs = AutomaticEpochLimit::default();
     }
 
     /// Returns the disconnected members that may be removed, each with the time of its conviction, earliest first.

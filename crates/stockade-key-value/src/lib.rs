@@ -14,6 +14,8 @@ use stockade_node::{
     Application, BlockOutcome, Bytes, Digest, Message, QueryError, ServiceBlock, ServiceError,
 };
 
+const INVALID_RESULT: &str = "invalid";
+
 enum Command<'a> {
     Set { key: &'a str, value: &'a str },
     Delete { key: &'a str },
@@ -58,7 +60,7 @@ impl State {
             Ok(Command::Delete { key }) if self.write_value(key, None) => "deleted",
             Ok(Command::Delete { .. }) => "absent",
             // A hostile member bypasses `admit_message`.
-            Err(_) => "invalid",
+            Err(_) => INVALID_RESULT,
         }
     }
 }
@@ -94,9 +96,12 @@ impl Application for KeyValueStore {
         let mut state = self.lock_state();
         let results =
             block.messages.iter().map(|message| state.execute_command(&message.get_payload()).into());
-        let results = results.collect();
+        let results: Vec<Bytes> = results.collect();
+        let invalid =
+            results.iter().zip(&block.entry_replicas).filter(|(result, _)| **result == INVALID_RESULT);
+        let reported_replicas = invalid.map(|(_, replica)| *replica).collect();
         state.height = block.height;
-        Ok(BlockOutcome { results, state_digest: Some(state.digest.to_vec().into()) })
+        Ok(BlockOutcome { results, state_digest: Some(state.digest.to_vec().into()), reported_replicas })
     }
 
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {

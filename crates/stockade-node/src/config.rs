@@ -35,6 +35,9 @@ pub struct NodeConfig {
     /// The group that `group_file` must describe.
     pub group_id: Digest,
     pub replica: ReplicaId,
+    /// Lets the replica start although no epoch lists it, to fetch the log before the group adds it.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_learner: bool,
     pub group_file: PathBuf,
     pub key_file: PathBuf,
     pub data_directory: PathBuf,
@@ -168,6 +171,7 @@ impl NodeConfig {
         Self {
             group_id,
             replica,
+            is_learner: false,
             group_file: "../group.toml".into(),
             key_file: "replica.key".into(),
             data_directory: "data".into(),

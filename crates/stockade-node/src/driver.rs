@@ -347,6 +347,9 @@ impl<P: Protocol> Driver<P> {
             health: Default::default(),
             service: self.service.refresh_status(now, &mut self.protocol),
         };
+        for latency in self.protocol.take_proposal_latencies() {
+            self.latencies.record_latency(Stage::ToLeader, latency);
+        }
         snapshot.health = self.state.health.assess_health(now, &snapshot);
         self.state.status_log.log_changes(now, &snapshot);
         let interval =

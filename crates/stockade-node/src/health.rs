@@ -1,4 +1,4 @@
-//! Decides whether the replica can save a message now, and if not, why. No I/O.
+//! Decides whether the replica can save a message now, and if not, why.
 //!
 //! Invariant: replies, probes, the status document, metrics and logs all take readiness from [`Health`], so they
 //! cannot disagree. A condition that persists keeps the time at which it began.
@@ -8,10 +8,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use stockade_accountability::MemberState;
 use stockade_consensus::MAX_CLOCK_SKEW_MS;
-use stockade_replica::{Admission, UnreadyCause};
+use stockade_replica::{Admission, Role, UnreadyCause};
 use stockade_types::{Instant, Now, ReplicaId, Thresholds, WIRE_VERSION};
 
-use crate::NodeSnapshot;
+use crate::{
+    NodeSnapshot,
+    event_loop_load::{EventLoopLoad, LoadMeter},
+};
 
 /// An idle group delivers a block every second, and replaces a dead leader within a few more.
 const MAX_BLOCK_GAP: Duration = Duration::from_secs(5);
@@ -120,6 +123,8 @@ pub(crate) struct Health {
     /// Conditions that need attention and do not prevent saving.
     pub warnings: Vec<String>,
     pub verdict: Verdict,
+    /// `None` during the first seconds, and if the kernel keeps no scheduler statistics.
+    pub event_loop: Option<EventLoopLoad>,
 }
 
 impl Health {
@@ -130,7 +135,7 @@ impl Health {
         };
         let verdict =
             Verdict { state, message: problem.message.clone(), since_unix_ms: problem.since_unix_ms };
-        Self { problem: Some(problem), warnings, verdict }
+        Self { problem: Some(problem), warnings, verdict, event_loop: None }
     }
 
     pub fn get_cause(&self) -> Option<Cause> {
@@ -146,6 +151,7 @@ pub(crate) struct HealthMonitor {
     /// The delivered height, and when it last changed or the replica last expected no block.
     progress: (u64, Instant),
     previous: Health,
+    load_meter: LoadMeter,
 }
 
 fn list_members(members: impl Iterator<Item = ReplicaId>) -> String {
@@ -186,6 +192,13 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
             sanctioned().next().map(|_| format!("the group has {name} {}", list_members(sanctioned()))),
         );
     }
+    let limited = snapshot.governance.get_limited();
+    if !limited.is_empty() {
+        warnings.push(format!(
+            "services have reported inadmissible messages of {}, whose lanes get a minimal share",
+            list_members(limited.iter())
+        ));
+    }
     if let Some(height) = snapshot.service.disputed_snapshot_height {
         warnings.push(format!(
             "other members' services have another state at height {height}, so nothing is pruned"
@@ -211,6 +224,19 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
     let is_alone = status.peers.iter().filter(|peer| !peer.is_silent()).count() + 1 < quorum;
     match (cause, &snapshot.service.sync_error) {
         (UnreadyCause::Draining, _) => (Cause::Draining, "the replica is draining".into()),
+        (_, error)
+            if status.role == Role::Observer
+                && !snapshot.epochs.get_newest().members.contains(status.replica) =>
+        {
+            let progress = match error {
+                _ if status.peers.iter().all(|peer| peer.is_silent()) => {
+                    "no member links with it, which needs a quorum's approval of `member propose --add-learner`".into()
+                }
+                Some(error) => error.clone(),
+                None => format!("it is learning, at height {} of at least {}", status.height, status.group_height),
+            };
+            (Cause::NotVoter, format!("the replica is not a member; {progress}"))
+        }
         (cause, _) if cause == UnreadyCause::NoQuorum || is_alone => {
             let detail =
                 describe_missing_votes(snapshot).unwrap_or("the members' answers are outdated".into());
@@ -219,7 +245,7 @@ fn describe_protocol_cause(cause: UnreadyCause, snapshot: &NodeSnapshot) -> (Cau
         (_, Some(error)) => (Cause::CatchingUp, error.clone()),
         (UnreadyCause::NotVoter, None) => (
             Cause::NotVoter,
-            "the replica is not a voter: it is recovering, rejoining or not a member".into(),
+            "the replica is not a voter: it is recovering or rejoining, or its key is not a member's".into(),
         ),
         (_, None) => {
             let (height, group_height) = (status.height, status.group_height);
@@ -276,7 +302,7 @@ impl HealthMonitor {
         })
     }
 
-    /// Ignores `snapshot.health`.
+    /// Call it on the event loop's thread. It ignores `snapshot.health`.
     pub fn assess_health(&mut self, now: Now, snapshot: &NodeSnapshot) -> Health {
         let status = &snapshot.status;
         // A replica that has all known blocks becomes ready only with the next one, so it also detects a stall.
@@ -288,12 +314,16 @@ impl HealthMonitor {
         if self.progress.0 != status.height || !expects_block {
             self.progress = (status.height, now.instant);
         }
-        let warnings = list_warnings(snapshot);
+        let (event_loop, mut warnings) = (self.load_meter.measure_load(now.instant), list_warnings(snapshot));
+        warnings.extend(event_loop.filter(|load| load.is_saturated()).map(|load| load.to_string()));
         let mut health = match self.find_cause(now, snapshot) {
             Some((cause, message)) => {
                 let previous = self.previous.problem.as_ref().filter(|previous| previous.cause == cause);
                 let since_unix_ms = previous.map_or(now.unix_ms, |previous| previous.since_unix_ms);
-                Health::from_problem(Problem { cause, message, since_unix_ms }, warnings)
+                Health {
+                    event_loop,
+                    ..Health::from_problem(Problem { cause, message, since_unix_ms }, warnings)
+                }
             }
             None => {
                 let (state, message) = match warnings.is_empty() {
@@ -304,6 +334,7 @@ impl HealthMonitor {
                 };
                 Health {
                     problem: None,
+                    event_loop,
                     warnings,
                     verdict: Verdict { state, message, since_unix_ms: now.unix_ms },
                 }

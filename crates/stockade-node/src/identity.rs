@@ -91,7 +91,8 @@ pub(crate) fn check_member_key(
     let later_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
     let mut members =
         later_epochs.chain([&epochs.get_genesis().epoch]).filter_map(|epoch| epoch.get_member(replica));
-    if members.any(|member| member.public_key == public_key) {
+    let is_learner = config.is_learner && !epochs.get_newest().members.contains(replica);
+    if is_learner || members.any(|member| member.public_key == public_key) {
         return Ok(());
     }
     Err(IdentityError::WrongKey { path: config.key_file.clone(), public_key, replica })

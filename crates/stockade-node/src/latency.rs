@@ -16,6 +16,8 @@ use prometheus_client::{
 pub(crate) enum Stage {
     /// From a submission's arrival to the replica's verdict, including the service's.
     Admission,
+    /// From that verdict to the arrival of the leader's proposal, for the first message of each batch.
+    ToLeader,
     /// From that verdict to the delivery of the block.
     Ordering,
     /// One sync of the log and the signing state.
@@ -24,7 +26,7 @@ pub(crate) enum Stage {
     Service,
 }
 
-const STAGE_NAMES: [&str; 4] = ["admission", "ordering", "sync", "service"];
+const STAGE_NAMES: [&str; 5] = ["admission", "to_leader", "ordering", "sync", "service"];
 
 type StageLabels = [(&'static str, &'static str); 1];
 

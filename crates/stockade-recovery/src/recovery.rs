@@ -14,8 +14,8 @@ use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
-    ChangeProposal, Class, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, LaneId, Member,
-    MemberSet, Membership, Record, ReplicaId, SecretKey, Signature, encode,
+    ChangeProposal, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, LaneId, Member, MemberSet,
+    Membership, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -202,7 +202,7 @@ impl Recovery {
     /// Returns the members whose records count.
     fn get_unconvicted_members(&self) -> MemberSet {
         let sanctions = self.state.governance.list_sanctions().into_iter();
-        let convictions = sanctions.filter(|sanction| sanction.class != Class::Statistical);
+        let convictions = sanctions.filter(|sanction| sanction.class.is_convicting());
         self.state.epochs.get_newest().members - convictions.map(|sanction| sanction.replica).collect()
     }
 

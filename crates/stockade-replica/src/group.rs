@@ -27,8 +27,10 @@ pub(crate) struct Group {
     pub membership: Arc<Membership>,
     pub governance: Arc<Governance>,
 
-    /// The members to keep links with: those of the newest known epoch.
+    /// The members to keep links with: those of the newest known epoch, and the learners.
     pub linked_members: MemberSet,
+    /// They only fetch history. Nothing that they claim counts.
+    pub learners: Vec<Member>,
     pub linked_keys: Vec<(ReplicaId, PublicKey)>,
     /// The members that did something that no correct member does, and those against which a proof is held.
     pub violators: MemberSet,
@@ -51,6 +53,7 @@ impl Group {
                 | self.governance.get_disconnected()
                 | self.violators
                 | self.convicted,
+            limited_members: self.governance.get_limited(),
             peers: &self.peers,
             timing: &self.timing,
             clock: &self.clock,
@@ -71,7 +74,7 @@ impl Group {
             },
             delivered_epochs: &self.delivered_epochs,
             signing_epoch: orderer.get_signing_state().epoch,
-            peers: self.linked_members,
+            peers: self.linked_members & self.known_epochs.get_newest().members,
             round_trip: self.timing.round_trip + self.timing.processing_delay / 2,
         }
     }
@@ -81,10 +84,13 @@ impl Group {
         self.deadline.set(due_at.map_or(self.deadline.get(), |due_at| due_at.min(self.deadline.get())));
     }
 
-    /// Returns whether the delivered log has reached the newest epoch that the replica knows or has voted in.
+    /// Returns whether the delivered log has reached the newest epoch that the replica knows or has voted in, and the
+    /// replica's id is a member of it. Otherwise the replica only fetches history.
     pub fn is_in_newest_epoch(&self, orderer: &Orderer) -> bool {
         let epoch = self.membership.epoch.number;
-        epoch == orderer.get_signing_state().epoch && epoch == self.known_epochs.get_newest().epoch.number
+        epoch == orderer.get_signing_state().epoch
+            && epoch == self.known_epochs.get_newest().epoch.number
+            && self.membership.members.contains(self.id)
     }
 
     /// Returns whether `peer` takes part in `epoch` as this replica sees it.
@@ -102,6 +108,17 @@ impl Group {
             .filter(|member| member.public_key == self.key.get_public_key())
     }
 
+    pub fn is_learner(&self, peer: ReplicaId) -> bool {
+        self.learners.iter().any(|learner| learner.replica == peer)
+    }
+
+    /// Returns the learners to keep links with. A proposal in an old epoch says nothing about a newer one.
+    pub fn list_learners(&self) -> Vec<Member> {
+        let is_current = self.known_epochs.get_newest().epoch.number == self.membership.epoch.number;
+        let is_serving = is_current && self.membership.members.contains(self.id);
+        if is_serving { self.governance.list_learners() } else { Vec::new() }
+    }
+
     /// Derives the members to keep links with from the epochs and the sanctions, and returns them.
     pub fn update_linked_members(&mut self) -> Vec<Member> {
         let newest = &self.known_epochs.get_newest().epoch;
@@ -109,8 +126,11 @@ impl Group {
         let is_current = newest.number == self.membership.epoch.number;
         let excluded =
             if is_current { self.governance.get_disconnected() } else { MemberSet::EMPTY }.with(self.id);
-        self.linked_members = newest.get_member_set() - excluded;
+        self.learners = self.list_learners();
+        let members = newest.members.iter().filter(|member| !excluded.contains(member.replica));
+        let linked: Vec<_> = members.chain(&self.learners).cloned().collect();
+        self.linked_members = linked.iter().map(|member| member.replica).collect();
         self.peers.members = self.linked_members & self.membership.members;
-        newest.members.iter().filter(|member| !excluded.contains(member.replica)).cloned().collect()
+        linked
     }
 }

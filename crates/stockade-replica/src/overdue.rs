@@ -86,7 +86,7 @@ impl OverdueBatches {
         let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
         let is_expected = !last.lane.is_bulk()
             && last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
-            && context.peers.members.contains(owner)
+            && (context.peers.members - context.limited_members).contains(owner)
             && membership
                 .epoch
                 .get_member(owner)
@@ -124,7 +124,9 @@ impl OverdueBatches {
     fn drop_proposed_batches(&mut self, context: &Context, orderer: &Orderer) {
         self.chains.retain(|&owner, chain| {
             let proposed = orderer.get_proposed_tip(LaneId::main_of(owner));
-            context.peers.members.contains(owner) && !chain.get_batches_after(proposed).is_empty()
+            // A correct leader makes limited lanes wait.
+            (context.peers.members - context.limited_members).contains(owner)
+                && !chain.get_batches_after(proposed).is_empty()
         });
     }
 

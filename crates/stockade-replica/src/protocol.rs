@@ -56,6 +56,13 @@ pub enum Input {
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
     Drain(bool),
     Service(ServiceInput),
+    /// The service found that `member`'s lane ordered a message that admission rejects, in a block with this epoch and
+    /// timestamp. A replayed block thus causes no complaint about a later time or incarnation.
+    InadmissibleMessage {
+        member: ReplicaId,
+        epoch: u64,
+        timestamp_ms: u64,
+    },
 }
 
 #[derive(Clone, Debug)]
@@ -144,6 +151,12 @@ pub trait Protocol {
     /// not wake the driver.
     fn has_unsealed_messages(&self) -> bool {
         false
+    }
+
+    /// Returns, for each batch of messages that the leader has proposed since the last call, the time from the admission
+    /// of its first message to the arrival of the proposal.
+    fn take_proposal_latencies(&mut self) -> Vec<Duration> {
+        Vec::new()
     }
 
     /// Returns the tallies and sanctions of the delivered log.

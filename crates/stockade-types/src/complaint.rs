@@ -33,6 +33,25 @@ pub enum Class {
     Blamable,
     /// A slow or partitioned member looks the same. `c` complaints demote the accused for a limited time.
     Statistical,
+    /// The accuser's service judged it, and a service may be faulty. `c` complaints limit the accused's lanes.
+    Service,
+}
+
+impl Class {
+    /// Returns the name that the JSON encoding uses.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Provable => "provable",
+            Self::Blamable => "blamable",
+            Self::Statistical => "statistical",
+            Self::Service => "service",
+        }
+    }
+
+    /// Returns whether evidence of this class disconnects and removes a member.
+    pub fn is_convicting(self) -> bool {
+        matches!(self, Self::Provable | Self::Blamable)
+    }
 }
 
 #[derive(
@@ -59,6 +78,7 @@ pub enum Reason {
     PartialAdverts,
     SlowLeading,
     MissingVotes,
+    InadmissibleMessages,
 }
 
 impl Reason {
@@ -72,12 +92,17 @@ impl Reason {
             Self::Withholding | Self::PartialAdverts | Self::SlowLeading | Self::MissingVotes => {
                 Class::Statistical
             }
+            Self::InadmissibleMessages => Class::Service,
         }
     }
 
     /// Returns the upper bound on the time from a complaint's timestamp to its expiry.
     pub fn get_lifetime_ms(self) -> u64 {
-        if self.get_class() == Class::Statistical { 15_000 } else { 3_600_000 }
+        match self.get_class() {
+            Class::Statistical => 15_000,
+            Class::Service => 300_000,
+            Class::Provable | Class::Blamable => 3_600_000,
+        }
     }
 
     /// Returns the name that the JSON encoding uses.
@@ -92,6 +117,7 @@ impl Reason {
             Self::PartialAdverts => "partial_adverts",
             Self::SlowLeading => "slow_leading",
             Self::MissingVotes => "missing_votes",
+            Self::InadmissibleMessages => "inadmissible_messages",
         }
     }
 }

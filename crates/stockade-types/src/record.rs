@@ -1,14 +1,14 @@
 //! Governance records: what the log carries besides messages.
 //!
-//! Invariant: every record is signed by its author, so it means the same in any lane.
+//! Invariant: a record is signed by its author or justified by the log alone, so it means the same in any lane.
 //! Bound: [`MAX_RECORD_BYTES`] and at most two signatures per record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Complaint, Digest, EpochError, EvidenceError, Membership, Parameters, Proof, PublicKey, ReplicaId,
-    SecretKey, Signature, Statement, complaint::check_record_time,
+    Complaint, Digest, EpochError, EvidenceError, Member, Membership, Parameters, Proof, PublicKey,
+    ReplicaId, SecretKey, Signature, Statement, complaint::check_record_time,
 };
 
 /// Upper bound on an encoded record.
@@ -24,6 +24,11 @@ pub enum Record {
     Complaint(Complaint),
     Rejoin(Rejoin),
     Approval(Approval),
+    /// Lets the removals that are due in `epoch` proceed without waiting for the rate limit of automatic epoch changes.
+    /// It is a record and not a rule so that a log without it replays as it was written.
+    RemovalRequest {
+        epoch: u64,
+    },
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -122,6 +127,14 @@ pub enum Change {
     SetLeaderOrder {
         leader_order: Vec<ReplicaId>,
     },
+    /// Like `Add`, but a quorum's approvals only let the replica fetch the log. The proposal is adopted once the replica
+    /// has caught up and approved it too.
+    AddLearner {
+        replica: ReplicaId,
+        public_key: PublicKey,
+        peer_address: String,
+        api_address: String,
+    },
 }
 
 /// Changes that take effect together once a quorum has approved them.
@@ -141,6 +154,7 @@ impl ChangeProposal {
     pub fn check_new_keys(&self) -> Result<(), EpochError> {
         self.changes.iter().try_for_each(|change| match *change {
             Change::Add { replica, public_key, .. }
+            | Change::AddLearner { replica, public_key, .. }
             | Change::Replace { replica, public_key, .. }
             | Change::Rekey { replica, public_key }
                 if public_key.has_small_order() =>
@@ -148,6 +162,21 @@ impl ChangeProposal {
                 Err(EpochError::SmallOrderKey { replica, public_key })
             }
             _ => Ok(()),
+        })
+    }
+
+    /// Returns the replicas that sync before the proposal is adopted. Their `incarnation` is 0.
+    pub fn list_learners(&self) -> impl Iterator<Item = Member> {
+        self.changes.iter().filter_map(|change| match change {
+            Change::AddLearner { replica, public_key, peer_address, api_address } => Some(Member {
+                replica: *replica,
+                public_key: *public_key,
+                peer_address: peer_address.clone(),
+                api_address: api_address.clone(),
+                incarnation: 0,
+                rejoin_nonce: None,
+            }),
+            _ => None,
         })
     }
 

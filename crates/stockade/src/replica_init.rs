@@ -10,7 +10,7 @@ use std::{
     path::{self, Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::{Value, json};
 use stockade_node::{NodeConfig, initialize_replica, read_key_file};
 use stockade_types::read_toml_file;
@@ -18,6 +18,7 @@ use stockade_types::read_toml_file;
 use crate::{
     client::ClientOptions,
     files::create_all_or_none,
+    member::find_learner,
     options::ConfigSettings,
     output::{OutputFormat, print_progress},
     resources::{DiskEstimate, ExpectedLoad},
@@ -50,6 +51,9 @@ pub struct ReplicaInitArguments {
     /// Copy the limits and the TLS, service and snapshot settings of another member's config.toml
     #[arg(long, value_name = "FILE")]
     settings_from: Option<PathBuf>,
+    /// Set up a replica that `member propose --add-learner` names: it fetches the log, and is then added
+    #[arg(long)]
+    learner: bool,
     /// Do not compare the settings of a joining member with those of the running members
     #[arg(long)]
     force: bool,
@@ -121,15 +125,26 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
     let epochs = arguments.client.group.read_epochs()?;
     let public_key = read_key_file(&arguments.key_file)?.get_public_key();
     let epoch = &epochs.get_newest().epoch;
-    let member = epoch.members.iter().find(|member| member.public_key == public_key).with_context(|| {
-        format!(
-            "--key-file {} has public key {public_key}, which is no member's key in epoch {} of --group {}; \
-             if the group has since added it, run `stockade group update`",
-            arguments.key_file.display(),
+    let key_file = arguments.key_file.display();
+    let listed = epoch.members.iter().find(|member| member.public_key == public_key);
+    let member = match listed {
+        Some(member) => member.clone(),
+        None if arguments.learner => {
+            find_learner(&arguments.client.create_client(|_| {})?, public_key).await?.with_context(|| {
+                format!(
+                    "--key-file {key_file} has public key {public_key}, which no open proposal names as a learner; \
+                     run `stockade member propose --add-learner` on a member's host"
+                )
+            })?
+        }
+        None => bail!(
+            "--key-file {key_file} has public key {public_key}, which is no member's key in epoch {} of --group {}; \
+             if the group has since added it, run `stockade group update`, and for a learner pass --learner",
             epoch.number,
             group_file.display()
-        )
-    })?;
+        ),
+    };
+    let is_learner = listed.is_none();
     let peer_listen_address = match arguments.peer_listen_address {
         Some(address) => address,
         None => derive_listen_address(&member.peer_address, Ipv4Addr::UNSPECIFIED, Ipv6Addr::UNSPECIFIED)?,
@@ -152,7 +167,7 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
             api_listen_address,
             ..other
         };
-    } else if member.incarnation > 0 && !arguments.force {
+    } else if (is_learner || member.incarnation > 0) && !arguments.force {
         compare_with_members(&arguments.config.override_config(config.clone())?, &arguments.client).await.map_err(
             |error| {
                 anyhow::anyhow!(
@@ -163,6 +178,7 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
             },
         )?;
     }
+    config.is_learner = is_learner;
     let config_path = directory.join("config.toml");
     let config = create_all_or_none(&[config_path.clone(), directory.join("data")], || {
         fs::DirBuilder::new()

@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 
 use crate::{
     client::{TlsOptions, parse_seconds, query_groups},
-    diagnosis::{Causes, Verdict, escape_text},
+    diagnosis::{Causes, Verdict, escape_text, format_ids},
     options::GroupsOption,
     output::OutputFormat,
 };
@@ -51,6 +51,8 @@ struct GroupStatus {
     member_count: usize,
     quorum: usize,
     ready_count: usize,
+    /// The members whose lanes get a minimal share, according to `f + 1` members.
+    limited_lanes: Vec<ReplicaId>,
     /// `None` if fewer than `f + 1` members answered.
     height: Option<u64>,
     message_count: Option<u64>,
@@ -67,6 +69,10 @@ pub struct MemberStatus {
 }
 
 impl MemberStatus {
+    fn find_member_entry(&self, replica: ReplicaId) -> Option<&Value> {
+        self.status["members"].as_array()?.iter().find(|entry| entry["replica"] == replica.to_index())
+    }
+
     fn get_problem(&self) -> Option<Problem> {
         Problem::deserialize(&self.status["problem"]).ok()
     }
@@ -112,8 +118,17 @@ async fn query_group(group_file: PathBuf, client: Client) -> GroupStatus {
     }
     let answer_count = replicas.iter().filter(|member| member.error.is_none()).count();
     let ready_count = replicas.iter().filter(|member| member.status["is_ready"] == true).count();
+    let is_limited = |replica: &ReplicaId| {
+        let entries = replicas.iter().filter_map(|reporter| reporter.find_member_entry(*replica));
+        entries.filter(|entry| entry["is_lane_limited"] == true).count() >= membership.thresholds.one_honest
+    };
+    let limited_lanes: Vec<_> = membership.members.iter().filter(is_limited).collect();
     GroupStatus {
-        verdict: Verdict::from_counts(membership.thresholds, answer_count, ready_count),
+        verdict: match Verdict::from_counts(membership.thresholds, answer_count, ready_count) {
+            Verdict::Healthy if !limited_lanes.is_empty() => Verdict::Degraded,
+            verdict => verdict,
+        },
+        limited_lanes,
         causes,
         group_file: group_file.display().to_string(),
         name: membership.epoch.name.clone(),
@@ -172,9 +187,7 @@ fn format_groups(groups: &[GroupStatus]) -> String {
 impl GroupStatus {
     /// Returns the state of `replica` that the most members report.
     fn get_member_state(&self, replica: ReplicaId) -> &Value {
-        let entries = self.replicas.iter().filter_map(|reporter| {
-            reporter.status["members"].as_array()?.iter().find(|entry| entry["replica"] == replica.to_index())
-        });
+        let entries = self.replicas.iter().filter_map(|reporter| reporter.find_member_entry(replica));
         let states: Vec<_> = entries.map(|entry| &entry["state"]).collect();
         let count_reports = |state: &&Value| states.iter().filter(|&other| other == state).count();
         states.iter().copied().max_by_key(count_reports).unwrap_or(&Value::Null)
@@ -216,10 +229,15 @@ pub async fn run_status(arguments: StatusArguments) -> anyhow::Result<()> {
     let config = ClientConfig { request_timeout: arguments.timeout_s, ..arguments.tls.to_client_config()? };
     let groups = query_groups(&arguments.groups.groups, &config, query_group).await?;
     let mut text = String::new();
-    for GroupStatus { name, verdict, causes, .. } in
+    for GroupStatus { name, verdict, causes, limited_lanes, .. } in
         groups.iter().filter(|group| group.verdict != Verdict::Healthy)
     {
-        writeln!(text, "{}: {verdict}, {causes}", name.escape_debug())?;
+        let reasons = [
+            (!causes.is_empty()).then(|| causes.to_string()),
+            (!limited_lanes.is_empty()).then(|| format!("limited lanes {}", format_ids(limited_lanes))),
+        ];
+        let reasons: Vec<_> = reasons.into_iter().flatten().collect();
+        writeln!(text, "{}: {verdict}, {}", name.escape_debug(), reasons.join("; "))?;
     }
     if text.is_empty() {
         text = "HEALTHY, every member is ready\n".into();

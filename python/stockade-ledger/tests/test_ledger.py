@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import re
 import socket
 import subprocess
 import sys
@@ -59,17 +60,22 @@ class Group:
         process.kill()
         process.wait()
 
+    def run_stockade(self, arguments):
+        command = [STOCKADE, *arguments.split(), "--group", "group.toml"]
+        return subprocess.run(command, cwd=self.directory, stdout=subprocess.PIPE, text=True).stdout
+
+    def read_api(self, replica, path):
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"http://127.0.0.1:{self.base_port + replica}{path}") as reply:
+            return reply.read().decode()
+
     def wait_for_status(self, replica, **expected):
-        opener, deadline = urllib.request.build_opener(urllib.request.ProxyHandler({})), time.monotonic() + TIMEOUT_S
-        status = {}
+        status, deadline = {}, time.monotonic() + TIMEOUT_S
         while not expected.items() <= status.items():
             assert time.monotonic() < deadline, f"replica {replica} has {status} instead of {expected}"
             time.sleep(0.05)
-            with (
-                contextlib.suppress(OSError),
-                opener.open(f"http://127.0.0.1:{self.base_port + replica}/v1/status") as reply,
-            ):
-                status = json.load(reply)
+            with contextlib.suppress(OSError):
+                status = json.loads(self.read_api(replica, "/v1/status"))
 
 
 @pytest.fixture
@@ -116,6 +122,8 @@ def test_double_spend_is_rejected_while_one_service_has_diverged(group):
         with pytest.raises(InvalidQueryError, match="an account has 32 bytes"):
             client.query_service(b"alice")
 
+    assert json.loads(group.read_api(0, "/v1/evidence"))["complaints"] == [], "a double spend reports nobody"
+
     # Once it is reset, replica 3 is one of the two members whose answers are left.
     for replica in (1, 2, 3):
         group.kill_process("service", replica)
@@ -123,3 +131,33 @@ def test_double_spend_is_rejected_while_one_service_has_diverged(group):
     group.wait_for_status(3, service_state="current")
     balance = group.run_ledger(f"balance --group group.toml --account {alice}")
     assert json.loads(balance.stdout) == {"balance": SUPPLY - 30, "next_sequence": 1}
+
+
+def test_member_that_bypasses_admission_is_limited_and_not_expelled(group):
+    alice = group.run_ledger("keygen --key-file alice.key").stdout.strip()
+    config_path = group.directory / "replica-3/config.toml"
+    config_path.write_text(config_path.read_text().replace('socket_path = "service.sock"', ""))
+    for replica in range(4):
+        group.start_replica(replica)
+    for replica in range(3):
+        group.start_service(replica, issuer=alice)
+    for replica in range(4):
+        group.wait_for_status(replica, is_ready=True)
+
+    with Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S)) as client:
+        group_id, key = client.group.group_id, read_key(group.directory / "alice.key")
+        forged = client.submit_message(sign_transfer(bytes(32), key, bytes(32), 1, 0), entry=3)
+        assert client.wait_for_result(forged) == b"rejected: the signature is not the sender's"
+        members = [{"replica": member, "state": "active", "is_lane_limited": member == 3} for member in range(4)]
+        for replica in range(4):
+            group.wait_for_status(replica, members=members)
+        valid = client.submit_message(sign_transfer(group_id, key, bytes(32), 1, 0), entry=3)
+        assert client.wait_for_result(valid) == b"accepted"
+
+    assert "DEGRADED, limited lanes 3" in group.run_stockade("status")
+    assert "replica 3 is limited to a minimal share" in group.run_stockade("doctor --interval-s 0.1")
+    assert re.search(r'stockade_member_lane_limited\{.*member="3".*\} 1', group.read_api(0, "/metrics"))
+    (sanction,) = json.loads(group.read_api(0, "/v1/evidence"))["sanctions"]
+    (group.directory / "sanction.json").write_text(json.dumps(sanction))
+    verdict = json.loads(group.run_stockade("verify --json sanction.json"))
+    assert (verdict["replica"], verdict["class"], verdict["reason"]) == (3, "service", "inadmissible_messages")

@@ -41,8 +41,8 @@ def encode_snapshot(state):
 
 def test_digest_and_snapshot_depend_only_on_the_rows(tmp_path):
     first, second = (State(StatementRunner(), tmp_path / name) for name in ("first", "second"))
-    _, empty_digest = apply_statements(first, 1)
-    _, digest = apply_statements(
+    _, empty_digest, _ = apply_statements(first, 1)
+    _, digest, _ = apply_statements(
         first,
         2,
         "INSERT INTO items VALUES (x'00ff', 1.5), ('text\n', NULL), (3, 3), (4, 4), (1, 1)",
@@ -60,10 +60,11 @@ def test_digest_and_snapshot_depend_only_on_the_rows(tmp_path):
 
 def test_rejections_failures_and_queries_leave_no_writes(tmp_path):
     state = State(StatementRunner(), tmp_path / "state")
-    results, digest = apply_statements(
+    results, digest, reported_replicas = apply_statements(
         state, 1, "INSERT INTO items VALUES (1, 'reject')", "INSERT INTO items VALUES (2, 2)"
     )
     assert results == [b"rejected: as requested", b"done"]
+    assert not reported_replicas
     with pytest.raises(OSError):
         apply_statements(state, 2, "INSERT INTO items VALUES (3, 3)", "INSERT INTO items VALUES (4, 'fail')")
     with pytest.raises(ValueError, match="height 3 does not follow"):

@@ -35,6 +35,12 @@ fn create_records(log: &Log, history: &[Record], (kind, author, subject): (u8, u
             log.create_approvals([author].into_iter().chain(colluders()), &proposal)
         }
         6 => history.to_vec(),
+        7 => (members.iter().take(author))
+            .map(|accuser| {
+                log.create_complaint(accuser.to_index(), subject, Reason::InadmissibleMessages, log.time_ms)
+            })
+            .collect(),
+        8 => vec![Record::RemovalRequest { epoch: log.get_epoch().number }],
         _ => Vec::new(),
     }
 }
@@ -44,7 +50,7 @@ proptest! {
 
     #[test]
     fn honest_members_are_never_expelled_and_checkpoints_lose_nothing(
-        steps in prop::collection::vec(((0..8u8, 0..MEMBER_COUNT, 0..MEMBER_COUNT), 0..6_000u64, any::<bool>()), 100),
+        steps in prop::collection::vec(((0..10u8, 0..MEMBER_COUNT, 0..MEMBER_COUNT), 0..6_000u64, any::<bool>()), 100),
     ) {
         let (mut log, mut history) = (Log::new(MEMBER_COUNT), Vec::new());
         let genesis_chain = log.epochs.clone();
@@ -62,6 +68,7 @@ proptest! {
             }
             let (demoted, disconnected) = (log.governance.get_demoted(), log.governance.get_disconnected());
             prop_assert!(demoted.len() + disconnected.len() <= log.get_membership().thresholds.max_faulty);
+            prop_assert!(log.governance.get_limited().len() <= log.get_membership().thresholds.max_faulty);
             for honest in HOSTILE_COUNT..MEMBER_COUNT {
                 prop_assert!(matches!(log.get_state(honest), MemberState::Active | MemberState::Demoted));
             }

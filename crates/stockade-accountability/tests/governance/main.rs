@@ -2,6 +2,8 @@
 
 mod harness;
 mod invariants;
+mod lane_limits;
+mod learners;
 mod operator_changes;
 mod rejoin;
 mod reporter;

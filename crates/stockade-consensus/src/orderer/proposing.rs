@@ -17,12 +17,14 @@ use crate::{
     BlockId, Context,
     cut::{CutScheduler, LaneQueue},
     get_pipeline_limit,
+    lane_limit::LaneLimits,
     tuning::*,
 };
 
 #[derive(Debug, Default)]
 pub(super) struct Proposer {
     scheduler: CutScheduler,
+    lane_limits: LaneLimits,
     /// The start of the block interval in which the last block was proposed.
     interval_start: Instant,
     /// The mean time by which commits exceed what the network explains, and the part of it that new load does not cause.
@@ -97,7 +99,8 @@ impl Orderer {
             return;
         }
         let next_epoch = context.pending_epoch.map(|epoch| epoch.compute_digest());
-        let queues = self.collect_queues(context, get_overdue_chain, get_chain);
+        let mut queues = self.collect_queues(context, get_overdue_chain, get_chain);
+        self.proposer.lane_limits.truncate_queues(now, context.limited_members, &mut queues);
         // Batches that wait for capacity get empty blocks, which show the voters progress and the draining backlog.
         if queues.is_empty()
             && next_epoch.is_none()

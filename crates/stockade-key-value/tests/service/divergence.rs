@@ -66,6 +66,7 @@ impl Application for HashChain {
         }
         state.height = block.height;
         Ok(BlockOutcome {
+            reported_replicas: Vec::new(),
             results: block.entry_replicas.iter().map(|replica| replica.to_string().into()).collect(),
             state_digest: state.reports_digests.then(|| state.digest.to_vec().into()),
         })

@@ -27,13 +27,16 @@ pub struct ServiceBlock {
     pub entry_replicas: Vec<ReplicaId>,
 }
 
-/// What a service reports about a block. It must be the same on every replica.
+/// What a service reports about a block. The results and the digest must be the same on every replica.
 #[derive(Clone, Debug, Default)]
 pub struct BlockOutcome {
     /// One per message, of at most [`MAX_RESULT_BYTES`], for clients to wait for. Empty if the service has no results.
     pub results: Vec<Bytes>,
     /// Any digest of the state after the block. Members compare it once per second to detect a diverged service.
     pub state_digest: Option<Bytes>,
+    /// The entry replicas of the messages that admission rejects in every state and at any time, such as those with a
+    /// forged signature. The reports of more than a third of the members cut a lane to a minimal share for 5 minutes.
+    pub reported_replicas: Vec<ReplicaId>,
 }
 
 #[derive(Debug, thiserror::Error)]

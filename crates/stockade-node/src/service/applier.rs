@@ -15,7 +15,7 @@ use std::{
 
 use stockade_replica::{ServiceInput, StateSample};
 use stockade_storage::{ReadError, Reader};
-use stockade_types::Digest;
+use stockade_types::{Digest, MemberSet};
 
 use super::{
     Application, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock, ServiceCallError,
@@ -123,8 +123,8 @@ impl Applier {
                 continue;
             }
             parent_timestamp_ms = match self.read_block(height) {
-                Ok(block) => {
-                    self.apply_block(&block, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
+                Ok((block, epoch)) => {
+                    self.apply_block(&block, epoch, parent_timestamp_ms).map(|()| Some(block.timestamp_ms))?
                 }
                 Err(error) => self.restore_snapshot(height, error).map(|()| None)?,
             };
@@ -136,20 +136,27 @@ impl Applier {
         Ok(())
     }
 
-    fn read_block(&self, height: u64) -> Result<ServiceBlock, ReadError> {
+    /// Also returns the block's epoch.
+    fn read_block(&self, height: u64) -> Result<(ServiceBlock, u64), ReadError> {
         let block = self.reader.read_block(height)?;
         let messages = self.reader.read_messages(height, 0..block.messages.len(), usize::MAX)?;
         let lanes = block.messages.iter().filter_map(|message| block.get_message_lane(message));
-        Ok(ServiceBlock {
+        let service_block = ServiceBlock {
             height,
             timestamp_ms: block.summary.timestamp_ms,
             first_index: block.summary.first_index,
             messages,
             entry_replicas: lanes.map(|lane| lane.get_owner()).collect(),
-        })
+        };
+        Ok((service_block, block.header.epoch))
     }
 
-    fn apply_block(&self, block: &ServiceBlock, parent_timestamp_ms: Option<u64>) -> Result<(), Outage> {
+    fn apply_block(
+        &self,
+        block: &ServiceBlock,
+        epoch: u64,
+        parent_timestamp_ms: Option<u64>,
+    ) -> Result<(), Outage> {
         let (height, started_at) = (block.height, Instant::now());
         lock(&self.progress.health).applying_since = Some(started_at);
         let outcome = self.application.execute_block(block);
@@ -162,6 +169,9 @@ impl Applier {
         })?;
         self.notifier.latencies.record_latency(crate::latency::Stage::Service, started_at.elapsed());
         self.progress.set_applied_height(height);
+        let reported: MemberSet = outcome.reported_replicas.iter().copied().collect();
+        let reports = reported.iter().filter(|member| block.entry_replicas.contains(member));
+        lock(&self.progress.reports).extend(reports.map(|member| (member, (epoch, block.timestamp_ms))));
         let (result_count, message_count) = (outcome.results.len(), block.messages.len());
         if result_count != 0 && result_count != message_count {
             tracing::warn!(

@@ -197,7 +197,7 @@ impl ServiceHost {
         }
     }
 
-    /// Also tells the replica which blocks are stored.
+    /// Also tells the replica which blocks are stored, and which members the service has reported.
     pub fn refresh_status(&mut self, now: Now, protocol: &mut impl Protocol) -> ServiceStatus {
         let history = self.describe_history();
         protocol.handle_input(now, Input::Service(ServiceInput::StoredHistory(history)));
@@ -211,6 +211,10 @@ impl ServiceHost {
             ..ServiceStatus::default()
         };
         let Some(attachment) = &mut self.attachment else { return status };
+        let reports = std::mem::take(&mut *lock(&attachment.progress.reports));
+        for (member, (epoch, timestamp_ms)) in reports {
+            protocol.handle_input(now, Input::InadmissibleMessage { member, epoch, timestamp_ms });
+        }
         let outage = attachment.progress.find_outage();
         let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
         attachment.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);

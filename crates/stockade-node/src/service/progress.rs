@@ -1,7 +1,7 @@
 //! What the applier's thread, the event loop and the API share about the service.
 //!
 //! Invariant: no lock is held during a call of the service.
-//! Memory: [`MAX_PENDING_CHECKPOINTS`] checkpoints, and the bounds of [`ResultLog`] and [`QueryQueue`].
+//! Memory: [`MAX_PENDING_CHECKPOINTS`] checkpoints, one report per member, and the bounds of [`ResultLog`] and [`QueryQueue`].
 
 use std::{
     collections::BTreeMap,
@@ -14,7 +14,7 @@ use std::{
 };
 
 use stockade_replica::SyncStatus;
-use stockade_types::Checkpoint;
+use stockade_types::{Checkpoint, ReplicaId};
 use tokio::sync::watch;
 
 use super::{ServiceState, lock, query_queue::QueryQueue, results::ResultLog, status::Outage};
@@ -50,6 +50,8 @@ pub(super) struct Progress {
     pub health: Mutex<Health>,
     pub results: watch::Sender<ResultLog>,
     pub queries: Mutex<QueryQueue>,
+    /// The epoch and timestamp of the newest block for which the service has reported each member.
+    pub reports: Mutex<BTreeMap<ReplicaId, (u64, u64)>>,
 }
 
 impl Progress {
@@ -65,6 +67,7 @@ impl Progress {
             health: Mutex::new(Health { outage: Some(outage), ..Health::default() }),
             results: watch::Sender::default(),
             queries: Mutex::default(),
+            reports: Mutex::default(),
         }
     }
 

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use stockade_consensus::Phase;
 use stockade_gossip::{CheckPurpose, Outcome, Received};
-use stockade_sync::SyncResponse;
+use stockade_sync::{SyncFrame, SyncResponse};
 use stockade_types::{Channel, LaneId, Now, Reason, ReplicaId};
 
 use super::Replica;
@@ -174,6 +174,8 @@ impl Replica {
                     self.admit_record(peer, &record).ok();
                 }
             }
+            // The claims of `f + 1` inventories must include a correct member's.
+            Control::Sync(SyncFrame::Inventory(_)) if self.group.is_learner(peer) => {}
             Control::Sync(frame) => self.catch_up.handle_frame(self.group.now.instant, peer, frame),
         }
         Ok(())

@@ -52,6 +52,7 @@ impl Replica {
             gossip: Gossip::new(id, membership.members, get_gossip_limits(&membership), fetcher_seed),
             statuses: StatusSender::new(),
             own_lanes: Default::default(),
+            proposal_latencies: Default::default(),
             collector: Default::default(),
             overdue: OverdueBatches::new(),
             orderer: Orderer::new(
@@ -64,6 +65,7 @@ impl Replica {
             monitor: LeaderMonitor::new(now.instant),
             catch_up: CatchUp::new(id),
             guard: SigningGuard::new(&seed, signing_state.clone()),
+            learner: Default::default(),
             readiness: Readiness::new(),
             statements: StatementTable::new(),
             conduct: Conduct::new(),
@@ -80,6 +82,7 @@ impl Replica {
                 membership,
                 governance,
                 linked_members: MemberSet::EMPTY,
+                learners: Vec::new(),
                 linked_keys: Vec::new(),
                 violators: MemberSet::EMPTY,
                 convicted: MemberSet::EMPTY,
@@ -267,7 +270,7 @@ impl Replica {
         self.conduct.reset_member(member, self.orderer.get_final_height());
     }
 
-    fn update_linked_members(&mut self) {
+    pub(super) fn update_linked_members(&mut self) {
         let members = self.group.update_linked_members();
         // Frames of a replaced key may still be queued, and must not count against the id's next holder.
         let previous_keys = std::mem::replace(

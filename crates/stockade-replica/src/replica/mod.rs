@@ -7,12 +7,13 @@
 mod ingress;
 mod log;
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_accountability::{Governance, Reporter};
 use stockade_consensus::{
-    BlockBody, Cause, LaneFacts, LeaderMonitor, OrderEvent, Orderer, Position, Signed, Vote,
+    BlockBody, Cause, LIMITED_BYTES_PER_S, LaneFacts, LeaderMonitor, OrderEvent, Orderer, Position, Signed,
+    Vote, is_large_message,
 };
 use stockade_gossip::{FetchSpec, LaneCollector, Transmit, Urgency};
 use stockade_sync::CatchUp;
@@ -25,8 +26,10 @@ use crate::{
     conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
+    learner::Learner,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
+    proposal_latency::ProposalLatencies,
     readiness::{Readiness, select_lagging_members},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
@@ -46,6 +49,7 @@ pub struct Replica {
     gossip: Gossip,
     statuses: StatusSender,
     own_lanes: OwnLanes,
+    proposal_latencies: ProposalLatencies,
     collector: LaneCollector,
     overdue: OverdueBatches,
 
@@ -56,6 +60,7 @@ pub struct Replica {
     catch_up: CatchUp,
 
     guard: SigningGuard,
+    learner: Learner,
     readiness: Readiness,
     statements: StatementTable,
     conduct: Conduct,
@@ -69,6 +74,18 @@ impl Replica {
 
     fn is_lagging(&self) -> bool {
         self.catch_up.is_lagging(&self.group.to_sync_context(&self.orderer))
+    }
+
+    fn is_lane_limited(&self) -> bool {
+        self.group.governance.get_limited().contains(self.group.id)
+    }
+
+    /// Returns whether the own lanes are limited, and would hold more than a second of their share with `message`.
+    fn exceeds_lane_limit(&self, message: &Message) -> bool {
+        self.is_lane_limited() && {
+            let [main_bytes, _] = self.own_lanes.get_unordered_bytes(&self.group.to_context(), &self.orderer);
+            main_bytes + message.get_encoding().len() as u64 > LIMITED_BYTES_PER_S
+        }
     }
 
     fn get_unready_cause(&self, now: Now) -> Option<UnreadyCause> {
@@ -123,6 +140,9 @@ impl Replica {
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
+        if self.group.learners != self.group.list_learners() {
+            self.update_linked_members();
+        }
         self.update_role();
         // A lagging member is not ready, so it reports nobody for the slices that it lacks.
         self.gossip.set_lagging(select_lagging_members(&self.group, self.orderer.get_final_height()));
@@ -158,7 +178,11 @@ impl Replica {
     }
 
     fn get_lane_facts(&self) -> LaneFacts {
-        let facts = self.own_lanes.get_facts(&self.group.to_context(), &self.orderer);
+        // A correct leader makes limited lanes wait, so their delays say nothing about it.
+        let facts = match self.is_lane_limited() {
+            true => LaneFacts::default(),
+            false => self.own_lanes.get_facts(&self.group.to_context(), &self.orderer),
+        };
         LaneFacts { is_current: !self.is_lagging(), convicted: self.group.convicted, ..facts }
     }
 
@@ -208,6 +232,14 @@ impl Replica {
                 }
                 RoleStep::DiscardState => self.discard_signing_state(),
             }
+        } else if !self.group.known_epochs.get_newest().members.contains(self.group.id) {
+            self.become_observer();
+            if !self.is_lagging()
+                && self.catch_up.has_retained_history()
+                && let Some((carrier, approval)) = self.learner.poll_approval(&self.group)
+            {
+                self.send_control(carrier, Channel::Control, &approval);
+            }
         }
         let lag_blocks = self.catch_up.get_group_height().saturating_sub(self.orderer.get_final_height());
         self.readiness.update_barrier(
@@ -227,6 +259,7 @@ impl Replica {
     fn become_observer(&mut self) {
         self.group.role = Role::Observer;
         self.own_lanes.stop_writing();
+        self.proposal_latencies = ProposalLatencies::default();
         self.statuses.stop_voting();
     }
 
@@ -257,6 +290,7 @@ impl Replica {
             self.orderer.record_lanes(batch.header.incarnation, tips);
         }
         for batch in batches {
+            self.proposal_latencies.record_sealed_batch(&batch);
             self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
             // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.
             self.collect_own_batch(batch.clone());
@@ -331,6 +365,8 @@ impl Replica {
                 OrderEvent::Blame(member, reason) => self.report_member(member, reason),
                 OrderEvent::Proof(proof) => self.file_proofs([proof]),
                 OrderEvent::Proposed(proposal) => {
+                    let own_tip = self.orderer.get_proposed_tip(LaneId::main_of(self.group.id));
+                    self.proposal_latencies.record_proposed_sequence(now, own_tip.sequence);
                     self.statements.record_vote(
                         self.get_leader(),
                         proposal.header.epoch,
@@ -387,7 +423,7 @@ impl Replica {
         {
             self.statuses.push_batch(&batch);
             self.collect_own_batch(Arc::clone(&batch));
-            if !batch.header.lane.is_bulk() {
+            if !batch.header.lane.is_bulk() && !self.is_lane_limited() {
                 self.monitor.record_batch(self.group.now.instant, batch.header.sequence);
             }
         }
@@ -538,6 +574,12 @@ impl Protocol for Replica {
                 self.catch_up.handle_input(&self.group.to_sync_context(&self.orderer), input);
                 self.handle_sync_events();
             }
+            Input::InadmissibleMessage { member, epoch, timestamp_ms } => {
+                if self.group.membership.check_incarnation(member, epoch).is_ok() {
+                    let observed_at = Now { unix_ms: timestamp_ms, ..now };
+                    self.reporter.report_misbehavior(observed_at, member, Reason::InadmissibleMessages);
+                }
+            }
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => self.own_lanes.set_space_low(is_space_low),
         }
@@ -545,12 +587,23 @@ impl Protocol for Replica {
 
     fn submit_message(&mut self, now: Now, message: Message) -> Admission {
         self.group.now = now;
-        self.own_lanes.admit_message(
+        let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
+        let has_room = !self.exceeds_lane_limit(&message);
+        match self.own_lanes.admit_message(
             &self.group.to_context(),
             &self.orderer,
-            self.get_unready_cause(now).is_none(),
+            is_ready && has_room,
             message,
-        )
+        ) {
+            Admission::Unavailable if is_ready && !has_room => {
+                Admission::Busy { retry_after: Duration::from_secs(1) }
+            }
+            Admission::Admitted if !is_large && self.own_lanes.has_unsealed_messages() => {
+                self.proposal_latencies.record_admission(now.instant);
+                Admission::Admitted
+            }
+            admission => admission,
+        }
     }
 
     fn submit_record(&mut self, now: Now, record: Bytes) -> Result<(), RecordRejection> {
@@ -598,6 +651,10 @@ impl Protocol for Replica {
 
     fn has_unsealed_messages(&self) -> bool {
         self.own_lanes.has_unsealed_messages()
+    }
+
+    fn take_proposal_latencies(&mut self) -> Vec<Duration> {
+        self.proposal_latencies.take_latencies()
     }
 
     fn get_governance(&self) -> &Arc<Governance> {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::ensure;
 use serde::Serialize;
-use stockade_accountability::MemberState;
+use stockade_accountability::{MemberState, SanctionSummary};
 use stockade_client::{Client, ClientConfig};
 use stockade_replica::{PeerStatus, Role};
 use stockade_types::{Class, Membership, ReplicaId};
@@ -17,7 +17,9 @@ use stockade_types::{Class, Membership, ReplicaId};
 use super::{
     Causes, REQUEST_TIMEOUT, Verdict, View, Views, collect_views, escape_text,
     fillers::{list_fillers, measure_ordered_rates},
-    format_ids, select_agreed, select_attested,
+    format_ids,
+    host_size::{SmallHost, list_advice, list_replicas, list_small_hosts},
+    select_agreed, select_attested,
 };
 use crate::{
     client::{TlsOptions, parse_seconds, query_groups},
@@ -151,6 +153,9 @@ pub(super) struct Diagnosis {
     /// Members whose lanes use up the capacity, with filler or with their clients' load.
     pub likely_fillers: Vec<ReplicaId>,
     ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
+    /// Members whose event loops are rarely idle, by their own claim, and what to change.
+    pub small_hosts: Vec<SmallHost>,
+    pub sizing_advice: Vec<String>,
     pub findings: Vec<Finding>,
     sanctions: Vec<Sanction>,
     pub disputes: Vec<Dispute>,
@@ -177,24 +182,31 @@ fn list_findings(membership: &Membership, before: &Views, after: &Views) -> Vec<
 
 fn list_sanctions(views: &Views, witness_count: usize) -> Vec<Sanction> {
     let claims = views.values().flat_map(|view| &view.sanctions);
-    let sanctions =
-        claims.map(|sanction| sanction.replica).collect::<BTreeSet<_>>().into_iter().filter_map(|replica| {
-            let claims = views.values().filter_map(|view| {
-                Some((
-                    view.find_state(replica)?,
-                    view.sanctions.iter().find(|sanction| sanction.replica == replica)?,
-                ))
-            });
-            let (state, sanction) = select_agreed(claims, witness_count)?;
-            Some(Sanction { replica, state, class: sanction.class, reason: escape_text(&sanction.reason) })
+    let subjects: BTreeSet<_> = claims.map(|sanction| (sanction.replica, sanction.class)).collect();
+    let sanctions = subjects.into_iter().filter_map(|(replica, class)| {
+        let claims = views.values().filter_map(|view| {
+            let sanction = view
+                .sanctions
+                .iter()
+                .find(|sanction| (sanction.replica, sanction.class) == (replica, class))?;
+            Some((view.find_state(replica)?, sanction))
         });
+        let (state, sanction) = select_agreed(claims, witness_count)?;
+        Some(Sanction { replica, state, class, reason: escape_text(&sanction.reason) })
+    });
     sanctions.collect()
 }
 
 fn list_disputes(membership: &Membership, views: &Views) -> Vec<Dispute> {
     let disputes = membership.members.iter().map(|accused| {
         let list_accusers = |view: &View| -> BTreeSet<_> {
-            let tallies = view.complaints.iter().filter(|tally| tally.accused == accused);
+            let tallies = view.complaints.iter().filter(|tally| {
+                let is_sanctioned =
+                    |sanction: &SanctionSummary| (sanction.replica, sanction.class) == (accused, tally.class);
+                // The complaints behind a lane limit stay in the tally, since their expiry ends it.
+                tally.accused == accused
+                    && !(tally.class == Class::Service && view.sanctions.iter().any(is_sanctioned))
+            });
             tallies.flat_map(|tally| tally.accusers.iter().copied()).collect()
         };
         let claims: Vec<_> = views.values().map(list_accusers).collect();
@@ -300,8 +312,11 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
     let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
     let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
+    let small_hosts = list_small_hosts(after, height.unwrap_or(0));
+    let total_bytes_per_s = ordered_bytes_per_s.values().fold(0, |sum: u64, &rate| sum.saturating_add(rate));
     let is_degraded = !absent.is_empty()
         || !likely_fillers.is_empty()
+        || !small_hosts.is_empty()
         || !sanctions.is_empty()
         || findings.iter().any(|finding| finding.is_confirmed)
         || after.values().any(has_warning);
@@ -314,6 +329,8 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         causes,
         likely_fillers,
         ordered_bytes_per_s,
+        sizing_advice: list_advice(membership, &small_hosts, total_bytes_per_s),
+        small_hosts,
         name: membership.epoch.name.clone(),
         epoch: membership.epoch.number,
         member_count: thresholds.member_count,
@@ -347,6 +364,9 @@ impl Diagnosis {
         if !self.likely_fillers.is_empty() {
             reasons.push(format!("likely fillers {}", format_ids(&self.likely_fillers)));
         }
+        if !self.small_hosts.is_empty() {
+            reasons.push(format!("hosts too small at {}", format_ids(&list_replicas(&self.small_hosts))));
+        }
         if reasons.is_empty() {
             let (voter_count, member_count) = (self.voters.len(), self.member_count);
             let hint = if self.verdict == Verdict::Healthy { "" } else { "; see the findings and notes" };
@@ -379,8 +399,12 @@ impl fmt::Display for Diagnosis {
             };
             findings.map(describe_finding).collect()
         };
-        let sanctions = self.sanctions.iter().map(|Sanction { replica, state, reason, .. }| {
-            format!("replica {replica} is {}: {reason}", format!("{state:?}").to_lowercase())
+        let sanctions = self.sanctions.iter().map(|Sanction { replica, state, class, reason }| match class {
+            Class::Service => format!(
+                "replica {replica} is limited to a minimal share: {reason}; it is hostile, or its service admits what \
+                 the others' reject"
+            ),
+            _ => format!("replica {replica} is {}: {reason}", format!("{state:?}").to_lowercase()),
         });
         let disputes = self.disputes.iter().map(|Dispute { accused, accusers }| {
             format!(
@@ -399,6 +423,7 @@ impl fmt::Display for Diagnosis {
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
             ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
+            ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
             ("Open complaints; either side may be at fault", disputes.collect()),

@@ -5,6 +5,7 @@
 
 mod doctor;
 mod fillers;
+mod host_size;
 mod leader_order;
 mod peers;
 #[cfg(test)]
@@ -19,7 +20,7 @@ pub use peers::{PeersArguments, run_peers};
 use serde::Deserialize;
 use stockade_accountability::{ComplaintTally, MemberState, MemberStatus, SanctionSummary};
 use stockade_client::Client;
-use stockade_node::Problem;
+use stockade_node::{EventLoopLoad, Problem};
 use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::ReplicaId;
 pub use verdict::{Causes, Verdict};
@@ -43,6 +44,7 @@ struct View {
     problem: Option<Problem>,
     #[serde(default)]
     warnings: Vec<String>,
+    event_loop: Option<EventLoopLoad>,
 }
 
 #[derive(Clone, Copy, Default, Deserialize)]

@@ -6,7 +6,7 @@
 use anyhow::ensure;
 use stockade_node::DrainReport;
 use stockade_replica::{ReplicaStatus, Role};
-use stockade_types::{Epoch, Member, Membership};
+use stockade_types::{Epoch, Member, MemberSet, Membership};
 
 use crate::diagnosis::format_ids;
 
@@ -19,10 +19,12 @@ pub struct Observation {
     is_caught_up: Option<bool>,
 }
 
-/// A peer must have reached `min_height`, the observer's height when the check began.
+/// A peer must have reached `min_height`, the observer's height when the check began. `learners` count, since the
+/// adoption waits for them.
 pub fn check_next_quorum(
     current: &Epoch,
     next: &Membership,
+    learners: MemberSet,
     observation: &Observation,
     min_height: u64,
 ) -> anyhow::Result<()> {
@@ -47,10 +49,10 @@ pub fn check_next_quorum(
     let format_members =
         |members: &[&Member]| format_ids(&members.iter().map(|member| member.replica).collect::<Vec<_>>());
     ensure!(
-        available.len() >= next.thresholds.quorum,
+        available.len() + learners.len() >= next.thresholds.quorum,
         "the new epoch needs a quorum of {}, but only replicas {} are available for it (new or changed: {}; not \
          voting, catching up or draining, as replica {} sees them: {}). The group would stop, and could not undo \
-         the change. Start the missing members, or change fewer at once",
+         the change. Start the missing members, change fewer at once, or let new members sync first with --add-learner",
         next.thresholds.quorum,
         format_members(&available),
         format_members(&changed),
@@ -77,7 +79,8 @@ mod tests {
         let is_accepted = |pointer: &str, value: Value| {
             let mut status = create_status(0, 10);
             *status.pointer_mut(pointer).unwrap() = value;
-            check_next_quorum(&current, &next, &serde_json::from_value(status).unwrap(), 10).is_ok()
+            check_next_quorum(&current, &next, MemberSet::EMPTY, &serde_json::from_value(status).unwrap(), 10)
+                .is_ok()
         };
         assert!(is_accepted("/peers/6/is_connected", json!(false)));
         for (pointer, value) in [

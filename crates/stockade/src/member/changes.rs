@@ -24,6 +24,9 @@ pub struct ChangeOptions {
     /// Add a member with an unused id
     #[arg(long, value_name = MEMBER_FIELDS, value_parser = parse_identified_member)]
     add: Vec<(ReplicaId, MemberSpec)>,
+    /// Add a member once it has fetched the log; it can be combined with --remove and --leader-order
+    #[arg(long, value_name = MEMBER_FIELDS, value_parser = parse_identified_member)]
+    add_learner: Vec<(ReplicaId, MemberSpec)>,
     /// Give a member's id to a new key and host
     #[arg(long, value_name = MEMBER_FIELDS, value_parser = parse_identified_member)]
     replace: Vec<(ReplicaId, MemberSpec)>,
@@ -75,6 +78,9 @@ impl ChangeOptions {
         for (replica, MemberSpec { public_key, peer_address, api_address }) in self.add {
             changes.push(Change::Add { replica, public_key, peer_address, api_address });
         }
+        for (replica, MemberSpec { public_key, peer_address, api_address }) in self.add_learner {
+            changes.push(Change::AddLearner { replica, public_key, peer_address, api_address });
+        }
         for (replica, MemberSpec { public_key, peer_address, api_address }) in self.replace {
             changes.push(Change::Replace { replica, public_key, peer_address, api_address });
         }
@@ -104,6 +110,9 @@ pub fn describe_change(change: &Change, current: &Epoch) -> String {
         Change::Add { replica, public_key, peer_address, api_address } => {
             format!("add replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")
         }
+        Change::AddLearner { replica, public_key, peer_address, api_address } => format!(
+            "add replica {replica} once it has synced as a learner: key {public_key}, peer {peer_address:?}, API {api_address:?}"
+        ),
         Change::Remove { replica } => format!("remove replica {replica}"),
         Change::Replace { replica, public_key, peer_address, api_address } => {
             format!("replace replica {replica}: key {public_key}, peer {peer_address:?}, API {api_address:?}")

@@ -16,7 +16,7 @@ use serde_json::json;
 pub use signer::{ApprovalOptions, Signer};
 use stockade_accountability::{AdoptedProposal, PendingProposal, ProposalReport};
 use stockade_client::Client;
-use stockade_types::{Digest, ReplicaId};
+use stockade_types::{Digest, Member, PublicKey, ReplicaId};
 
 use crate::{
     client::{ClientOptions, TlsOptions, check_member},
@@ -159,6 +159,15 @@ async fn fetch_report(client: &Client, replica: ReplicaId) -> anyhow::Result<Pro
         .with_context(|| format!("replica {replica} sent a malformed list of proposals"))
 }
 
+/// Returns the entry of the learner with `public_key` in the open proposal that has the most approvals.
+pub async fn find_learner(client: &Client, public_key: PublicKey) -> anyhow::Result<Option<Member>> {
+    client.refresh_epochs().await?;
+    let mut proposals = fetch_report(client, choose_replica(client, None, None).await?).await?.proposals;
+    proposals.sort_by_key(|open| std::cmp::Reverse(open.approvers.len()));
+    let mut learners = proposals.iter().flat_map(|open| open.proposal.list_learners());
+    Ok(learners.find(|learner| learner.public_key == public_key))
+}
+
 fn find_proposal(report: &ProposalReport, id: Digest) -> Option<&PendingProposal> {
     report.proposals.iter().find(|pending| pending.proposal.compute_digest() == id)
 }
@@ -167,10 +176,21 @@ fn find_adoption(report: &ProposalReport, id: Digest) -> Option<AdoptedProposal>
     report.last_adopted.filter(|adopted| adopted.id == id)
 }
 
-fn append_approvers(preview: &mut Preview, approvers: &[ReplicaId], quorum: usize) {
-    (preview.json["state"], preview.json["approvers"]) = ("pending".into(), json!(approvers));
+fn append_approvers(preview: &mut Preview, pending: &PendingProposal, quorum: usize) {
+    let PendingProposal { approvers, awaited_learners, .. } = pending;
+    let is_learning = approvers.len() >= quorum && !awaited_learners.is_empty();
+    preview.json["state"] = if is_learning { "learning" } else { "pending" }.into();
+    (preview.json["approvers"], preview.json["awaited_learners"]) =
+        (json!(approvers), json!(awaited_learners));
     let (approver_count, approvers) = (approvers.len(), format_replicas(approvers));
     preview.text += &format!("\nApprovals: {approver_count} of {quorum} (replicas {approvers})");
+    if is_learning {
+        preview.text += &format!(
+            "\nThe proposal is adopted once learners {} have caught up. Set each one up with `stockade replica init \
+             --learner`, and start it",
+            format_replicas(awaited_learners)
+        );
+    }
 }
 
 async fn list_proposals(
@@ -183,10 +203,10 @@ async fn list_proposals(
     let mut documents = Vec::new();
     let mut paragraphs =
         vec![format!("Open proposals in epoch {}: {}", report.epoch, report.proposals.len())];
-    for PendingProposal { proposal, approvers, .. } in &report.proposals {
+    for pending @ PendingProposal { proposal, .. } in &report.proposals {
         match build_preview(proposal, &epochs) {
             Ok((mut preview, _)) => {
-                append_approvers(&mut preview, approvers, report.quorum);
+                append_approvers(&mut preview, pending, report.quorum);
                 documents.push(preview.json);
                 paragraphs.push(preview.text);
             }

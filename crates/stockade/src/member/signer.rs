@@ -10,11 +10,12 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_accountability::{PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport, apply_changes};
+use stockade_accountability::{PROPOSAL_INTERVAL_MS, ProposalReport, apply_changes};
 use stockade_client::Client;
 use stockade_node::{NodeConfig, load_identity};
 use stockade_types::{
-    Change, ChangeProposal, Digest, Epoch, EpochChain, Membership, Record, ReplicaId, SecretKey, encode,
+    Change, ChangeProposal, Digest, Epoch, EpochChain, MemberSet, Membership, Record, ReplicaId, SecretKey,
+    encode,
 };
 
 use super::{
@@ -203,7 +204,7 @@ impl Signer {
     }
 
     /// Checks `next` against the limits on parameters, this replica's configuration and the running members.
-    async fn check_next_epoch(&self, next: Epoch) -> anyhow::Result<()> {
+    async fn check_next_epoch(&self, next: Epoch, learners: MemberSet) -> anyhow::Result<()> {
         let (current, next) = (self.epochs.get_newest(), Membership::new(self.epochs.get_group_id(), next)?);
         check_changed_parameters(&current.epoch.parameters, &next.epoch.parameters)?;
         // A limit that is already exceeded must not block a replacement or a removal.
@@ -219,7 +220,7 @@ impl Signer {
                 serde_json::from_value(self.client.get_status(self.entry_replica).await?)
                     .with_context(|| format!("replica {} sent a malformed status", self.entry_replica))?;
             let min_height = *first_height.get_or_insert(observation.status.height);
-            match check_next_quorum(&current.epoch, &next, &observation, min_height) {
+            match check_next_quorum(&current.epoch, &next, learners, &observation, min_height) {
                 Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
                 result => return result,
             }
@@ -233,7 +234,8 @@ impl Signer {
     ) -> anyhow::Result<Preview> {
         let (id, (mut preview, next)) = (proposal.compute_digest(), build_preview(&proposal, &self.epochs)?);
         proposal.check_new_keys()?;
-        if let Err(error) = self.check_next_epoch(next).await {
+        let learners = proposal.list_learners().map(|learner| learner.replica).collect();
+        if let Err(error) = self.check_next_epoch(next, learners).await {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =
                 find_adoption(&fetch_report(&self.client, self.entry_replica).await?, id).is_some();
@@ -278,7 +280,7 @@ impl Signer {
         Ok(preview)
     }
 
-    /// Waits until the log contains the approval and, if a quorum has approved, until the new epoch has begun.
+    /// Waits until the log contains the approval and, if a quorum has approved and no learner is awaited, until the new epoch has begun.
     async fn wait_for_approval(
         &self,
         proposal: &ChangeProposal,
@@ -301,11 +303,11 @@ impl Signer {
                     );
                     return Ok(());
                 }
-            } else if let Some(PendingProposal { approvers, .. }) = find_proposal(&report, id)
-                && approvers.contains(&self.replica)
-                && approvers.len() < report.quorum
+            } else if let Some(pending) = find_proposal(&report, id)
+                && pending.approvers.contains(&self.replica)
+                && (pending.approvers.len() < report.quorum || !pending.awaited_learners.is_empty())
             {
-                append_approvers(preview, approvers, report.quorum);
+                append_approvers(preview, pending, report.quorum);
                 return Ok(());
             }
             tokio::time::sleep(POLL_INTERVAL).await;

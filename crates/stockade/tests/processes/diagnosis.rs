@@ -101,3 +101,22 @@ fn doctor_names_the_member_that_uses_up_the_capacity() {
     let peers = run_json_command(group.get_path(), "peers --group group.toml");
     assert!(peers["peers"][2]["ordered_bytes"].as_u64() > Some(100_000), "{peers}");
 }
+
+#[test]
+fn every_stage_has_a_latency_histogram() {
+    let group = Group::start("");
+    (0..REPLICA_COUNT).for_each(|replica| _ = group.save_message(replica, &create_request(b"message")));
+    // One of the replicas is the leader. The tests of the services cover the stage `service`.
+    for replica in 0..REPLICA_COUNT {
+        wait_until("each stage has a sample", || {
+            let url = format!("http://127.0.0.1:{}/metrics", group.base_port + replica as u16);
+            let agent = ureq::Agent::config_builder().proxy(None).build().new_agent();
+            let metrics = agent.get(url).call().unwrap().body_mut().read_to_string().unwrap();
+            ["admission", "to_leader", "ordering", "sync"].iter().all(|stage| {
+                let mut counts =
+                    metrics.lines().filter(|line| line.starts_with("stockade_stage_latency_seconds_count"));
+                counts.any(|line| line.contains(&format!("stage=\"{stage}\"")) && !line.ends_with(" 0"))
+            })
+        });
+    }
+}

@@ -10,6 +10,7 @@ mod faults;
 mod fleet;
 mod harness;
 mod health;
+mod learner;
 mod logging;
 mod membership;
 mod messages;

@@ -8,11 +8,16 @@ from .epochs import EpochChain
 from .formats import FORMAT_VERSION, Member
 from .json_encoding import Json, decode_hex, encode_block_ref, encode_optional_digest
 
-CLASSES = ["provable", "blamable", "statistical"]
+CLASSES = ["provable", "blamable", "statistical", "service"]
 BLAMABLE_REASONS = ["credit_overrun", "unrequested_delivery", "wrong_digest", "invalid_signature", "malformed_frame"]
 STATISTICAL_REASONS = ["withholding", "partial_adverts", "slow_leading", "missing_votes"]
-REASONS = BLAMABLE_REASONS + STATISTICAL_REASONS
-MAX_LIFETIME_MS = {"blamable": 3_600_000, "statistical": 15_000}
+REASON_CLASSES = {
+    **dict.fromkeys(BLAMABLE_REASONS, "blamable"),
+    **dict.fromkeys(STATISTICAL_REASONS, "statistical"),
+    "inadmissible_messages": "service",
+}
+REASONS = list(REASON_CLASSES)
+MAX_LIFETIME_MS = {"blamable": 3_600_000, "statistical": 15_000, "service": 300_000}
 MAX_CLOCK_LEAD_MS = 10_000
 
 
@@ -23,7 +28,7 @@ class Finding(NamedTuple):
     misbehavior_class: str
 
     def permits_expulsion(self) -> bool:
-        return self.misbehavior_class != "statistical"
+        return self.misbehavior_class in ("provable", "blamable")
 
 
 def encode_statement(kind: str, statement: Json) -> tuple[bytes, bytes, bytes]:
@@ -57,7 +62,7 @@ def verify_complaint(chain: EpochChain, certificate: Json, complaint: Json) -> N
     statement = complaint["statement"]
     accuser = chain.get_member(certificate["epoch"], statement["accuser"])
     accused = chain.get_member(certificate["epoch"], statement["accused"])
-    reason_class = "blamable" if statement["reason"] in BLAMABLE_REASONS else "statistical"
+    reason_class = REASON_CLASSES[statement["reason"]]
     timestamp_ms, expires_at_ms = statement["timestamp_ms"], statement["expires_at_ms"]
     prefix = f"complaint of replica {accuser.replica}"
     if accused.replica != certificate["accused"] or accused == accuser:

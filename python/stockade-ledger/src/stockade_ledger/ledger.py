@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
-from stockade_service import Message, RejectionError, Service
+from stockade_service import InadmissibleError, Message, RejectionError, Service
 
 SIGNATURE_DOMAIN = b"stockade-ledger/transfer/1"
 TRANSFER_FORMAT = struct.Struct("<32s32sQQ")
@@ -31,13 +31,13 @@ def sign_transfer(group_id: bytes, key: SigningKey, recipient: bytes, amount: in
 
 def verify_transfer(group_id: bytes, payload: bytes) -> Transfer:
     if len(payload) != (expected_bytes := TRANSFER_FORMAT.size + SIGNATURE_BYTES):
-        raise RejectionError(f"a transfer has {expected_bytes} bytes, but the payload has {len(payload)}")
+        raise InadmissibleError(f"a transfer has {expected_bytes} bytes, but the payload has {len(payload)}")
     body, signature = payload[: TRANSFER_FORMAT.size], payload[TRANSFER_FORMAT.size :]
     transfer = Transfer(*TRANSFER_FORMAT.unpack(body))
     try:
         VerifyKey(transfer.sender).verify(SIGNATURE_DOMAIN + group_id + body, signature)
     except BadSignatureError:
-        raise RejectionError("the signature is not the sender's") from None
+        raise InadmissibleError("the signature is not the sender's") from None
     return transfer
 
 
@@ -61,7 +61,7 @@ class Ledger(Service):
         verify_transfer(group_id, payload)
 
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
-        # A hostile member bypasses admission.
+        # A hostile member bypasses admission, and is then reported. A double spend is not its entry replica's fault.
         sender, recipient, amount, sequence = verify_transfer(message.group_id, message.payload)
         balance, next_sequence = read_account(database, sender)
         if sequence < next_sequence:

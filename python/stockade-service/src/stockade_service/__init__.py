@@ -1,6 +1,6 @@
 """Write a replicated service for a Stockade group, with its state in SQLite."""
 
 from .server import run_service
-from .service import REJECTION_PREFIX, Message, RejectionError, Service
+from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
-__all__ = ["REJECTION_PREFIX", "Message", "RejectionError", "Service", "run_service"]
+__all__ = ["REJECTION_PREFIX", "InadmissibleError", "Message", "RejectionError", "Service", "run_service"]

@@ -47,8 +47,7 @@ class Application:
             Message(self._group_id, index, entry.message_id, entry.payload, block.timestamp_ms, entry.entry_replica)
             for index, entry in enumerate(block.messages, block.first_index)
         ]
-        results, state_digest = self._state.apply_block(block.height, messages)
-        return proto.ApplyBlockResponse(results=results, state_digest=state_digest)
+        return proto.ApplyBlockResponse(**self._state.apply_block(block.height, messages)._asdict())
 
     def query_state(self, request: proto.QueryStateRequest, _context: object) -> proto.QueryStateResponse:
         try:

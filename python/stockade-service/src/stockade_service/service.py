@@ -11,6 +11,14 @@ class RejectionError(Exception):
     """Refuses a message or a query. The client receives the text."""
 
 
+class InadmissibleError(RejectionError):
+    """Refuses a payload that `admit_payload` refuses in every state and at any time, such as a forged one.
+
+    From `apply_message` it also reports the entry replica, which must have bypassed admission. The reports of more than
+    a third of the members cut that member's lanes to a minimal share for 5 minutes.
+    """
+
+
 @dataclass(frozen=True, slots=True)
 class Message:
     group_id: bytes

@@ -48,12 +48,14 @@ class ServiceBlock(_message.Message):
     def __init__(self, height: _Optional[int] = ..., timestamp_ms: _Optional[int] = ..., first_index: _Optional[int] = ..., messages: _Optional[_Iterable[_Union[ServiceMessage, _Mapping]]] = ...) -> None: ...
 
 class ApplyBlockResponse(_message.Message):
-    __slots__ = ("results", "state_digest")
+    __slots__ = ("results", "state_digest", "reported_replicas")
     RESULTS_FIELD_NUMBER: _ClassVar[int]
     STATE_DIGEST_FIELD_NUMBER: _ClassVar[int]
+    REPORTED_REPLICAS_FIELD_NUMBER: _ClassVar[int]
     results: _containers.RepeatedScalarFieldContainer[bytes]
     state_digest: bytes
-    def __init__(self, results: _Optional[_Iterable[bytes]] = ..., state_digest: _Optional[bytes] = ...) -> None: ...
+    reported_replicas: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, results: _Optional[_Iterable[bytes]] = ..., state_digest: _Optional[bytes] = ..., reported_replicas: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class QueryStateRequest(_message.Message):
     __slots__ = ("query",)

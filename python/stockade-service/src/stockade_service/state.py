@@ -11,15 +11,21 @@ import sqlite3
 import threading
 from collections.abc import Iterator, Sequence
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
-from .service import REJECTION_PREFIX, Message, RejectionError, Service
+from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
 DIGEST_BYTES = 32
 PROGRESS_TABLE = "stockade_progress"
 
 Value = int | float | str | bytes | None
+
+
+class BlockOutcome(NamedTuple):
+    results: list[bytes]
+    state_digest: bytes
+    reported_replicas: set[int]
 
 
 def encode_row(table: str, *values: Value) -> bytes:
@@ -107,23 +113,26 @@ class State:
             height, stored_group_id = database.execute(f"SELECT height, group_id FROM {PROGRESS_TABLE}").fetchone()
             return height, stored_group_id
 
-    def apply_block(self, height: int, messages: Sequence[Message]) -> tuple[list[bytes], bytes]:
-        """Return the results and the state digest."""
+    def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
         with self._open_transaction() as database:
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
             if not database.execute(statement, (height, height - 1)).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
-            results = [self._apply_message(message) for message in messages]
-            return results, database.execute("SELECT digest FROM stockade_digest").fetchone()[0]
+            reported_replicas: set[int] = set()
+            results = [self._apply_message(message, reported_replicas) for message in messages]
+            (state_digest,) = database.execute("SELECT digest FROM stockade_digest").fetchone()
+            return BlockOutcome(results, state_digest, reported_replicas)
 
-    def _apply_message(self, message: Message) -> bytes:
+    def _apply_message(self, message: Message, reported_replicas: set[int]) -> bytes:
         self._database.execute("SAVEPOINT message")
         try:
             result = self._service.apply_message(self._database, message)
         except RejectionError as error:
             self._database.execute("ROLLBACK TO message")
             result = REJECTION_PREFIX + str(error).encode(errors="replace")
+            if isinstance(error, InadmissibleError):
+                reported_replicas.add(message.entry_replica)
         if not isinstance(result, bytes):
             raise TypeError(f"apply_message returned {type(result).__name__} instead of bytes")
         self._database.execute("RELEASE message")

@@ -7,8 +7,8 @@ from typing import Any
 
 import grpc
 from google.protobuf.message import Message
+from stockade_service import service_pb2 as proto
 
-from . import service_pb2 as proto
 from .digests import DigestExchange
 from .state import WordCounts
 

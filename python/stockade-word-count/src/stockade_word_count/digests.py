@@ -9,8 +9,7 @@ from pathlib import Path
 from typing import NoReturn
 
 import grpc
-
-from . import service_pb2 as proto
+from stockade_service import service_pb2 as proto
 
 BODY = struct.Struct("<Q32s")
 KIND = proto.ArtifactKind(id=1, max_bytes=BODY.size, slot_count=1, bytes_per_s=16_384)

@@ -15,7 +15,6 @@ use stockade_accountability::MemberState;
 use stockade_client::proto::ErrorCode;
 use stockade_replica::{PeerStatus, Role};
 use stockade_transport::PeerStats;
-use stockade_types::Class;
 
 use crate::{
     Cause,
@@ -77,6 +76,8 @@ type OptionalGauge = (&'static str, &'static str, fn(&StatusDocument) -> Option<
 #[rustfmt::skip]
 const OPTIONAL_GAUGES: &[OptionalGauge] = &[
     ("stockade_service_lag_blocks", "Delivered blocks that the service has not applied.", |d| Some(d.status.height.saturating_sub(d.service.service_applied_height?) as f64)),
+    ("stockade_event_loop_running_ratio", "Share of the last 10 s for which the event loop was on a core.", |d| Some(d.health.event_loop?.running_share)),
+    ("stockade_event_loop_waiting_ratio", "Share of the last 10 s for which the event loop waited for a core.", |d| Some(d.health.event_loop?.waiting_share)),
     ("stockade_snapshot_height", "Height of the newest snapshot on the disk.", |d| Some(*d.service.snapshot_heights.iter().max()? as f64)),
     ("stockade_certified_snapshot_height", "Height of the newest snapshot that f + 1 members have signed.", |d| Some(d.service.certified_snapshot_height? as f64)),
     ("stockade_disputed_snapshot_height", "Height at which f + 1 members have another snapshot.", |d| Some(d.service.disputed_snapshot_height? as f64)),
@@ -142,13 +143,17 @@ impl Scrape {
             names.map(|entry| (vec![("member", member.replica.to_string()), ("state", entry.1.into())], 1.0))
         });
         self.add_family((Gauge, "stockade_member_state", "1 for the current state of each member."), states);
+        let limits = (document.members.iter())
+            .map(|member| (vec![("member", member.replica.to_string())], member.is_lane_limited.into()));
+        let help = "1 if services have reported the member's messages, and its lanes get a minimal share.";
+        self.add_family((Gauge, "stockade_member_lane_limited", help), limits);
         let peers = document.status.peers.iter().map(|peer| (peer.replica, peer.ordered_bytes));
         let ordered_bytes = (peers.chain([(document.status.replica, document.status.ordered_bytes)]))
             .map(|(member, size_bytes)| (vec![("member", member.to_string())], size_bytes as f64));
         let help = "Charged bytes that the log has ordered from the member's lanes.";
         self.add_family((Counter, "stockade_member_ordered_bytes", help), ordered_bytes);
         let tallies = document.complaints.iter().map(|tally| {
-            let class = if tally.class == Class::Statistical { "statistical" } else { "blamable" };
+            let class = tally.class.get_name();
             (
                 vec![("member", tally.accused.to_string()), ("class", class.into())],
                 tally.accusers.len() as f64,

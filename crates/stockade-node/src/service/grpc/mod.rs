@@ -23,6 +23,7 @@ use std::{
 
 use bytes::{Buf, Bytes};
 use hyper_util::rt::TokioIo;
+use stockade_types::{MemberSet, ReplicaId};
 use tokio::{net::UnixStream, runtime::Runtime};
 use tonic::{
     Code, Status, Streaming,
@@ -165,9 +166,15 @@ impl Application for RemoteApplication {
             }
         });
         let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
-        let proto::ApplyBlockResponse { results, state_digest } =
+        let proto::ApplyBlockResponse { results, state_digest, reported_replicas } =
             self.run_call(self.get_client()?.apply_block(request))?;
-        Ok(BlockOutcome { results, state_digest: Some(state_digest).filter(|digest| !digest.is_empty()) })
+        let is_reported = |replica: &ReplicaId| reported_replicas.contains(&(replica.to_index() as u32));
+        let entry_replicas: MemberSet = block.entry_replicas.iter().copied().collect();
+        Ok(BlockOutcome {
+            results,
+            state_digest: Some(state_digest).filter(|digest| !digest.is_empty()),
+            reported_replicas: entry_replicas.iter().filter(is_reported).collect(),
+        })
     }
 
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {

@@ -17,7 +17,7 @@ use super::{Achievement, Strategy};
 use crate::adversary::context::Context;
 
 const INTERVAL: Duration = Duration::from_millis(500);
-const REASONS: [Reason; 9] = [
+const REASONS: [Reason; 10] = [
     Reason::CreditOverrun,
     Reason::UnrequestedDelivery,
     Reason::WrongDigest,
@@ -27,6 +27,7 @@ const REASONS: [Reason; 9] = [
     Reason::PartialAdverts,
     Reason::SlowLeading,
     Reason::MissingVotes,
+    Reason::InadmissibleMessages,
 ];
 
 #[derive(Default, Deserialize)]

@@ -1,0 +1,97 @@
+//! Measures whether the host is large enough, from the kernel's scheduler statistics of the event loop's thread.
+//!
+//! Rationale: the time that this thread waits on a run queue is what other processes, other threads and a CPU quota add
+//! to the protocol's delays. The host's utilization and pressure also count work that does not delay it.
+//! Memory: one reading per [`READ_INTERVAL`] of [`WINDOW`].
+
+use std::{collections::VecDeque, fmt, time::Duration};
+
+use procfs::{FromRead, process::Schedstat};
+use serde::{Deserialize, Serialize};
+use stockade_types::Instant;
+
+const READ_INTERVAL: Duration = Duration::from_secs(1);
+const WINDOW: Duration = Duration::from_secs(10);
+/// A shorter period is dominated by the start.
+const MIN_PERIOD: Duration = Duration::from_secs(3);
+/// A queue whose server is busy for this share of the time holds four inputs on average, and a burst does not drain.
+const MAX_BUSY_SHARE: f64 = 0.8;
+
+/// The field `event_loop` of `GET /v1/status`: shares of the last 10 s.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct EventLoopLoad {
+    /// The event loop was on a core.
+    pub running_share: f64,
+    /// It had work, and waited for a core or for its CPU quota.
+    pub waiting_share: f64,
+}
+
+impl EventLoopLoad {
+    /// Returns whether the event loop is idle too rarely to keep its delays short.
+    pub fn is_saturated(&self) -> bool {
+        self.running_share + self.waiting_share >= MAX_BUSY_SHARE
+    }
+}
+
+impl fmt::Display for EventLoopLoad {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let [running_percent, waiting_percent] =
+            [self.running_share, self.waiting_share].map(|share| 100.0 * share);
+        write!(
+            formatter,
+            "the event loop runs {running_percent:.0}% of the time and waits {waiting_percent:.0}% for a core"
+        )
+    }
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct LoadMeter {
+    readings: VecDeque<(Instant, Schedstat)>,
+}
+
+impl LoadMeter {
+    /// Returns the load of the calling thread, which must be the same in every call.
+    pub fn measure_load(&mut self, now: Instant) -> Option<EventLoopLoad> {
+        if self.readings.back().is_none_or(|(read_at, _)| now - *read_at >= READ_INTERVAL) {
+            self.add_reading(now, Schedstat::from_file("/proc/thread-self/schedstat").ok()?);
+        }
+        self.compute_load()
+    }
+
+    fn add_reading(&mut self, now: Instant, reading: Schedstat) {
+        self.readings.push_back((now, reading));
+        while self.readings.get(1).is_some_and(|(read_at, _)| now - *read_at >= WINDOW) {
+            self.readings.pop_front();
+        }
+    }
+
+    fn compute_load(&self) -> Option<EventLoopLoad> {
+        let ((started_at, first), (ended_at, last)) = (self.readings.front()?, self.readings.back()?);
+        let period = Some(*ended_at - *started_at).filter(|period| *period >= MIN_PERIOD)?;
+        let to_share = |duration_ns| Duration::from_nanos(duration_ns).div_duration_f64(period);
+        Some(EventLoopLoad {
+            running_share: to_share(last.sum_exec_runtime.saturating_sub(first.sum_exec_runtime)),
+            waiting_share: to_share(last.run_delay.saturating_sub(first.run_delay)),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_the_shares_of_the_last_window() {
+        let (mut meter, mut reading) =
+            (LoadMeter::default(), Schedstat { sum_exec_runtime: 0, run_delay: 0, pcount: 0 });
+        for second in 0..=30 {
+            let (running_ms, waiting_ms) = if second <= 20 { (100, 0) } else { (250, 625) };
+            reading.sum_exec_runtime += running_ms * 1_000_000;
+            reading.run_delay += waiting_ms * 1_000_000;
+            meter.add_reading(Instant(0) + Duration::from_secs(second), reading.clone());
+            let expected = (second >= 3).then_some(second >= 30);
+            assert_eq!(meter.compute_load().map(|load| load.is_saturated()), expected, "second={second}");
+        }
+        assert_eq!(meter.compute_load(), Some(EventLoopLoad { running_share: 0.25, waiting_share: 0.625 }));
+    }
+}
