@@ -68,6 +68,14 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Member {{ $labels.member }} of group {{ $labels.group }} is {{ $labels.state }}."
+      - alert: StockadeLaneLimited
+        expr: >-
+          count by (group, member) (group by (group, replica, member) (
+            stockade_member_lane_limited == 1
+          )) > on (group) group_left group:targets:third
+        labels: { severity: warning }
+        annotations:
+          summary: "Member {{ $labels.member }} of group {{ $labels.group }} orders messages that the services do not admit."
       - alert: StockadeMemberRemoved
         expr: >-
           count by (group, member) (group by (group, replica, member) (
@@ -158,6 +166,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} has a p99 of {{ $value | humanizeDuration }}."
+      - alert: StockadeHostTooSmall
+        expr: max by (group, replica) (stockade_event_loop_running_ratio + stockade_event_loop_waiting_ratio) >= 0.8
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "Replica {{ $labels.replica }} of group {{ $labels.group }} lacks CPU time. Run `stockade doctor`."
       - alert: StockadeDiskFillingUp
         expr: min by (group, replica) (stockade_disk_time_until_full_seconds) < 6 * 3600
         for: 15m

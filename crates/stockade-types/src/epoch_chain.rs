@@ -90,7 +90,7 @@ impl EpochChain {
             return Err(EpochChainError::NotNamed(epoch.number));
         }
         self.verify_certificate(certificate)?;
-        self.memberships.push(Arc::new(Membership::new(self.get_group_id(), epoch.clone())?));
+        self.memberships.push(Arc::new(newest.create_successor(epoch.clone())?));
         self.proofs.push(proof);
         Ok(())
     }

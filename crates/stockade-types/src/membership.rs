@@ -3,10 +3,12 @@
 //! Invariant: single and batch verification accept exactly the same signatures (ZIP-215), so honest replicas
 //! never disagree on a signature's validity.
 
+use std::sync::Arc;
+
 use ed25519_zebra::VerificationKey;
 
 use crate::{
-    Digest, Epoch, EpochError, MAX_MEMBERS, MemberSet, ReplicaId, Signature, Statement, Thresholds,
+    Digest, Epoch, EpochError, MAX_MEMBERS, Member, MemberSet, ReplicaId, Signature, Statement, Thresholds,
     batch_verification::{DecompressedKey, verify_batch},
 };
 
@@ -18,7 +20,7 @@ pub struct Membership {
     pub members: MemberSet,
     pub thresholds: Thresholds,
     /// Indexed by replica id.
-    keys: Vec<Option<(VerificationKey, DecompressedKey)>>,
+    keys: Arc<[Option<(VerificationKey, DecompressedKey)>]>,
 }
 
 /// One signature of a batch verification, with the result of [`Statement::to_signed_bytes`].
@@ -56,9 +58,19 @@ impl Membership {
             epoch_digest: epoch.compute_digest(),
             members: epoch.get_member_set(),
             thresholds: Thresholds::from_member_count(epoch.members.len()),
-            keys,
+            keys: keys.into(),
             epoch,
         })
+    }
+
+    /// Like [`Self::new`]. It shares the parsed keys, of 50 kB, if they are unchanged, since a chain keeps every epoch.
+    pub(crate) fn create_successor(&self, epoch: Epoch) -> Result<Self, EpochError> {
+        let get_key = |member: &Member| (member.replica, member.public_key);
+        if !self.epoch.members.iter().map(get_key).eq(epoch.members.iter().map(get_key)) {
+            return Self::new(self.group_id, epoch);
+        }
+        epoch.validate()?;
+        Ok(Self { epoch_digest: epoch.compute_digest(), epoch, keys: self.keys.clone(), ..*self })
     }
 
     pub fn get_leader(&self, view: u64) -> ReplicaId {

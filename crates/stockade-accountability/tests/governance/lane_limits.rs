@@ -17,7 +17,7 @@ fn c_reports_limit_a_lane_until_they_expire_and_never_expel() {
     log.append_complaints(0..2, 6, REASON);
     // Complaints of other classes do not add to these.
     log.append_complaints(2..3, 6, Reason::WrongDigest);
-    assert_eq!(list_limited(&log), []);
+    assert_eq!(log.governance.get_limited(), MemberSet::EMPTY);
     log.append_complaints(2..6, 6, REASON);
     log.advance_time(REASON.get_lifetime_ms() - 100);
     assert_eq!(
@@ -25,7 +25,7 @@ fn c_reports_limit_a_lane_until_they_expire_and_never_expel() {
         (vec![6], MemberState::Active, 0)
     );
     log.advance_time(100);
-    assert_eq!(list_limited(&log), []);
+    assert_eq!(log.governance.get_limited(), MemberSet::EMPTY);
 }
 
 #[test]
@@ -42,5 +42,5 @@ fn reinstatement_lifts_the_limit() {
     let mut log = Log::new(7);
     log.append_complaints(0..3, 6, REASON);
     log.adopt_changes(vec![Change::Reinstate { replica: to_replica(6) }]);
-    assert_eq!(list_limited(&log), []);
+    assert_eq!(log.governance.get_limited(), MemberSet::EMPTY);
 }

@@ -18,11 +18,17 @@ pub(super) struct SmallHost {
     load: EventLoopLoad,
 }
 
-/// A member that is catching up uses all the time that it gets.
+fn is_short_of_cores(load: &EventLoopLoad) -> bool {
+    load.waiting_share > load.running_share / 2.0
+}
+
+/// A member that is catching up runs for all the time that it gets, so only its waiting counts.
 pub(super) fn list_small_hosts(views: &Views, group_height: u64) -> Vec<SmallHost> {
     let hosts = views.iter().filter_map(|(&replica, view)| {
         let is_catching_up = !view.status.is_ready && view.status.height < group_height;
-        let load = view.event_loop.filter(|load| load.is_saturated() && !is_catching_up)?;
+        let load = view
+            .event_loop
+            .filter(|load| load.is_saturated() && (!is_catching_up || is_short_of_cores(load)))?;
         Some(SmallHost { replica, load })
     });
     hosts.collect()
@@ -39,7 +45,7 @@ pub(super) fn list_advice(
     ordered_bytes_per_s: u64,
 ) -> Vec<String> {
     let describe_host = |SmallHost { replica, load }: &SmallHost| {
-        let remedy = match load.waiting_share > load.running_share / 2.0 {
+        let remedy = match is_short_of_cores(load) {
             true => "add cores, raise its CPU quota, or move other processes off its host",
             false => "one core is the limit, so give it a faster one or less load",
         };

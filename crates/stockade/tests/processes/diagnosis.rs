@@ -2,12 +2,16 @@
 
 use std::{
     fs::{self, File},
-    process::Stdio,
+    process::{Command, Stdio},
     sync::atomic::{AtomicBool, Ordering},
     time::Instant,
 };
 
-use nix::sys::signal::Signal;
+use nix::{
+    sched::{CpuSet, sched_getaffinity, sched_setaffinity},
+    sys::signal::Signal,
+    unistd::Pid,
+};
 
 use crate::harness::{
     Group, REPLICA_COUNT, TIMEOUT, assert_command_fails, create_command, create_request, run_command,
@@ -119,4 +123,36 @@ fn every_stage_has_a_latency_histogram() {
             })
         });
     }
+}
+
+#[test]
+fn doctor_names_the_member_that_waits_for_a_core() {
+    let group = Group::start("");
+    let (allowed_cores, mut shared_core) = (sched_getaffinity(Pid::this()).unwrap(), CpuSet::new());
+    shared_core
+        .set((0..CpuSet::count()).rfind(|&core| allowed_cores.is_set(core) == Ok(true)).unwrap())
+        .unwrap();
+    // The event loop is the process's main thread. In the idle class it gets under 3% of a busy core.
+    sched_setaffinity(group.get_pid(2), &shared_core).unwrap();
+    let pid = group.get_pid(2).to_string();
+    assert!(Command::new("chrt").args(["--idle", "--pid", "0", &pid]).status().unwrap().success());
+    let is_finished = AtomicBool::new(false);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            sched_setaffinity(Pid::from_raw(0), &shared_core).unwrap();
+            let deadline = Instant::now() + TIMEOUT;
+            while !is_finished.load(Ordering::Relaxed) && Instant::now() < deadline {}
+        });
+        wait_until("doctor names replica 2", || {
+            group.post_message(0, &create_request(b"load"));
+            let output =
+                create_command(group.get_path(), "doctor --group group.toml --interval-s 0.1").output();
+            let report = String::from_utf8(output.unwrap().stdout).unwrap();
+            report.contains("hosts too small at")
+                && report
+                    .lines()
+                    .any(|line| line.starts_with("  replica 2: the event loop") && line.contains("add cores"))
+        });
+        is_finished.store(true, Ordering::Relaxed);
+    });
 }

@@ -150,8 +150,12 @@ impl Group {
         });
     }
 
+    pub fn get_pid(&self, replica: usize) -> Pid {
+        Pid::from_raw(self.replicas[replica].as_ref().unwrap().id() as i32)
+    }
+
     pub fn signal_replica(&self, replica: usize, signal: Signal) {
-        kill(Pid::from_raw(self.replicas[replica].as_ref().unwrap().id() as i32), signal).unwrap();
+        kill(self.get_pid(replica), signal).unwrap();
     }
 
     /// Sends `signal` and returns whether the replica then exited with status 0.
