@@ -55,7 +55,7 @@ mod tests {
         let group_id = group.membership.group_id;
         let tips = lanes.map(|lane| LedgerState::from_group_id(group_id).lane_tips[lane.to_index()]);
         let (mut writer, mut limits) =
-            (LaneWriter::new(group_id, group.keys[1].clone(), 0, tips), LaneLimits::default());
+            (LaneWriter::new(group_id, group.keys[1].clone(), 0, 0, tips), LaneLimits::default());
         let (mut previous, mut batches) = (tips[0], Vec::new());
         for step in 0..300 {
             while batches.len() < 4 {
