@@ -304,7 +304,7 @@ Single runs at n = 13 and 100 ms round trips.
 
 Virtual machines at MTU 1500, whose traffic passes through user-space tunnels on their own cores. A packet costs several times more than
 on loopback, processors differ by up to a factor of 2, and the worst host had 11 to 39% steal time in the larger runs. Every figure is one run, with the commands of
-[fleet runs](../docs/fleet.md). No run lost or reordered a receipt, or disconnected or removed an honest member. [The journal](../docs/fleet.md) has what broke.
+[fleet runs](../docs/testing.md#many-hosts). No run lost or reordered a receipt, or disconnected or removed an honest member. [The journal](../docs/testing.md#many-hosts) has what broke.
 
 **One group, one replica per machine**, 100 ms round trips, 4,000 messages/s: 13 two-core machines at `8097e58`, and 40 four-core machines at `2869db4`. Every message was saved.
 `complaint_abuse` ran for 62 s, without its faults.
