@@ -263,7 +263,9 @@ impl<'a> RunSet<'a> {
             let after_deadline = compare_interval(format!("after {label}"), deadline_s, check_end_s);
             disturbance.is_recovery_checked = !after_deadline.is_empty();
             comparisons.extend(after_deadline);
-            if check_end_s + RECOVERY_CHECK_S <= next_start_s {
+            // The later phases of a scenario with a control window have their own limits.
+            let has_phases = scenario.windows.iter().any(|window| window.is_control);
+            if check_end_s + RECOVERY_CHECK_S <= next_start_s && !has_phases {
                 comparisons.extend(compare_interval(
                     format!("long after {label}"),
                     check_end_s,
