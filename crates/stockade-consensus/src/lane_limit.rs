@@ -68,8 +68,8 @@ mod tests {
                 limited_members,
                 &mut queues,
             );
-            let ordered = batches.drain(..queues.first().map_or(0, |queue| queue.batches.len()));
-            previous = ordered.last().map_or(previous, |batch| batch.to_tip());
+            let mut ordered = batches.drain(..queues.first().map_or(0, |queue| queue.batches.len()));
+            previous = ordered.next_back().map_or(previous, |batch| batch.to_tip());
         }
         previous.offset
     }
