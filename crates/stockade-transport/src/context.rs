@@ -8,7 +8,7 @@ use crate::{
     Event, Limits, PeerStats,
     packing::Packer,
     quota::{ReadQuota, SendQuota},
-    socket::{Route, Socket},
+    socket::{Received, Route, Socket},
     token_bucket::TokenBucket,
 };
 
@@ -43,6 +43,13 @@ pub(crate) struct Account {
 impl Account {
     pub fn get_socket_for(&self, route: Route) -> Option<&Socket> {
         self.socket.as_ref().filter(|socket| socket.serves_route(route))
+    }
+
+    pub fn charge_read(&mut self, received: &Received) {
+        self.read_quota.charge_packets(received.get_packet_count(), received.size_bytes);
+        self.stats.received_bytes += received.size_bytes as u64;
+        self.stats.received_packets += received.get_packet_count() as u64;
+        self.stats.quota_drops += u64::from(received.new_overflow_count);
     }
 
     /// Returns whether a packet outside the link may be sent on `route`.

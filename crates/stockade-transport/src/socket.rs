@@ -15,8 +15,8 @@ use nix::{
     errno::Errno,
     getsockopt_impl, libc, setsockopt_impl, sockopt_impl,
     sys::socket::{
-        self, AddressFamily, ControlMessage, ControlMessageOwned, MsgFlags, SockFlag, SockType,
-        SockaddrStorage, getsockopt, setsockopt, sockopt,
+        self, AddressFamily, ControlMessage, ControlMessageOwned, MsgFlags, MultiHeaders, RecvMsg, SockFlag,
+        SockType, SockaddrStorage, getsockopt, setsockopt, sockopt,
     },
 };
 
@@ -26,6 +26,13 @@ sockopt_impl!(Ipv6Mtu, GetOnly, libc::IPPROTO_IPV6, libc::IPV6_MTU, libc::c_int)
 
 /// The kernel's limit for one segmented send.
 pub(crate) const MAX_SEGMENTS: usize = 64;
+/// Without receive offload a read is one packet, and a slice has about twenty.
+const MAX_BATCH_READS: usize = 24;
+/// A batch has fewer reads while those of the socket are large, so that the members' turns are about equal.
+const BATCH_BYTES: usize = 128 * 1024;
+/// The largest read, and an offset that keeps the starts of the reads in different cache sets.
+const READ_BYTES: usize = (1 << 16) + 1536;
+const CONTROL_BYTES: usize = 160;
 
 /// The two ends of a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -42,6 +49,8 @@ pub(crate) struct Socket {
     route: Option<Route>,
     /// The kernel's cumulative count of receive queue overflows, as last reported.
     overflow_count: u32,
+    /// The largest read of the last batch.
+    recent_read_bytes: usize,
 }
 
 /// Packets of one source, each `segment_bytes` long except the last.
@@ -52,6 +61,33 @@ pub(crate) struct Received {
     pub size_bytes: usize,
     pub segment_bytes: usize,
     pub new_overflow_count: u32,
+}
+
+impl Received {
+    pub fn get_packet_count(&self) -> usize {
+        self.size_bytes.div_ceil(self.segment_bytes).max(1)
+    }
+}
+
+/// The result of [`Socket::receive_batch`]. Only the pages that reads have filled are resident.
+pub(crate) struct ReadBatch {
+    buffer: Box<[u8]>,
+    /// `None` for a read without a source address.
+    reads: Vec<Option<Received>>,
+}
+
+impl ReadBatch {
+    pub fn new() -> Self {
+        Self { buffer: vec![0; MAX_BATCH_READS * READ_BYTES].into(), reads: Vec::new() }
+    }
+
+    pub fn list_reads(&mut self) -> impl Iterator<Item = (&mut Received, &mut [u8])> {
+        self.reads.iter_mut().zip(self.buffer.chunks_mut(READ_BYTES)).filter_map(|(received, buffer)| {
+            let received = received.as_mut()?;
+            let size_bytes = received.size_bytes;
+            Some((received, &mut buffer[..size_bytes]))
+        })
+    }
 }
 
 enum SourceInfo {
@@ -68,7 +104,7 @@ impl Socket {
             SocketAddr::V4(_) => setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?,
             SocketAddr::V6(_) => setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?,
         }
-        Ok(Self { socket, route: None, overflow_count: 0 })
+        Ok(Self { socket, route: None, overflow_count: 0, recent_read_bytes: 0 })
     }
 
     pub fn connect(mut local: SocketAddr, route: Route, buffer_bytes: usize) -> io::Result<Self> {
@@ -81,7 +117,7 @@ impl Socket {
         socket::bind(socket.as_raw_fd(), &SockaddrStorage::from(local))?;
         socket.connect(route.remote)?;
         let route = Route { local_ip: Some(socket.local_addr()?.ip()), ..route };
-        Ok(Self { socket, route: Some(route), overflow_count: 0 })
+        Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0 })
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
@@ -148,21 +184,36 @@ impl Socket {
         socket::sendmsg(descriptor, &buffers, &control, MsgFlags::empty(), Some(&destination))
     }
 
-    /// Returns `None` if the queue is empty, or held an ICMP error.
-    pub fn receive(&mut self, buffer: &mut [u8]) -> Option<Received> {
-        #[repr(align(8))]
-        struct ControlBuffer([u8; 160]);
-
-        let mut control = ControlBuffer([0; 160]);
-        let mut buffers = [IoSliceMut::new(buffer)];
+    /// Replaces the content of `batch` by the oldest reads, in one system call. An ICMP error leaves it empty.
+    ///
+    /// Returns whether the queue may hold more.
+    pub fn receive_batch(&mut self, batch: &mut ReadBatch) -> bool {
+        batch.reads.clear();
+        // The kernel shortens the lengths in a header, and `nix` does not restore them, so headers are not reused.
+        let max_count = (BATCH_BYTES / self.recent_read_bytes.max(1)).clamp(2, MAX_BATCH_READS);
+        let mut headers = MultiHeaders::preallocate(max_count, Some(Vec::with_capacity(CONTROL_BYTES)));
+        let mut buffers: Vec<_> = batch
+            .buffer
+            .chunks_mut(READ_BYTES)
+            .take(max_count)
+            .map(|buffer| [IoSliceMut::new(buffer)])
+            .collect();
         let descriptor = self.socket.as_raw_fd();
-        let message = socket::recvmsg::<SockaddrStorage>(
-            descriptor,
-            &mut buffers,
-            Some(&mut control.0),
-            MsgFlags::empty(),
-        )
-        .ok()?;
+        let Ok(messages) = socket::recvmmsg(descriptor, &mut headers, &mut buffers, MsgFlags::empty(), None)
+        else {
+            return false;
+        };
+        let clocks = (Instant::now(), SystemTime::now());
+        batch.reads.extend(messages.map(|message| self.describe_read(&message, clocks)));
+        self.recent_read_bytes = batch.reads.iter().flatten().map(|read| read.size_bytes).max().unwrap_or(0);
+        batch.reads.len() == max_count
+    }
+
+    fn describe_read(
+        &mut self,
+        message: &RecvMsg<'_, '_, SockaddrStorage>,
+        (now, system_time): (Instant, SystemTime),
+    ) -> Option<Received> {
         let address = message.address?;
         let remote = match address.as_sockaddr_in() {
             Some(address) => SocketAddr::from(*address),
@@ -176,7 +227,9 @@ impl Socket {
             match control_message {
                 ControlMessageOwned::UdpGroSegments(size_bytes) => segment_bytes = size_bytes as usize,
                 ControlMessageOwned::ScmTimestampns(time) => {
-                    age = (SystemTime::UNIX_EPOCH + Duration::from(time)).elapsed().unwrap_or_default();
+                    age = system_time
+                        .duration_since(SystemTime::UNIX_EPOCH + Duration::from(time))
+                        .unwrap_or_default();
                 }
                 ControlMessageOwned::Ipv4PacketInfo(info) => {
                     local_ip = Some(Ipv4Addr::from(u32::from_be(info.ipi_addr.s_addr)).into());
@@ -191,7 +244,6 @@ impl Socket {
                 _ => {}
             }
         }
-        let now = Instant::now();
         Some(Received {
             route: Route { local_ip, remote },
             arrived_at: now.checked_sub(age).unwrap_or(now),

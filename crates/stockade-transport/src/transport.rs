@@ -24,7 +24,7 @@ use crate::{
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     scheduler::{Scheduler, create_budget},
     shard::ShardEncoder,
-    socket::{Route, Socket},
+    socket::{ReadBatch, Route, Socket},
     tls::Identity,
 };
 
@@ -36,10 +36,8 @@ const MAX_PASS_BYTES: usize = 1 << 20;
 const READ_COST_BYTES: usize = 1024;
 /// After a pass of this size the next wake-up is amortized already, so it does not wait for the tick.
 const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
-/// Reads per socket double in each turn of a pass, up to this count.
-const MAX_READS_PER_TURN: usize = 32;
-/// A socket's turn also ends after this much input.
-const MAX_TURN_BYTES: usize = 96 * 1024;
+/// Each turn of a pass reads one batch from every socket that may have more.
+const MAX_TURNS_PER_PASS: usize = 6;
 /// The block interval for which the packet and datagram quotas are stated.
 const QUOTA_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
@@ -69,7 +67,7 @@ pub struct Transport {
     /// When a read pass last left no input in the sockets.
     drained_at: Instant,
     ready_tokens: Vec<usize>,
-    receive_buffer: Box<[u8]>,
+    batch: ReadBatch,
 }
 
 impl Transport {
@@ -109,7 +107,7 @@ impl Transport {
             backlog_since: None,
             drained_at: now,
             ready_tokens: Vec::new(),
-            receive_buffer: vec![0; 1 << 16].into(),
+            batch: ReadBatch::new(),
             context: Context {
                 local_id: config.local_id,
                 wire_version: config.wire_version,
@@ -246,33 +244,20 @@ impl Transport {
         self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
         self.iteration_due_at =
             self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
-        let mut now = Instant::now();
+        let now = Instant::now();
         self.resume_reading(now);
         self.last_pass_bytes = 0;
-        // Most sockets hold one packet. Polling again is cheaper than a failing read on each of them.
-        let mut read_count = 1;
-        while !ready_tokens.is_empty() {
-            for token in &ready_tokens {
-                let max_pass_bytes = self.last_pass_bytes + MAX_TURN_BYTES;
-                for _ in 0..read_count {
-                    let Some(size_bytes) = self.read_socket(*token, now) else { break };
-                    self.last_pass_bytes += size_bytes + READ_COST_BYTES;
-                    if self.last_pass_bytes >= max_pass_bytes {
-                        break;
-                    }
-                }
-            }
-            if self.last_pass_bytes >= MAX_PASS_BYTES || read_count == MAX_READS_PER_TURN {
-                self.last_pass_bytes = self.last_pass_bytes.max(AMORTIZED_PASS_BYTES);
+        for _ in 0..MAX_TURNS_PER_PASS {
+            ready_tokens.retain(|token| self.read_socket(*token, now).unwrap_or(false));
+            if ready_tokens.is_empty() || self.last_pass_bytes >= MAX_PASS_BYTES {
                 break;
             }
-            read_count *= 2;
-            self.poller.poll_ready(&mut ready_tokens);
-            now = Instant::now();
         }
         self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| !ready_tokens.is_empty());
         if ready_tokens.is_empty() {
             self.drained_at = now;
+        } else {
+            self.last_pass_bytes = self.last_pass_bytes.max(AMORTIZED_PASS_BYTES);
         }
         self.ready_tokens = ready_tokens;
     }
@@ -286,47 +271,45 @@ impl Transport {
         self.peer_indexes[peer.to_index()].map(usize::from)
     }
 
-    /// Reads once from a socket and returns the size. Pauses the socket if its quota is exhausted.
-    fn read_socket(&mut self, token: usize, now: Instant) -> Option<usize> {
-        let mut listen_stats = PeerStats::default();
-        let (socket, quota, stats, resume_at) = if token == LISTEN_TOKEN {
-            (
-                &mut self.context.listen_socket,
-                &mut self.listen_quota,
-                &mut listen_stats,
-                &mut self.resume_listening_at,
-            )
-        } else {
-            let Peer { account, resume_reading_at, .. } =
-                &mut self.peers[usize::from(self.peer_indexes[token]?)];
-            (account.socket.as_mut()?, &mut account.read_quota, &mut account.stats, resume_reading_at)
+    /// Reads one batch from a socket and returns whether it may have more. Pauses the socket if its quota is exhausted.
+    fn read_socket(&mut self, token: usize, now: Instant) -> Option<bool> {
+        let owner_index =
+            if token == LISTEN_TOKEN { None } else { Some(usize::from(self.peer_indexes[token]?)) };
+        let (socket, quota, resume_at) = match owner_index.map(|index| &mut self.peers[index]) {
+            Some(Peer { account, resume_reading_at, .. }) => {
+                (account.socket.as_mut()?, &mut account.read_quota, resume_reading_at)
+            }
+            None => (&mut self.context.listen_socket, &mut self.listen_quota, &mut self.resume_listening_at),
         };
         if !quota.is_available(now) {
             self.poller.deregister_socket(socket);
             *resume_at = Some(quota.get_resume_time(now));
-            stats.read_pauses += 1;
+            self.peers[owner_index?].account.stats.read_pauses += 1;
             return None;
         }
-        let mut received = socket.receive(&mut self.receive_buffer)?;
-        // The kernel's timestamp follows the wall clock, so this limits the effect of a step.
-        received.arrived_at = received.arrived_at.max(self.drained_at);
-        let packet_count = received.size_bytes.div_ceil(received.segment_bytes).max(1);
-        quota.charge_packets(packet_count, received.size_bytes);
-        stats.received_bytes += received.size_bytes as u64;
-        stats.received_packets += packet_count as u64;
-        stats.quota_drops += u64::from(received.new_overflow_count);
-
-        // Coalesced packets have one source, and therefore one sender.
-        let packets = &mut self.receive_buffer[..received.size_bytes];
-        if let Some(index) = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()]) {
-            let index = usize::from(index);
-            let peer = &mut self.peers[index];
-            peer.handle_packets(&received, packets, &mut self.context, now);
-            if let Some(route) = peer.authenticated_route.take() {
-                self.connect_socket(index, route, true, now);
+        let has_more = socket.receive_batch(&mut self.batch);
+        let mut authenticated_routes = Vec::new();
+        for (received, packets) in self.batch.list_reads() {
+            // The kernel's timestamp follows the wall clock, so this limits the effect of a step.
+            received.arrived_at = received.arrived_at.max(self.drained_at);
+            self.last_pass_bytes += received.size_bytes + READ_COST_BYTES;
+            match owner_index {
+                Some(index) => self.peers[index].account.charge_read(received),
+                None => self.listen_quota.charge_packets(received.get_packet_count(), received.size_bytes),
+            }
+            // Coalesced packets have one source, and therefore one sender.
+            if let Some(index) = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()])
+            {
+                let peer = &mut self.peers[usize::from(index)];
+                peer.handle_packets(received, packets, &mut self.context, now);
+                authenticated_routes
+                    .extend(peer.authenticated_route.take().map(|route| (index.into(), route)));
             }
         }
-        Some(received.size_bytes)
+        authenticated_routes
+            .into_iter()
+            .for_each(|(index, route)| self.connect_socket(index, route, true, now));
+        Some(has_more)
     }
 
     /// Continues with the sockets and streams that a read quota stopped.

@@ -42,8 +42,8 @@ fn every_channel_carries_its_smallest_and_largest_frame_and_refuses_more() {
 fn backlog_lasts_while_read_passes_leave_input_in_a_socket() {
     let mut group = Group::connect(&[&Limits::default(); 2], None);
     let has_backlog = |group: &mut Group| group.replicas[1].transport.get_backlog_duration().is_some();
-    // A pass reads one socket at most 63 times.
-    for index in 0..80 {
+    // A pass reads one socket at most 144 times.
+    for index in 0..160 {
         assert!(group.send_frame(0, 1, Datagram, create_frame(index, 100)));
         group.replicas[0].transport.flush(std::time::Instant::now());
     }
