@@ -15,15 +15,22 @@ pub(crate) const HEADER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
 const KEY_BYTES: usize = 16;
 pub(crate) const PACKET_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
-/// The consecutive packets that carry a duplicated frame.
-pub(crate) const COPY_COUNT: usize = 3;
+/// The consecutive packets that carry a duplicated frame are this many, or one fewer.
+pub(crate) const MAX_COPY_COUNT: usize = 3;
+/// By copy number, the packet's index among those with the same duplicated frames, and their count.
+const COPIES: [(usize, usize); 6] = [(0, 0), (0, 3), (1, 3), (2, 3), (0, 2), (1, 2)];
 const KEY_PHASE_SHIFT: u32 = 22;
 
 pub(crate) type Secret = [u8; 32];
 
 /// A QUIC packet has one of its two highest bits set (RFC 9443).
 pub(crate) fn is_datagram_packet(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|byte| usize::from(*byte) <= COPY_COUNT)
+    packet.first().is_some_and(|byte| usize::from(*byte) < COPIES.len())
+}
+
+/// Returns the copy number of a send's packet, if its first `copy_count` packets carry duplicated frames.
+pub(crate) fn find_copy_number(packet_index: usize, copy_count: usize) -> usize {
+    COPIES.iter().position(|copy| *copy == (packet_index, copy_count)).unwrap_or(0)
 }
 
 struct PhaseKey {
@@ -70,8 +77,6 @@ impl Sealer {
     }
 
     /// Writes the header and the tag of `packet`, and encrypts the bytes between them.
-    ///
-    /// `copy_number` counts from 1 over the packets that carry the same duplicated frames, and is 0 in others.
     pub fn seal_packet(&mut self, copy_number: usize, packet: &mut [u8]) {
         let packet_number = self.next_packet_number;
         self.next_packet_number += 1;
@@ -125,6 +130,7 @@ impl Opener {
     pub fn open_packet<'a>(&mut self, packet: &'a mut [u8]) -> Option<OpenedPacket<'a>> {
         let (&mut header, ciphertext) = packet.split_first_chunk_mut::<HEADER_BYTES>()?;
         let packet_number = u64::from_le_bytes(header) >> 16;
+        let (copy_index, copy_count) = *COPIES.get(usize::from(header[0]))?;
         if self.is_accepted(packet_number) {
             return None;
         }
@@ -138,8 +144,8 @@ impl Opener {
         if let Some(key) = other_key {
             self.key = *key;
         }
-        let first_copy = (packet_number + 1).saturating_sub(header[0].into());
-        let is_first_copy = !(first_copy..first_copy + COPY_COUNT as u64).any(|copy| self.is_accepted(copy));
+        let first_copy = packet_number.saturating_sub(copy_index as u64);
+        let is_first_copy = !(first_copy..first_copy + copy_count as u64).any(|copy| self.is_accepted(copy));
         let advance = (packet_number + 1).saturating_sub(self.next_packet_number);
         self.next_packet_number += advance;
         self.accepted_mask = self.accepted_mask.unbounded_shl(advance.min(u128::BITS.into()) as u32)

@@ -9,10 +9,10 @@ use bytes::Bytes;
 use stockade_types::{Channel, MAX_DATAGRAM_FRAME_BYTES, ReplicaId};
 
 use crate::{
-    cipher::{COPY_COUNT, Opener, Sealer, Secret},
+    cipher::{MAX_COPY_COUNT, Opener, Sealer, Secret, find_copy_number},
     config::MIN_UDP_PAYLOAD_BYTES,
     feedback::Feedback,
-    packing::{Packer, RecordKind, RecordQueue, Role, read_record},
+    packing::{Packer, RecordKind, RecordQueue, Role, SendFormat, read_record},
     quota::{ReadQuota, SendQuota},
     shard::{ShardDecoder, ShardEncoder},
 };
@@ -20,6 +20,9 @@ use crate::{
 /// Larger packets would lose more frames at once, and save no send.
 pub(crate) const MAX_PACKET_BYTES: usize = 1472;
 const MIN_BLACK_HOLE_PACKETS: u64 = 16;
+/// A duplicated frame has one copy fewer while at most [`MAX_RARE_LOSSES`] of this many packets are lost.
+const LOSS_WINDOW_PACKETS: u64 = 2048;
+const MAX_RARE_LOSSES: u64 = 4;
 
 /// What a packet contained.
 pub(crate) enum Content {
@@ -39,6 +42,9 @@ pub(crate) struct DatagramPath {
     /// Packets above the minimum MTU since the last check for a black hole, and the peer's loss total at that check.
     large_packet_count: u64,
     checked_lost_packets: u64,
+    copy_count: usize,
+    /// The totals of sent and of lost packets when `copy_count` was last set.
+    loss_window_start: (u64, u64),
 }
 
 impl DatagramPath {
@@ -52,6 +58,8 @@ impl DatagramPath {
             decoder: ShardDecoder::default(),
             large_packet_count: 0,
             checked_lost_packets: 0,
+            copy_count: MAX_COPY_COUNT,
+            loss_window_start: (0, 0),
         }
     }
 
@@ -102,13 +110,16 @@ impl DatagramPath {
     ) -> usize {
         let feedback = feedback_time.map(|time| self.feedback.encode_record(time));
         self.feedback_sent_at = feedback_time.unwrap_or(self.feedback_sent_at);
-        let max_packet_bytes = path_payload_bytes.min(MAX_PACKET_BYTES);
+        self.update_copy_count();
+        let format = SendFormat {
+            max_packet_bytes: path_payload_bytes.min(MAX_PACKET_BYTES),
+            copy_count: self.copy_count,
+        };
         let mut work = 0.0;
         let add_work = |kind, size_bytes| work += SendQuota::get_record_work(kind, size_bytes);
-        let send =
-            self.queue.pack_send(packer, includes_records, feedback, max_packet_bytes, packets, add_work);
-        for (packet, number) in packets.chunks_mut(send.segment_bytes).zip(1..) {
-            self.sealer.seal_packet(if send.has_copies && number <= COPY_COUNT { number } else { 0 }, packet);
+        let send = self.queue.pack_send(packer, includes_records, feedback, format, packets, add_work);
+        for (index, packet) in packets.chunks_mut(send.segment_bytes).enumerate() {
+            self.sealer.seal_packet(find_copy_number(index, send.copy_count), packet);
         }
         let packet_count = packets.len().div_ceil(send.segment_bytes);
         self.feedback.record_send(packets.len(), packet_count);
@@ -117,6 +128,19 @@ impl DatagramPath {
             self.large_packet_count += packet_count as u64;
         }
         send.segment_bytes
+    }
+
+    /// Two copies at 0.2% loss fail about as rarely as three at 1.6%.
+    fn update_copy_count(&mut self) {
+        let Feedback { sent_packets, lost_packets, .. } = self.feedback;
+        if lost_packets - self.loss_window_start.1 > MAX_RARE_LOSSES {
+            self.copy_count = MAX_COPY_COUNT;
+        } else if sent_packets - self.loss_window_start.0 >= LOSS_WINDOW_PACKETS {
+            self.copy_count = MAX_COPY_COUNT - 1;
+        } else {
+            return;
+        }
+        self.loss_window_start = (sent_packets, lost_packets);
     }
 
     /// Returns whether, since the last check, half as many packets were lost as exceeded the minimum MTU.

@@ -21,7 +21,7 @@ pub(crate) struct Feedback {
     /// Never decreases, although a reordered packet is missing only for a while.
     missing_packets: u64,
     sent_bytes: u64,
-    sent_packets: u64,
+    pub sent_packets: u64,
     /// The peer's totals of the packets that it got from this side, and of those that it missed.
     pub delivered_bytes: u64,
     pub lost_packets: u64,

@@ -5,7 +5,7 @@
 //! ```
 //!
 //! Invariant: all packets of a send but the last have one size. Each duplicated frame is in the first
-//! [`COPY_COUNT`] packets, the shards of a frame are in different packets, and without loss the other frames arrive
+//! `copy_count` packets, the shards of a frame are in different packets, and without loss the other frames arrive
 //! in order. Rationale: a send costs far more than a packet (`journal/transport-datagram-packets.md`).
 
 use std::collections::VecDeque;
@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use bytes::Bytes;
 
 use crate::{
-    cipher::{COPY_COUNT, HEADER_BYTES, PACKET_OVERHEAD_BYTES},
+    cipher::{HEADER_BYTES, PACKET_OVERHEAD_BYTES},
     config::MAX_UDP_PAYLOAD_BYTES,
     feedback::FEEDBACK_BYTES,
     socket::MAX_SEGMENTS,
@@ -86,7 +86,7 @@ impl Layout {
     fn assign_packets<'a>(
         &mut self,
         capacity_bytes: usize,
-        duplicated_bytes: usize,
+        (copy_count, duplicated_bytes): (usize, usize),
         records: impl Iterator<Item = &'a (Role, Bytes)>,
     ) {
         let max_segment_bytes = PACKET_OVERHEAD_BYTES + capacity_bytes + FEEDBACK_RECORD_BYTES;
@@ -94,7 +94,7 @@ impl Layout {
         let max_packet_count = (usize::from(MAX_UDP_PAYLOAD_BYTES) / max_segment_bytes).min(MAX_SEGMENTS - 1);
         self.packet_indexes.clear();
         self.fill_bytes.clear();
-        self.fill_bytes.resize(if duplicated_bytes > 0 { COPY_COUNT } else { 0 }, duplicated_bytes);
+        self.fill_bytes.resize(copy_count, duplicated_bytes);
         // The packet in which the previous frame is complete.
         let mut first_index = 0;
         for (role, bytes) in records {
@@ -146,9 +146,16 @@ pub(crate) struct Packer {
     candidate: Layout,
 }
 
+/// What the link's path allows and needs.
+pub(crate) struct SendFormat {
+    pub max_packet_bytes: usize,
+    pub copy_count: usize,
+}
+
 pub(crate) struct PackedSend {
     pub segment_bytes: usize,
-    pub has_copies: bool,
+    /// 0 without duplicated frames.
+    pub copy_count: usize,
 }
 
 /// Holds at most the caller's limit plus one frame. Frames are shared with the caller and between links.
@@ -193,7 +200,7 @@ impl RecordQueue {
         &self,
         packer: &mut Packer,
         record_count: usize,
-        duplicated_bytes: usize,
+        (copy_count, duplicated_bytes): (usize, usize),
         max_capacity_bytes: usize,
     ) {
         let sizes =
@@ -211,7 +218,7 @@ impl RecordQueue {
         let mut lowest_cost = None;
         for capacity_bytes in capacities.map(|capacity_bytes| capacity_bytes.min(max_capacity_bytes)) {
             let records = self.records.iter().take(candidate_count);
-            packer.candidate.assign_packets(capacity_bytes, duplicated_bytes, records);
+            packer.candidate.assign_packets(capacity_bytes, (copy_count, duplicated_bytes), records);
             let cost = packer.candidate.get_cost(record_count);
             if lowest_cost.is_none_or(|lowest_cost| cost < lowest_cost) {
                 lowest_cost = Some(cost);
@@ -228,14 +235,15 @@ impl RecordQueue {
         packer: &mut Packer,
         includes_records: bool,
         feedback: Option<[u8; FEEDBACK_BYTES]>,
-        max_packet_bytes: usize,
+        SendFormat { max_packet_bytes, copy_count }: SendFormat,
         packets: &mut Vec<u8>,
         mut observe_record: impl FnMut(RecordKind, usize),
     ) -> PackedSend {
         let max_capacity_bytes = max_packet_bytes - PACKET_OVERHEAD_BYTES;
         let (duplicated_count, duplicated_bytes) = self.select_duplicated(max_capacity_bytes);
         let record_count = if includes_records { self.records.len() } else { 0 };
-        self.select_layout(packer, record_count, duplicated_bytes, max_capacity_bytes);
+        let copy_count = if duplicated_count > 0 { copy_count } else { 0 };
+        self.select_layout(packer, record_count, (copy_count, duplicated_bytes), max_capacity_bytes);
         let layout = &mut packer.layout;
         let feedback = feedback.map(|feedback| (layout.assign_feedback(max_capacity_bytes), feedback));
         let segment_bytes = layout.get_segment_bytes();
@@ -253,7 +261,7 @@ impl RecordQueue {
         };
         for frame in self.duplicated_frames.drain(..duplicated_count) {
             self.duplicated_bytes -= frame.len() + QUEUE_ENTRY_BYTES;
-            (0..COPY_COUNT).for_each(|index| write_record(index, RecordKind::Duplicated, &frame));
+            (0..copy_count).for_each(|index| write_record(index, RecordKind::Duplicated, &frame));
         }
         let records = self.records.drain(..layout.packet_indexes.len());
         for ((role, bytes), index) in records.zip(&layout.packet_indexes) {
@@ -267,6 +275,6 @@ impl RecordQueue {
         if let Some((index, feedback)) = feedback {
             write_record(index, RecordKind::Feedback, &feedback);
         }
-        PackedSend { segment_bytes, has_copies: duplicated_count > 0 }
+        PackedSend { segment_bytes, copy_count }
     }
 }

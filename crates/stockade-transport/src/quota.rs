@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use stockade_types::Channel;
 
 use crate::{
-    Limits, cipher::COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
+    Limits, cipher::MAX_COPY_COUNT, config::MIN_UDP_PAYLOAD_BYTES, packing::RecordKind,
     shard::SHARD_HEADER_BYTES, token_bucket::TokenBucket,
 };
 
@@ -112,7 +112,7 @@ impl ReadQuota {
     pub fn try_admit_datagram(&mut self, kind: RecordKind, size_bytes: usize, now: Instant) -> bool {
         let is_admitted = size_bytes >= MIN_LARGE_DATAGRAM_BYTES || self.datagrams.try_charge_one(now);
         if is_admitted {
-            let copy_count = if kind == RecordKind::Duplicated { COPY_COUNT } else { 1 };
+            let copy_count = if kind == RecordKind::Duplicated { MAX_COPY_COUNT } else { 1 };
             self.refund_payload(copy_count * get_refunded_bytes(kind, size_bytes));
         }
         is_admitted

@@ -82,6 +82,27 @@ fn duplicated_frame_is_in_exactly_three_packets_and_arrives_once() {
 }
 
 #[test]
+fn duplicated_frame_has_two_copies_only_while_loss_is_rare() {
+    let (mut path, mut packer, now) = (create_path(), Packer::default(), Instant::now());
+    let mut write_status = |path: &mut DatagramPath| -> Send {
+        let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), now), Vec::new());
+        path.queue.push_duplicated(create_frame(path.feedback.sent_packets as usize, 300));
+        let segment_bytes = path.write_send(&mut packer, true, None, 1472, &mut quota, &mut packets);
+        packets.chunks(segment_bytes).map(<[u8]>::to_vec).collect()
+    };
+    while path.feedback.sent_packets < LOSS_WINDOW_PACKETS {
+        assert_eq!(write_status(&mut path).len(), 3);
+    }
+    path.feedback.lost_packets += MAX_RARE_LOSSES;
+    let (first, second) = (write_status(&mut path), write_status(&mut path));
+    assert_eq!([first.len(), second.len()], [2, 2]);
+    assert_eq!(read_frames(second.iter().chain(&first)).len(), 2);
+    assert_eq!(read_frames([&first[1], &second[0]]).len(), 2);
+    path.feedback.lost_packets += MAX_RARE_LOSSES + 1;
+    assert_eq!(write_status(&mut path).len(), 3);
+}
+
+#[test]
 fn random_frames_arrive_in_order_and_only_plain_ones_depend_on_a_single_packet() {
     let mut random_state = 1usize;
     let mut generate_below = |limit: usize| {
