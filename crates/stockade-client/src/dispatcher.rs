@@ -29,6 +29,7 @@ use crate::{
 const RECHECK_DELAY: Duration = Duration::from_secs(1);
 /// Messages that arrive together share an entry replica, because a packet costs as much as about twenty messages.
 const MAX_SHARED_ENTRY_MESSAGES: usize = 64;
+const MAX_COMMANDS_PER_STEP: usize = 1024;
 const TIMER_TICK_MS: u64 = 8;
 /// Charged per pending message in addition to its encoding.
 const PENDING_OVERHEAD_BYTES: usize = 384;
@@ -86,8 +87,11 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
     let mut dispatcher = Dispatcher::new(group, event_sender);
     let mut timer = std::pin::pin!(tokio::time::sleep(Duration::ZERO));
     let (mut is_open, mut ready_commands, mut ready_events) = (true, Vec::new(), Vec::new());
+    let mut next_command_at = Instant::now();
     while is_open || dispatcher.pending.get_count() > 0 {
-        let deadline = dispatcher.find_deadline();
+        let is_lingering = !ready_commands.is_empty();
+        let deadline =
+            dispatcher.find_deadline().into_iter().chain(is_lingering.then_some(next_command_at)).min();
         if let Some(deadline) = deadline.filter(|&deadline| deadline != timer.deadline()) {
             timer.as_mut().reset(deadline);
         }
@@ -95,11 +99,10 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         tokio::select! {
             biased;
             _ = events.recv_many(&mut ready_events, 1024) => {}
-            count = commands.recv_many(&mut ready_commands, 1024), if is_open => is_open = count > 0,
+            count = commands.recv_many(&mut ready_commands, MAX_COMMANDS_PER_STEP), if is_open && !is_lingering => is_open = count > 0,
             Some(Ok(result)) = dispatcher.epoch_checks.running.join_next() => epoch_check = Some(result),
             () = &mut timer, if deadline.is_some() => {}
         }
-        ready_commands.extend(std::iter::from_fn(|| commands.try_recv().ok()).take(1024));
         dispatcher.begin_step();
         ready_events.drain(..).for_each(|event| dispatcher.handle_event(event));
         dispatcher.withdraw_overdue_attempts();
@@ -109,7 +112,14 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         {
             dispatcher.handle_epoch_check(tags, is_confirmed);
         }
-        ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
+        if dispatcher.now >= next_command_at {
+            ready_commands
+                .extend(std::iter::from_fn(|| commands.try_recv().ok()).take(MAX_COMMANDS_PER_STEP));
+            if (1..MAX_COMMANDS_PER_STEP).contains(&ready_commands.len()) {
+                next_command_at = dispatcher.now + dispatcher.group.get_linger_time();
+            }
+            ready_commands.drain(..).for_each(|command| dispatcher.handle_command(command));
+        }
         dispatcher.handle_due_timers();
         dispatcher.links.flush_attempts();
         dispatcher.epoch_checks.start_check_if_due(dispatcher.now);

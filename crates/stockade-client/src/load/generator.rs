@@ -54,7 +54,8 @@ impl Generator {
             let due_messages = std::iter::from_fn(|| schedule.next_if(|(_, next)| next.offset <= elapsed));
             let batch: Batch = due_messages.take(MAX_BATCH_MESSAGES).collect();
             if batch.len() < MAX_BATCH_MESSAGES {
-                next_tick = elapsed + TICK;
+                // The client would hold earlier messages for its linger time anyway.
+                next_tick = elapsed + TICK.max(self.client.group.get_linger_time());
             }
             self.route_batch(batch).await;
         }
