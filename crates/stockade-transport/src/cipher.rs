@@ -169,7 +169,7 @@ mod tests {
         packet
     }
 
-    /// The expected bytes were computed from `docs/transport.md` with Python's `cryptography` package.
+    /// The expected bytes were computed from `docs/protocol.md` with Python's `cryptography` package.
     #[test]
     fn sealed_packet_matches_the_specification() {
         let (mut sealer, _) = create_pair();
