@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, Membership, Signature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -62,7 +62,7 @@ impl BatchMap {
 struct Body {
     batches: BatchMap,
     /// One per tip, from the proposal. Not verified.
-    tip_signatures: Vec<Signature>,
+    tip_signatures: Vec<TipSignature>,
     /// Set by the first decoded copy, so that further copies cannot grow the body.
     has_decoded_copy: bool,
     /// `batches` is exactly what the block orders.
@@ -84,14 +84,16 @@ impl BodyStore {
         self.recovered.insert_batch(batch);
     }
 
-    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<Signature>) {
+    pub fn set_tip_signatures(&mut self, block: BlockId, tip_signatures: Vec<TipSignature>) {
         self.bodies.entry(block).or_default().tip_signatures = tip_signatures;
     }
 
     /// Returns the signature that the proposal or the body gives for the tip at `index` of the block's cut.
-    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<Signature> {
+    pub fn get_tip_signature(&self, block: BlockId, index: usize, tip: &LaneTip) -> Option<TipSignature> {
         let announced = self.bodies.get(&block).and_then(|body| body.tip_signatures.get(index).copied());
-        announced.or_else(|| Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.signature))
+        announced.or_else(|| {
+            Some(self.get_batch(block, &(tip.lane, tip.sequence, tip.digest))?.to_tip_signature())
+        })
     }
 
     pub fn has_decoded_copy(&self, block: BlockId) -> bool {
@@ -214,8 +216,9 @@ impl BodyStore {
     /// Drops bodies above `final_height` down to `limit_bytes`: first those that are not in use, then the highest
     /// incomplete ones.
     pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_in_use: impl Fn(BlockId) -> bool) {
-        // An entry costs memory even without batches.
-        let get_bytes = |body: &Body| body.batches.charged_bytes + (32 << 10);
+        // Even without batches, an entry costs the memory of a cut and of its signatures.
+        let get_bytes =
+            |body: &Body| body.batches.charged_bytes + (2 * MAX_LANES * size_of::<TipSignature>()) as u64;
         let unfinalized = || self.bodies.iter().rev().take_while(|(block, _)| block.height > final_height);
         let mut total_bytes: u64 = unfinalized().map(|(_, body)| get_bytes(body)).sum();
         if total_bytes <= limit_bytes {
@@ -250,6 +253,8 @@ impl BodyStore {
             let ordered = map.batches.keys().filter(|key| key.1 <= lane_tips[key.0.to_index()].sequence);
             ordered.copied().collect::<Vec<_>>().iter().for_each(|key| map.remove_batch(key));
         }
+        // A fragment that no block orders stays at the front, and would keep every later key in the queue.
+        self.advance_order.retain(|key| self.advance.batches.contains_key(key));
     }
 
     /// Keeps only the final bodies, for peers that have not closed the epoch yet.
@@ -257,5 +262,31 @@ impl BodyStore {
         let mut bodies = std::mem::take(&mut self.bodies);
         bodies.retain(|block, _| block.height <= final_height);
         *self = Self { bodies, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BatchContent, MAX_LANES, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn forgets_ordered_fragments_behind_one_that_no_block_orders() {
+        let (group, mut store) = (TestGroup::new(4), BodyStore::default());
+        let mut lane_tips: [_; MAX_LANES] = std::array::from_fn(|index| LaneTip::empty(LaneId(index as u8)));
+        for height in 1..=20 {
+            let owner = usize::from(height > 1);
+            let tip = &mut lane_tips[LaneId::bulk_of(ReplicaId::from_index(owner)).to_index()];
+            let content = BatchContent::Fragment { bytes: vec![0].into(), is_last: false };
+            let fragment = Batch::seal(group.membership.group_id, &group.keys[owner], 0, *tip, content);
+            if owner == 1 {
+                *tip = fragment.to_tip();
+            }
+            let block = BlockId { height, digest: Digest::ZERO };
+            store.insert_decoded_copy(block, &[], vec![Arc::new(fragment)]);
+            store.finalize_block(block, &lane_tips);
+        }
+        assert_eq!((store.advance.batches.len(), store.advance_order.len()), (1, 1));
     }
 }

@@ -24,15 +24,15 @@ use crate::{
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Observations {
-    /// The final height at which the member was last unable to vote, and its stall excess at the last report.
-    excused_height: u64,
+    /// The height of its newest vote at the last watch, and the blocks that have since become final without another.
+    vote_height: u64,
+    unvoted_block_count: u64,
+    /// Its stall excess at the last report.
     stall_baseline: u64,
     /// The symbols that it claims to have forwarded, and that value and the received ones at the last watch.
     forwarded_count: u16,
     watched_counts: (u16, u64),
     skipped_interval_count: u32,
-    /// Whether a batch that it stated on the current link has been proposed.
-    has_proposed_batch: bool,
     rejected_frame_count: u64,
     throttled_at: Option<Instant>,
 }
@@ -46,7 +46,8 @@ pub(crate) struct Conduct {
     /// Members that were sent the leader's prepare vote in this watch interval.
     answered_dissenters: MemberSet,
     recent_blocks: VecDeque<BlockId>,
-    watched_at: Instant,
+    /// The time and the final height of the last watch.
+    watched: (Instant, u64),
 }
 
 /// Returns whether `source`'s quota allows the two checks of a proof against `signer`, and one is still needed.
@@ -74,18 +75,12 @@ impl Conduct {
             published_dissenters: MemberSet::EMPTY,
             answered_dissenters: MemberSet::EMPTY,
             recent_blocks: VecDeque::new(),
-            watched_at: Instant::default(),
+            watched: (Instant::default(), 0),
         }
     }
 
-    /// The new incarnation owes no vote up to `final_height`.
-    pub fn reset_member(&mut self, member: ReplicaId, final_height: u64) {
-        self.members[member.to_index()] =
-            Observations { excused_height: final_height, ..Observations::default() };
-    }
-
-    pub fn reset_link(&mut self, member: ReplicaId) {
-        self.members[member.to_index()].has_proposed_batch = false;
+    pub fn reset_member(&mut self, member: ReplicaId) {
+        self.members[member.to_index()] = Observations::default();
     }
 
     /// Counts a violation, and returns whether the transport is due to be told again.
@@ -108,11 +103,9 @@ impl Conduct {
 
     /// Compares the tips of a new block with what their owners have stated to this replica.
     ///
-    /// An honest member that restarts from a backup may sign a sequence again while the only holder of the first batch
-    /// is cut off. A fork is harmless, because a header selects one chain, so a conflict counts only once the lane has
-    /// advanced with the statements of the owner's current link.
+    /// A correct member signs a sequence once per start, and batches of different starts are no proof.
     pub fn compare_tips(
-        &mut self,
+        &self,
         group: &Group,
         orderer: &Orderer,
         gossip: &mut Gossip,
@@ -127,16 +120,15 @@ impl Conduct {
             else {
                 continue;
             };
-            let has_proposed_batch = &mut self.members[owner.to_index()].has_proposed_batch;
-            if first.0.digest == tip.digest {
-                *has_proposed_batch = true;
-            } else if *has_proposed_batch && let Some(signature) = orderer.get_tip_signature(proposal, index)
+            if first.0.digest != tip.digest
+                && let Some(signed) = orderer.get_tip_signature(proposal, index)
+                && signed.start_id == first.0.start_id
             {
                 proofs.extend(verify_batch_conflict(
                     group,
                     gossip,
                     first,
-                    (BatchStatement { digest: tip.digest, ..first.0 }, signature),
+                    (BatchStatement { digest: tip.digest, ..first.0 }, signed.signature),
                 ));
             }
         }
@@ -200,15 +192,18 @@ impl Conduct {
         can_observe: bool,
     ) -> Vec<(ReplicaId, Reason)> {
         let (now, height) = (group.now.instant, orderer.get_final_height());
-        if now - self.watched_at < WATCH_INTERVAL {
+        let (watched_at, watched_height) = self.watched;
+        if now - watched_at < WATCH_INTERVAL {
             return Vec::new();
         }
-        (self.watched_at, self.published_dissenters, self.answered_dissenters) =
-            (now, MemberSet::EMPTY, MemberSet::EMPTY);
+        self.watched = (now, height);
+        (self.published_dissenters, self.answered_dissenters) = Default::default();
         // A correct member signs its votes for the epoch and view that its status names.
         let mut reports: Vec<_> = (orderer.get_votes().get_distrusted().iter())
             .map(|forger| (forger, Reason::InvalidSignature))
             .collect();
+        // A correct member's responses and symbols are late or lost when the load fills its link.
+        let is_loaded = orderer.is_load_heavy(&group.to_context());
         let lagging = select_lagging_members(group, height);
         for member in group.peers.members.iter() {
             let (peer, counters, observations) = (
@@ -221,24 +216,27 @@ impl Conduct {
             let previous = std::mem::replace(&mut observations.watched_counts, counts);
             // The leader gets no slices, and a member that got none from the leader claims none.
             let is_skipped = !is_excused
+                && !is_loaded
                 && orderer.get_leader(&group.membership) != group.id
                 && 4 * counts.1.saturating_sub(previous.1) < counts.0.wrapping_sub(previous.0).into();
             observations.skipped_interval_count =
                 if is_skipped { observations.skipped_interval_count + 1 } else { 0 };
-            // A leader can deliver so late that every block is final before a member can vote. That member suspects it.
-            // One that catches up cannot vote either.
-            if lagging.contains(member) || peer.position.suspected_until > peer.position.view {
-                observations.excused_height = height;
-            }
+            // A member that is late for a block still prepares a certified one, unless it is catching up with earlier views.
+            let vote_height = peer.get_voted_height();
+            let has_voted = std::mem::replace(&mut observations.vote_height, vote_height) < vote_height;
+            observations.unvoted_block_count = if has_voted || is_excused || lagging.contains(member) {
+                0
+            } else {
+                observations.unvoted_block_count + height.saturating_sub(watched_height)
+            };
             let stall_excess = counters.stalled_request_count.saturating_sub(counters.delivered_count / 4);
-            if is_excused {
-                (observations.excused_height, observations.stall_baseline) = (height, stall_excess);
-            } else if stall_excess > observations.stall_baseline + MAX_STALL_EXCESS {
+            if is_excused || is_loaded {
+                observations.stall_baseline = stall_excess;
+            }
+            if stall_excess > observations.stall_baseline + MAX_STALL_EXCESS {
                 observations.stall_baseline = stall_excess;
                 reports.push((member, Reason::Withholding));
-            } else if height.saturating_sub(peer.commit_height.max(observations.excused_height))
-                > MAX_VOTE_LAG_BLOCKS
-            {
+            } else if observations.unvoted_block_count > MAX_VOTE_LAG_BLOCKS {
                 reports.push((member, Reason::MissingVotes));
             } else if observations.skipped_interval_count >= MAX_SKIPPED_INTERVALS {
                 reports.push((member, Reason::PartialAdverts));

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use stockade_consensus::Phase;
 use stockade_gossip::{CheckPurpose, Outcome, Received};
-use stockade_sync::SyncResponse;
+use stockade_sync::{SyncFrame, SyncResponse};
 use stockade_types::{Channel, LaneId, Now, Reason, ReplicaId};
 
 use super::Replica;
@@ -29,7 +29,6 @@ impl Replica {
         self.group.peers[peer].recent_batches.clear();
         self.gossip.replace_link(peer, is_connected);
         self.statuses.reset_link(peer);
-        self.conduct.reset_link(peer);
         self.catch_up.reset_link(self.group.now.instant, peer, is_connected);
         if peer == self.get_leader() {
             self.own_lanes.restart_sending(self.group.now.instant);
@@ -174,6 +173,8 @@ impl Replica {
                     self.admit_record(peer, &record).ok();
                 }
             }
+            // The claims of `f + 1` inventories must include a correct member's.
+            Control::Sync(SyncFrame::Inventory(_)) if self.group.is_learner(peer) => {}
             Control::Sync(frame) => self.catch_up.handle_frame(self.group.now.instant, peer, frame),
         }
         Ok(())
@@ -224,8 +225,12 @@ impl Replica {
             }
             // A height beyond the replica's own is a claim, which must not make the peer seem timely later.
             let peer = &mut self.group.peers[peer_id];
-            if vote.phase == Phase::Commit && vote.height <= self.orderer.get_proposed_height() {
-                peer.commit_height = peer.commit_height.max(vote.height);
+            if vote.height <= self.orderer.get_proposed_height() {
+                let height = match vote.phase {
+                    Phase::Prepare => &mut peer.prepare_height,
+                    Phase::Commit => &mut peer.commit_height,
+                };
+                *height = vote.height.max(*height);
             }
             if let Some(stored) = self.orderer.handle_vote(peer_id, position.view, vote) {
                 let proof = compare_votes(
@@ -311,7 +316,7 @@ impl Replica {
                 silence_ms: peer.heard_at.map(|heard_at| (now.instant - heard_at).as_millis() as u64),
                 round_trip_ms: peer.round_trip.as_secs_f64() * 1e3,
                 height: peer.position.height,
-                vote_lag_blocks: head.height.saturating_sub(peer.commit_height),
+                vote_lag_blocks: head.height.saturating_sub(peer.get_voted_height()),
                 rejected_frame_count: self.conduct.get_rejected_frame_count(replica),
                 request_count: counters.request_count,
                 stalled_request_count: counters.stalled_request_count,
