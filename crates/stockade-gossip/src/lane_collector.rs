@@ -17,7 +17,7 @@ use stockade_types::{
     BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, Membership, Message, Reason, ReplicaId,
 };
 
-use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_RESEND_TIMEOUT};
+use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
 
 fn get_memory_bytes(batch: &Batch) -> u64 {
     BATCH_CHARGE_BYTES + (batch.encoding.len() + batch.messages.capacity() * size_of::<Message>()) as u64
@@ -80,7 +80,7 @@ impl LaneCollector {
         let (thresholds, parameters) = (membership.thresholds, &membership.epoch.parameters);
         let bulk_bytes = thresholds.one_honest as u64 * BULK_WINDOW_BYTES;
         (bulk_bytes + thresholds.member_count as u64 * MAX_UNPACED_BATCH_BYTES)
-            .max(2 * STREAM_RESEND_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
+            .max(2 * STREAM_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
     }
 
     /// Stores a batch from its owner's link. A batch that is useless or has no room is dropped before it is hashed.
