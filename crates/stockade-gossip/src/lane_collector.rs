@@ -14,7 +14,8 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, Membership, Message, Reason, ReplicaId,
+    BATCH_CHARGE_BYTES, BULK_WINDOW_BYTES, Batch, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Membership, Message,
+    Reason, ReplicaId,
 };
 
 use crate::tuning::{MAX_UNPACED_BATCH_BYTES, STREAM_TIMEOUT};
@@ -33,6 +34,8 @@ struct LaneBuffer {
     waiting_since: Option<(u64, LaneTip)>,
     /// The base of the last call, and the end of the gap-free chain above it.
     chain: Option<(LaneTip, LaneTip)>,
+    /// The charge of the batches that were decoded after a gap, less the bytes by which the base has advanced since.
+    unchained_bytes: u64,
 }
 
 impl LaneBuffer {
@@ -47,6 +50,8 @@ impl LaneBuffer {
             let batch = entry.remove();
             self.release_batch(&batch);
         }
+        let advanced_bytes = self.chain.map_or(0, |chain| base.offset.saturating_sub(chain.0.offset));
+        self.unchained_bytes = self.unchained_bytes.saturating_sub(advanced_bytes);
         let start = self.chain.filter(|chain| chain.0 == base).map_or(base, |chain| chain.1);
         let head = self.get_chain(start).last().map_or(start, |batch| batch.to_tip());
         self.chain = Some((base, head));
@@ -61,7 +66,7 @@ impl LaneBuffer {
     fn drop_highest_batch(&mut self) {
         if let Some((_, batch)) = self.batches.pop_last() {
             self.release_batch(&batch);
-            self.chain = None;
+            self.chain.take_if(|chain| batch.header.sequence <= chain.1.sequence);
         }
     }
 }
@@ -103,15 +108,27 @@ impl LaneCollector {
             (get_base(header.lane), membership.epoch.parameters.get_window_bytes(header.lane));
         let buffer = self.lanes.entry(header.lane).or_default();
         let head = buffer.advance_base(base);
-        let is_useful = if header.sequence == head.sequence + 1 {
+        let is_next = header.sequence == head.sequence + 1;
+        let is_useful = if is_next {
             header.parent == head.digest && header.offset <= base.offset + window_bytes
         } else {
             header.sequence > head.sequence
                 && !buffer.batches.contains_key(&header.sequence)
-                && buffer.charged_bytes + encoding.len() as u64 <= window_bytes
+                && buffer.unchained_bytes + encoding.len() as u64 <= window_bytes
         };
         if is_useful {
             let batch = Batch::decode(membership.group_id, encoding).map_err(|_| Reason::MalformedFrame)?;
+            // A correct owner of any release seals no larger charge. The budget and the voters allow a body one such
+            // batch beyond their limits.
+            if batch.charge_bytes > MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES {
+                return Err(Reason::MalformedFrame);
+            }
+            if !is_next {
+                buffer.unchained_bytes += batch.charge_bytes;
+            } else if batch.to_parent_tip() != head {
+                // The parent's digest covers its offset, to which a correct owner adds this batch's charge.
+                return Err(Reason::MalformedFrame);
+            }
             self.arrival_count += 1;
             if buffer.batches.is_empty() || buffer.waiting_since.is_none_or(|(_, tip)| tip != base) {
                 buffer.waiting_since = Some((self.arrival_count, base));

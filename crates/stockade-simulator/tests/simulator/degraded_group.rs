@@ -69,9 +69,9 @@ fn delivers_no_message_twice_when_a_lane_repeats_more_ids_than_the_table_holds()
     let mut simulation = start_group(config)?;
     let messages: Vec<_> = (0..1_200).map(|_| simulation.create_message(0, LIFETIME)).collect();
     let (group_id, mut tip) = (simulation.get_epochs().get_group_id(), get_main_tip(&simulation, 3));
-    for _ in 0..3 {
+    for messages in messages.chunks(240).cycle().take(3 * 5) {
         let batch =
-            Batch::seal(group_id, simulation.get_key(3), 0, tip, BatchContent::Messages(messages.clone()));
+            Batch::seal(group_id, simulation.get_key(3), 0, tip, BatchContent::Messages(messages.to_vec()));
         tip = batch.to_tip();
         broadcast_frame(&mut simulation, 3, &Frame::Batch(batch.encoding));
     }

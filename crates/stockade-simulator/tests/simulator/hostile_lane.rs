@@ -131,8 +131,8 @@ fn keeps_a_leader_that_gets_two_forks_of_a_main_or_bulk_lane() -> TestResult {
 fn orders_a_lane_whose_window_is_full_of_unreachable_batches() -> TestResult {
     let mut owner = Owner::take_over()?;
     let (group_id, tip) = (owner.simulation.get_epochs().get_group_id(), owner.get_tips()[0]);
-    for index in 0..4 {
-        let content = BatchContent::Messages(vec![Message::new(group_id, b"", 0, b"").unwrap(); 2_000]);
+    for index in 0..34 {
+        let content = BatchContent::Messages(vec![Message::new(group_id, b"", 0, b"").unwrap(); 240]);
         let parent = LaneTip { sequence: (1 << 40) + 2 * index, ..tip };
         let batch = Batch::seal(group_id, owner.simulation.get_key(OWNER), 0, parent, content);
         (0..OWNER).for_each(|receiver| {
