@@ -71,7 +71,8 @@ pub(crate) const MIN_TRANSFER_BYTES_PER_S: u64 = 20_000_000;
 pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
 /// The bytes that are awaited for one urgency: 100 MB/s for a round trip of 100 ms and that queue.
 pub const MAX_WINDOW_BYTES: u64 = 24 << 20;
-/// The longest that a failure or a measurement keeps a holder from being asked. A healed one must return within 30 s.
+/// The longest that a failure or a measurement keeps a holder from being asked, and the longest timer of a request. A
+/// healed holder must return within 30 s.
 pub(crate) const MAX_BACKOFF: Duration = Duration::from_secs(20);
 
 /// An unanswered request frees its holder's slot after this time, or later if it is large and the downlink is congested.

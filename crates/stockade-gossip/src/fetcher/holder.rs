@@ -126,13 +126,8 @@ impl<K: Clone> Holder<K> {
     }
 
     /// Returns whether the holder has not delivered in time since its last failure.
-    fn has_failed(&self) -> bool {
+    pub fn has_failed(&self) -> bool {
         !self.is_proven && !self.backoff.is_zero()
-    }
-
-    /// Returns whether the holder has not even delivered late since its last backoff began.
-    pub fn is_unresponsive(&self) -> bool {
-        self.has_failed() && self.measured_at + self.backoff < self.backoff_until
     }
 
     pub fn get_requested_bytes(&self) -> u64 {

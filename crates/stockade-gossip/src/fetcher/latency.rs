@@ -87,7 +87,7 @@ impl LatencyModel {
     pub fn record_background_overdue(&mut self, now: Instant, sent_at: Instant) {
         if self.idle_since <= sent_at {
             self.idle_since = now;
-            self.idle_backoff = (now - sent_at).clamp(self.idle_backoff, MAX_BACKOFF);
+            self.idle_backoff = (now - sent_at).min(MAX_BACKOFF);
             self.set_window(self.background_window_bytes / 2);
         }
     }

@@ -25,7 +25,7 @@ pub(super) struct Need {
     pub retry_at: Instant,
     retry_delay: Duration,
     /// The awaited requests that became overdue, and those that were refused, since `refused` was cleared.
-    overdue_count: usize,
+    pub overdue_count: usize,
     refusal_count: usize,
     /// Whether a second request costs so few bytes that it delays no other response.
     pub is_duplicable: bool,

@@ -155,7 +155,11 @@ impl<K: Ord + Clone> Fetcher<K> {
     }
 
     fn select_holder(&mut self, now: Instant, need: &Need, candidates: MemberSet) -> Option<ReplicaId> {
-        let FetchSpec { holders, urgency, expected_bytes, .. } = need.spec;
+        let FetchSpec { mut holders, urgency, expected_bytes, .. } = need.spec;
+        // A background need has one request, so it would otherwise wait for each failed advertiser in turn.
+        if urgency == Urgency::Background && need.overdue_count > 0 {
+            holders = holders.iter().filter(|peer| !self.holders[peer.to_index()].has_failed()).collect();
+        }
         let is_awaiting_advertiser = !(need.awaited & holders).is_empty();
         let mut has_trusted_candidate = false;
         let mut ranking = Vec::with_capacity(candidates.len());
@@ -217,9 +221,6 @@ impl<K: Ord + Clone> Fetcher<K> {
         let queued_bytes =
             expected_bytes + timely_requests.map(|request| request.expected_bytes).sum::<u64>();
         let hedge_delay = self.latency.get_hedge_delay(holder.round_trip, &need.spec, queued_bytes);
-        // More silence from a holder that has failed before is no sign of a congested downlink.
-        let hedge_delay =
-            if holder.is_unresponsive() { hedge_delay.min(REQUEST_TIMEOUT) } else { hedge_delay };
         holder.requests.push(Request {
             id,
             key: key.clone(),
