@@ -24,23 +24,45 @@ CRATES = Path(__file__).resolve().parent.parent
 # Outside the scope: block validity, the proposal budget and admission, the clock, recovery and accountability.
 SCOPE = {
     "stockade-gossip": ["**/*.rs"],
-    "stockade-consensus": ["monitor/*.rs", "orderer/repair.rs", "body_store.rs", "peers.rs", "timing.rs"],
-    "stockade-replica": ["cadence.rs", "overdue.rs", "own_lanes.rs", "status_sender.rs"],
+    "stockade-consensus": [
+        "monitor/*.rs",
+        "orderer/repair.rs",
+        "body_store.rs",
+        "peers.rs",
+        "timing.rs",
+    ],
+    "stockade-replica": [
+        "cadence.rs",
+        "overdue.rs",
+        "own_lanes.rs",
+        "status_sender.rs",
+    ],
 }
 # Field arithmetic, SIMD kernels and cache blocking, whose numbers change neither a frame nor a decision.
 ARITHMETIC = re.compile(r"coding/(engine|stripes)")
 # Tags, sizes of encodings and units: no other value would work without a change of the format.
-FORMAT_CONSTANTS = re.compile(r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN")
+FORMAT_CONSTANTS = re.compile(
+    r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN"
+)
 # Defined or used in a file of SCOPE, for a rule that is outside it.
 OTHER_RULES = {
     "admission": {"MAX_UNMEASURED_GROUP_BYTES", "MIN_RETRY_DELAY", "COMMIT_INTERVALS"},
-    "proposal budget": {"BUDGET_FACTOR", "MIN_SPARE_DIVISOR", "CARRIED_RATE_DURATION", "IDLE_BLOCK_INTERVAL"},
+    "proposal budget": {
+        "BUDGET_FACTOR",
+        "MIN_SPARE_DIVISOR",
+        "CARRIED_RATE_DURATION",
+        "IDLE_BLOCK_INTERVAL",
+    },
     "block validity": {"MAX_PIPELINE_DEPTH", "MAX_ADVANCE_BYTES"},
 }
 
-DEFINITION = re.compile(r"\bconst ([A-Z_][A-Z_0-9]*): (?:\[[^]]*\]|[^=;])+=\s*((?:\[[^]]*\]|[^;])+);")
+DEFINITION = re.compile(
+    r"\bconst ([A-Z_][A-Z_0-9]*): (?:\[[^]]*\]|[^=;])+=\s*((?:\[[^]]*\]|[^;])+);"
+)
 INTEGER = r"\d[\d_]*(?:\.\d+)?(?:[uif]\d+|usize)?"
-NUMBER = re.compile(rf"(?<![\w.]){INTEGER}(?: (?:/|<<) {INTEGER})?(?!\w)|(?<=\.\.){INTEGER}")
+NUMBER = re.compile(
+    rf"(?<![\w.]){INTEGER}(?: (?:/|<<) {INTEGER})?(?!\w)|(?<=\.\.){INTEGER}"
+)
 
 
 @dataclass(frozen=True, order=True)
@@ -67,10 +89,16 @@ def find_numbers(code: str, neutral: set[float]) -> list[str]:
 def list_constants(crate: str) -> Iterator[Constant]:
     source = CRATES / crate / "src"
     paths = {path for pattern in SCOPE[crate] for path in source.glob(pattern)}
-    paths = {path for path in paths if "tests" not in path.name and not ARITHMETIC.search(str(path))}
+    paths = {
+        path
+        for path in paths
+        if "tests" not in path.name and not ARITHMETIC.search(str(path))
+    }
     definitions: dict[str, tuple[Path, str]] = {}
     for path in [*source.glob("tuning.rs"), *paths]:
-        definitions |= {name: (path, value) for name, value in DEFINITION.findall(read_code(path))}
+        definitions |= {
+            name: (path, value) for name, value in DEFINITION.findall(read_code(path))
+        }
     names: set[str] = set()
     for path in paths:
         code = read_code(path)
@@ -80,14 +108,27 @@ def list_constants(crate: str) -> Iterator[Constant]:
                 yield Constant(path, line.strip(), len(numbers), is_named=False)
     pending = list(names)
     while pending:
-        used = (set(re.findall(r"\w+", definitions[pending.pop()][1])) & definitions.keys()) - names
+        used = (
+            set(re.findall(r"\w+", definitions[pending.pop()][1])) & definitions.keys()
+        ) - names
         names |= used
         pending += used
-    exempt = set().union({"_"}, *OTHER_RULES.values()) if crate != "stockade-gossip" else {"_"}
+    exempt = (
+        set().union({"_"}, *OTHER_RULES.values())
+        if crate != "stockade-gossip"
+        else {"_"}
+    )
     for name in names - exempt:
         path, value = definitions[name]
-        if (numbers := find_numbers(value, {0, 1})) and not FORMAT_CONSTANTS.fullmatch(name):
-            yield Constant(path, name, len(numbers) if value[0] in "([" and "," in value else 1, is_named=True)
+        if (numbers := find_numbers(value, {0, 1})) and not FORMAT_CONSTANTS.fullmatch(
+            name
+        ):
+            yield Constant(
+                path,
+                name,
+                len(numbers) if value[0] in "([" and "," in value else 1,
+                is_named=True,
+            )
 
 
 def main() -> int:
@@ -101,8 +142,12 @@ def main() -> int:
             is_misplaced = constant.is_named and constant.path.name != "tuning.rs"
             misplaced_count += is_misplaced
             path = constant.path.relative_to(CRATES / crate / "src")
-            print(f"  {constant.count} {path}: {constant.text}{' (belongs in tuning.rs)' * is_misplaced}")
-    print(f"total: {total_count} of at most {MAX_COUNT}; {misplaced_count} named outside tuning.rs")
+            print(
+                f"  {constant.count} {path}: {constant.text}{' (belongs in tuning.rs)' * is_misplaced}"
+            )
+    print(
+        f"total: {total_count} of at most {MAX_COUNT}; {misplaced_count} named outside tuning.rs"
+    )
     return int(total_count > MAX_COUNT or misplaced_count > 0)
 
 

@@ -17,6 +17,7 @@ use stockade_types::{Digest, EpochChain, GroupFile};
 
 use crate::{
     backup::{describe_damage, format_time, load_member, open_backup},
+    diagnosis::format_ids,
     files::replace_file,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
@@ -150,9 +151,9 @@ fn describe_round(round: Option<&Round>) -> String {
         RoundKind::Approval => "approve the new epoch",
         RoundKind::Commit => "close the old epoch, and can never vote in it again",
     };
-    let (missing_count, signers) = (quorum - signers.len(), format_replicas(signers));
+    let (missing_count, signers) = (quorum - signers.len(), format_ids(signers));
     format!(
-        "Next: {missing_count} more members of epoch {epoch} run `stockade recovery sign` to {subject} (signed: [{signers}])"
+        "Next: {missing_count} more of the members of epoch {epoch} must run `stockade recovery sign` to {subject} (signed so far: {signers})"
     )
 }
 

@@ -129,7 +129,8 @@ def test_double_spend_is_rejected_while_one_service_has_diverged(group):
         group.kill_process("service", replica)
     group.start_service(3, issuer=alice, database="new.db")
     group.wait_for_status(3, service_state="current")
-    balance = group.run_ledger(f"balance --group group.toml --account {alice}")
+    (group.directory / "profile.toml").write_text('group = "group.toml"')
+    balance = group.run_ledger(f"balance --profile profile.toml --account {alice}")
     assert json.loads(balance.stdout) == {"balance": SUPPLY - 30, "next_sequence": 1}
 
 

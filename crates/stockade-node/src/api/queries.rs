@@ -73,6 +73,8 @@ pub(super) struct StatusDocument {
     pub disk_free_bytes: u64,
     pub is_space_low: bool,
     pub damaged_block_count: usize,
+    /// Submissions that were refused as busy since the start.
+    busy_count: u64,
     pub version: &'static str,
     /// The members whose votes arrive.
     voters: Vec<ReplicaId>,
@@ -246,6 +248,7 @@ impl Api {
             disk_free_bytes: disk.free_bytes,
             is_space_low: snapshot.is_space_low,
             service: snapshot.service.clone(),
+            busy_count: self.quotas.refusals.get_count(ErrorCode::Busy),
             damaged_block_count: snapshot.damaged_block_count,
             version: crate::VERSION,
         }

@@ -16,7 +16,7 @@ use stockade_types::{Class, Membership, ReplicaId};
 
 use super::{
     Causes, REQUEST_TIMEOUT, Verdict, View, Views, collect_views, escape_text,
-    fillers::{list_fillers, measure_ordered_rates},
+    fillers::{list_fillers, measure_busy_rates, measure_ordered_rates, sum_rates},
     format_ids,
     host_size::{SmallHost, list_advice, list_replicas, list_small_hosts},
     select_agreed, select_attested,
@@ -87,7 +87,8 @@ impl Symptom {
         };
         match self {
             Self::Silent => peer.is_silent(),
-            Self::NotVoting => !peer.is_silent() && !peer.is_voting(),
+            // A member that does not vote itself cannot tell whether the others could.
+            Self::NotVoting => after.status.role == Role::Voter && !peer.is_silent() && !peer.is_voting(),
             Self::ProtocolViolation => peer.has_violated_protocol,
             Self::Flooding => {
                 let count_excess = |view: &View, peer: &PeerStatus| {
@@ -153,6 +154,9 @@ pub(super) struct Diagnosis {
     /// Members whose lanes use up the capacity, with filler or with their clients' load.
     pub likely_fillers: Vec<ReplicaId>,
     ordered_bytes_per_s: BTreeMap<ReplicaId, u64>,
+    /// What ready members say they refuse as busy, including retries.
+    pub busy_per_s: BTreeMap<ReplicaId, u64>,
+    capacity_bytes_per_s: u64,
     /// Members whose event loops are rarely idle, by their own claim, and what to change.
     pub small_hosts: Vec<SmallHost>,
     pub sizing_advice: Vec<String>,
@@ -220,6 +224,9 @@ fn list_disputes(membership: &Membership, views: &Views) -> Vec<Dispute> {
 
 fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
     let status = &view.status;
+    let is_new =
+        |warning: &&String| view.problem.as_ref().is_none_or(|problem| !problem.message.contains(*warning));
+    let warnings: Vec<_> = view.warnings.iter().filter(is_new).cloned().collect();
     let notes = [
         view.problem.as_ref().map(|problem| {
             format!("is not ready ({}): {}", problem.cause.get_name(), escape_text(&problem.message))
@@ -228,7 +235,7 @@ fn describe_own_state(view: &View, group_height: u64) -> Option<String> {
         (status.role == Role::Observer).then(|| "follows the log without voting".into()),
         (!status.is_ready && status.height < group_height)
             .then(|| format!("is {} blocks behind", group_height - status.height)),
-        (!view.warnings.is_empty()).then(|| format!("warns: {}", escape_text(&view.warnings.join("; ")))),
+        (!warnings.is_empty()).then(|| format!("warns: {}", escape_text(&warnings.join("; ")))),
         status
             .suspicion
             .as_ref()
@@ -257,9 +264,17 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let (voters, absent): (Vec<_>, Vec<_>) = membership.members.iter().partition(is_voting);
     let spare_vote_count = height.map(|_| voters.len() as i64 - thresholds.quorum as i64);
 
+    let observers: Vec<_> =
+        after.iter().filter(|(_, view)| view.status.role == Role::Observer).map(|(&id, _)| id).collect();
     let mut blockers = Vec::new();
     if height.is_none() {
         blockers.push(format!("{} members answer, but a diagnosis needs {witness_count}", after.len()));
+    } else if observers.len() > thresholds.member_count - thresholds.quorum && !is_progressing {
+        blockers.push(format!(
+            "members {} have no usable signing state or key, and the others are too few to let them rejoin; restore \
+             their original data directories, or run `stockade recovery plan`",
+            format_ids(&observers)
+        ));
     } else if voters.len() < thresholds.quorum {
         let (voter_count, quorum, absent) = (voters.len(), thresholds.quorum, format_ids(&absent));
         blockers.push(format!(
@@ -294,7 +309,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let ready_count = after.values().filter(|view| view.status.is_ready).count();
     let own_verdict = Verdict::from_counts(thresholds, after.len(), ready_count);
     if own_verdict == Verdict::Stalled && blockers.is_empty() {
-        blockers.push(format!("only {ready_count} members accept messages"));
+        blockers.push(format!("{ready_count} of {} members accept messages", thresholds.member_count));
     }
 
     // A crash or a slow machine also causes the other symptoms, and an honest relay of a withheld lane stalls too.
@@ -312,11 +327,13 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let has_warning = |view: &View| !view.warnings.is_empty() || view.damaged_block_count > 0;
     let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
     let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
+    let busy_per_s = measure_busy_rates(before, after);
     let small_hosts = list_small_hosts(after, height.unwrap_or(0));
-    let total_bytes_per_s = ordered_bytes_per_s.values().fold(0, |sum: u64, &rate| sum.saturating_add(rate));
+    let total_bytes_per_s = sum_rates(&ordered_bytes_per_s);
     let is_degraded = !absent.is_empty()
         || !likely_fillers.is_empty()
         || !small_hosts.is_empty()
+        || !busy_per_s.is_empty()
         || !sanctions.is_empty()
         || findings.iter().any(|finding| finding.is_confirmed)
         || after.values().any(has_warning);
@@ -331,6 +348,8 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
         ordered_bytes_per_s,
         sizing_advice: list_advice(membership, &small_hosts, total_bytes_per_s),
         small_hosts,
+        busy_per_s,
+        capacity_bytes_per_s: membership.epoch.parameters.capacity_bytes_per_s,
         name: membership.epoch.name.clone(),
         epoch: membership.epoch.number,
         member_count: thresholds.member_count,
@@ -363,6 +382,10 @@ impl Diagnosis {
         }
         if !self.likely_fillers.is_empty() {
             reasons.push(format!("likely fillers {}", format_ids(&self.likely_fillers)));
+        }
+        if !self.busy_per_s.is_empty() {
+            let replicas: Vec<_> = self.busy_per_s.keys().copied().collect();
+            reasons.push(format!("busy replies at {}", format_ids(&replicas)));
         }
         if !self.small_hosts.is_empty() {
             reasons.push(format!("hosts too small at {}", format_ids(&list_replicas(&self.small_hosts))));
@@ -420,9 +443,17 @@ impl fmt::Display for Diagnosis {
         });
         let fillers = (self.likely_fillers.iter())
             .map(|replica| format!("replica {replica} orders {} bytes/s", self.ordered_bytes_per_s[replica]));
+        let refusals = (self.busy_per_s.iter()).map(|(replica, rate)| {
+            format!("replica {replica} refuses {rate} submissions/s, including retries")
+        });
+        let usage = (!self.busy_per_s.is_empty()).then(|| {
+            let (total, capacity) = (sum_rates(&self.ordered_bytes_per_s), self.capacity_bytes_per_s);
+            format!("the group orders {total} bytes/s, and capacity_bytes_per_s is {capacity}")
+        });
         for (heading, lines) in [
             ("Confirmed by f + 1 members", describe_findings(true)),
             ("Using up the capacity, with filler or with their clients' load", fillers.collect()),
+            ("At capacity", refusals.chain(usage).collect()),
             ("Hosts that are too small for the parameters and the load", self.sizing_advice.clone()),
             ("Sanctions", sanctions.collect()),
             ("Unconfirmed; the witnesses may be at fault", describe_findings(false)),
@@ -446,9 +477,9 @@ async fn examine_group(client: Client, interval: Duration) -> Diagnosis {
         let (after, errors) = collect_views(&client).await;
         let mut diagnosis = diagnose_group(client.get_epochs().get_newest(), &before, &after);
         if diagnosis.is_progressing || is_last_round {
-            diagnosis
-                .notes
-                .extend(errors.into_iter().map(|(id, error)| (id, format!("gave no answer ({error})"))));
+            diagnosis.notes.extend(errors.into_iter().map(|(id, error)| {
+                (id, format!("gave no answer: {}", error.trim_start_matches(&format!("replica {id}: "))))
+            }));
             return diagnosis;
         }
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;

@@ -44,6 +44,8 @@ struct View {
     problem: Option<Problem>,
     #[serde(default)]
     warnings: Vec<String>,
+    #[serde(default)]
+    busy_count: u64,
     event_loop: Option<EventLoopLoad>,
 }
 

@@ -218,3 +218,43 @@ fn names_fillers_but_not_the_hot_entry_replica_of_a_broad_load() {
         find_fillers(|observer, member| if observer >= 5 && member == 0 { u64::MAX } else { 0 }).is_empty()
     );
 }
+
+#[test]
+fn advises_a_recovery_only_if_too_many_members_must_rejoin() {
+    for (observer_count, expected) in [(2, false), (3, true)] {
+        let views = create_views(0..MEMBER_COUNT, 10, |observer, view| {
+            view["role"] = json!(if observer < observer_count { "observer" } else { "recovering" });
+            (0..MEMBER_COUNT).for_each(|peer| view["peers"][peer]["is_voter"] = json!(false));
+        });
+        let diagnosis = diagnose_views(&views);
+        assert_eq!(diagnosis.blockers[0].contains("stockade recovery"), expected, "{diagnosis}");
+        assert!(diagnosis.findings.is_empty(), "{diagnosis}");
+    }
+}
+
+#[test]
+fn names_the_members_that_refuse_load() {
+    let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+        (view["block_timestamp_ms"], view["busy_count"]) =
+            (json!(2000), json!(if observer == 1 { 600 } else { 0 }));
+    });
+    let text = diagnose_views(&views).to_string();
+    assert!(
+        text.contains("DEGRADED, busy replies at 1\n")
+            && text.contains("replica 1 refuses 300 submissions/s"),
+        "{text}"
+    );
+}
+
+#[test]
+fn advises_other_parameters_only_if_f_plus_one_hosts_are_too_small() {
+    for (small_count, expected) in [(0, false), (2, false), (3, true)] {
+        let views = create_views(0..MEMBER_COUNT, 20, |observer, view| {
+            let waiting_share = if observer < small_count { 0.6 } else { 0.1 };
+            view["event_loop"] = json!({"running_share": 0.3, "waiting_share": waiting_share});
+        });
+        let diagnosis = diagnose_views(&views);
+        assert_eq!(diagnosis.small_hosts.len(), small_count);
+        assert_eq!(diagnosis.to_string().contains("--parameter block_interval_ms="), expected, "{diagnosis}");
+    }
+}

@@ -25,6 +25,7 @@ use super::{
 use crate::{
     client::TlsOptions,
     files::{create_all_or_none, update_file},
+    member::find_learner,
     output::OutputFormat,
     profile::Profile,
     replica_init::parse_port,
@@ -116,13 +117,23 @@ impl Installer<'_> {
             .context("`stockade fleet keygen` generates the keys")?;
         let epochs = self.load_epochs(instance, &group_path, key.get_public_key()).await?;
         let membership = epochs.get_newest().clone();
-        let member = (membership.epoch.members.iter().find(|member| member.public_key == key.get_public_key()))
-            .with_context(|| {
-                let number = membership.epoch.number;
-                format!("its key is no member's in epoch {number}; run `stockade fleet approve` on the members' hosts first")
-            })?;
+        let listed = membership.epoch.members.iter().find(|member| member.public_key == key.get_public_key());
+        let member = match listed {
+            Some(member) => Some(member.clone()),
+            None => {
+                find_learner(&Client::new(epochs.clone(), self.tls.to_client_config()?), key.get_public_key())
+                    .await?
+            }
+        };
+        let member = member.with_context(|| {
+            let number = membership.epoch.number;
+            format!("its key is no member's in epoch {number}; run `stockade fleet approve` on the members' hosts first")
+        })?;
         let ports = [parse_port(&member.peer_address)?, parse_port(&member.api_address)?];
-        let config = self.manifest.create_config(instance, membership.group_id, member.replica, ports)?;
+        let mut config = self.manifest.create_config(instance, membership.group_id, member.replica, ports)?;
+        // The flag has no effect on a member, and clearing it would call for a restart.
+        config.is_learner =
+            listed.is_none() || NodeConfig::read_from(&config_path).is_ok_and(|old| old.is_learner);
         let resolved = config.clone().resolve_paths(&config_path);
         check_host_limits(&resolved, &membership)?;
         resolved.api.check_tls_files()?;

@@ -64,6 +64,14 @@ pub fn list_changes(
     if !group.leader_order.is_empty() && group.leader_order != leader_order {
         changes.push(Change::SetLeaderOrder { leader_order: group.leader_order.clone() });
     }
+    // Only a group that merely grows can wait for its new members, so they sync as learners.
+    if changes.iter().all(|change| matches!(change, Change::Add { .. } | Change::SetLeaderOrder { .. })) {
+        for change in &mut changes {
+            if let Change::Add { replica, public_key, peer_address, api_address } = change.clone() {
+                *change = Change::AddLearner { replica, public_key, peer_address, api_address };
+            }
+        }
+    }
     Ok(changes)
 }
 

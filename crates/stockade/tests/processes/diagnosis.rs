@@ -141,7 +141,9 @@ fn doctor_names_the_member_that_waits_for_a_core() {
         scope.spawn(|| {
             sched_setaffinity(Pid::from_raw(0), &shared_core).unwrap();
             let deadline = Instant::now() + TIMEOUT;
-            while !is_finished.load(Ordering::Relaxed) && Instant::now() < deadline {}
+            while !is_finished.load(Ordering::Relaxed) && Instant::now() < deadline {
+                std::hint::spin_loop();
+            }
         });
         wait_until("doctor names replica 2", || {
             group.post_message(0, &create_request(b"load"));

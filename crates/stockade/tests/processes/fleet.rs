@@ -203,6 +203,27 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
 }
 
 #[test]
+fn an_added_host_syncs_before_it_becomes_a_member() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";
+    run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    fleet.edit_manifest("\"host3\"]", "\"host3\", \"host4\"]");
+    fleet.run_on_host("keygen", 4);
+    run_command(path, CREATE);
+    for (host, expected) in [(0, "pending"), (1, "pending"), (2, "learning"), (3, "learning")] {
+        assert_eq!(list_states(&fleet.run_on_host("approve", host)), [expected; 3]);
+    }
+    assert_eq!(fleet.apply_manifest(4), ["created"; 3]);
+    fleet.wait_until_healthy(0);
+    fleet.start_host(4);
+    fleet.wait_until_healthy(1);
+    assert_eq!(fleet.apply_manifest(4), ["unchanged"; 3]);
+}
+
+#[test]
 fn commands_can_be_repeated_and_never_give_a_used_key_a_voting_disk() {
     let fleet = Fleet::install();
     let path = fleet.get_path();

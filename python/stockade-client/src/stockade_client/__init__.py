@@ -21,6 +21,7 @@ from .errors import (
 from .group import Group
 from .messages import LogMessage, Message
 from .options import ClientOptions, TlsOptions
+from .profile import Profile
 from .receipts import Receipt, verify_receipt
 from .services import QueryResult
 from .subscription import Subscription
@@ -41,6 +42,7 @@ __all__ = [
     "Message",
     "NotFoundError",
     "OutcomeUnknownError",
+    "Profile",
     "PrunedError",
     "QueryResult",
     "Receipt",

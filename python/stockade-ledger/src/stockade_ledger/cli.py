@@ -8,7 +8,7 @@ import sys
 from pathlib import Path
 
 from nacl.signing import SigningKey
-from stockade_client import Client, ClientOptions, StockadeError, TlsOptions
+from stockade_client import Client, ClientOptions, Profile, StockadeError
 from stockade_service import REJECTION_PREFIX, run_service
 
 from .ledger import ACCOUNT_BYTES, SUPPLY, Ledger, sign_transfer
@@ -36,10 +36,16 @@ def read_key(path: Path) -> SigningKey:
 
 
 def create_client(arguments: argparse.Namespace) -> Client:
-    tls = TlsOptions(
-        ca_file=arguments.tls_ca_file, certificate_file=arguments.tls_certificate_file, key_file=arguments.tls_key_file
+    profile = Profile.load_from(
+        arguments.profile,
+        group=arguments.group,
+        tls_ca_file=arguments.tls_ca_file,
+        tls_certificate_file=arguments.tls_certificate_file,
+        tls_key_file=arguments.tls_key_file,
     )
-    return Client(arguments.group, ClientOptions(tls=None if tls == TlsOptions() else tls))
+    if profile.group is None:
+        raise ValueError("--group is not set, and neither STOCKADE_GROUP nor the profile names a group file")
+    return Client(profile.group, ClientOptions(tls=profile.tls))
 
 
 def generate_key(arguments: argparse.Namespace) -> None:
@@ -75,7 +81,8 @@ def create_parser() -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=__doc__)
     commands = parser.add_subparsers(required=True)
     client = argparse.ArgumentParser(add_help=False)
-    client.add_argument("--group", type=Path, required=True, help="the group file")
+    client.add_argument("--group", type=Path, help="the group file")
+    client.add_argument("--profile", type=Path, help="defaults for --group and the TLS options (STOCKADE_PROFILE)")
     for name in ("ca", "certificate", "key"):
         client.add_argument(f"--tls-{name}-file", type=Path, help="as for the stockade command")
 

@@ -29,7 +29,7 @@ impl RefusalCounts {
         *lock(&self.0).entry(code).or_default() += message_count as u64;
     }
 
-    fn get_count(&self, code: ErrorCode) -> u64 {
+    pub fn get_count(&self, code: ErrorCode) -> u64 {
         lock(&self.0).get(&code).copied().unwrap_or(0)
     }
 }
