@@ -14,7 +14,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Digest, LaneId, LaneTip, Membership, TipSignature};
+use stockade_types::{Batch, Digest, LaneId, LaneTip, MAX_LANES, Membership, TipSignature};
 
 use crate::{BlockId, RETAINED_FINAL_BLOCKS, tuning::*};
 
@@ -216,8 +216,9 @@ impl BodyStore {
     /// Drops bodies above `final_height` down to `limit_bytes`: first those that are not in use, then the highest
     /// incomplete ones.
     pub fn evict_bodies(&mut self, final_height: u64, limit_bytes: u64, is_in_use: impl Fn(BlockId) -> bool) {
-        // An entry costs memory even without batches.
-        let get_bytes = |body: &Body| body.batches.charged_bytes + (32 << 10);
+        // Even without batches, an entry costs the memory of a cut and of its signatures.
+        let get_bytes =
+            |body: &Body| body.batches.charged_bytes + (2 * MAX_LANES * size_of::<TipSignature>()) as u64;
         let unfinalized = || self.bodies.iter().rev().take_while(|(block, _)| block.height > final_height);
         let mut total_bytes: u64 = unfinalized().map(|(_, body)| get_bytes(body)).sum();
         if total_bytes <= limit_bytes {
@@ -252,6 +253,8 @@ impl BodyStore {
             let ordered = map.batches.keys().filter(|key| key.1 <= lane_tips[key.0.to_index()].sequence);
             ordered.copied().collect::<Vec<_>>().iter().for_each(|key| map.remove_batch(key));
         }
+        // A fragment that no block orders stays at the front, and would keep every later key in the queue.
+        self.advance_order.retain(|key| self.advance.batches.contains_key(key));
     }
 
     /// Keeps only the final bodies, for peers that have not closed the epoch yet.
@@ -259,5 +262,31 @@ impl BodyStore {
         let mut bodies = std::mem::take(&mut self.bodies);
         bodies.retain(|block, _| block.height <= final_height);
         *self = Self { bodies, ..Self::default() };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{BatchContent, MAX_LANES, ReplicaId, testing::TestGroup};
+
+    use super::*;
+
+    #[test]
+    fn forgets_ordered_fragments_behind_one_that_no_block_orders() {
+        let (group, mut store) = (TestGroup::new(4), BodyStore::default());
+        let mut lane_tips: [_; MAX_LANES] = std::array::from_fn(|index| LaneTip::empty(LaneId(index as u8)));
+        for height in 1..=20 {
+            let owner = usize::from(height > 1);
+            let tip = &mut lane_tips[LaneId::bulk_of(ReplicaId::from_index(owner)).to_index()];
+            let content = BatchContent::Fragment { bytes: vec![0].into(), is_last: false };
+            let fragment = Batch::seal(group.membership.group_id, &group.keys[owner], 0, *tip, content);
+            if owner == 1 {
+                *tip = fragment.to_tip();
+            }
+            let block = BlockId { height, digest: Digest::ZERO };
+            store.insert_decoded_copy(block, &[], vec![Arc::new(fragment)]);
+            store.finalize_block(block, &lane_tips);
+        }
+        assert_eq!((store.advance.batches.len(), store.advance_order.len()), (1, 1));
     }
 }
