@@ -6,7 +6,7 @@
 //! Rationale: a peer counts only by echoing a recent stamp of this replica, so frames that were queued during a pause
 //! prove nothing.
 
-use std::time::Duration;
+use std::{collections::VecDeque, time::Duration};
 
 use stockade_consensus::select_largest;
 use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
@@ -24,6 +24,32 @@ pub(crate) fn select_lagging_members(group: &Group, final_height: u64) -> Member
     group.peers.select_members(|peer| peer.position.height < min_height)
 }
 
+/// Measures the lag in time, because a count of blocks understates it while the leader stretches its interval.
+#[derive(Debug, Default)]
+struct LagTracker {
+    /// The heights that the replica lacks, each with when the group had reached it. One per tick of the last
+    /// [`MAX_READY_LAG_MS`], and the highest older one.
+    missing_heights: VecDeque<(u64, Instant)>,
+}
+
+impl LagTracker {
+    /// Returns whether the replica lacks a block that the group had [`MAX_READY_LAG_MS`] ago.
+    fn update_heights(&mut self, now: Instant, final_height: u64, group_height: u64) -> bool {
+        let is_overdue =
+            |&(_, reached_at): &(u64, Instant)| now - reached_at > Duration::from_millis(MAX_READY_LAG_MS);
+        let heights = &mut self.missing_heights;
+        if heights.back().is_none_or(|&(height, _)| group_height > height) {
+            heights.push_back((group_height, now));
+        }
+        while heights.front().is_some_and(|&(height, _)| height <= final_height)
+            || heights.get(1).is_some_and(is_overdue)
+        {
+            heights.pop_front();
+        }
+        heights.front().is_some_and(is_overdue)
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Readiness {
     /// Until when each peer's newest echo counts; indexed by replica id.
@@ -32,6 +58,7 @@ pub(crate) struct Readiness {
     /// The sequence of the own main lane that must be final. `None` while the replica lags or has no quorum.
     barrier_sequence: Option<u64>,
     has_caught_up: bool,
+    lag: LagTracker,
 }
 
 impl Readiness {
@@ -42,6 +69,7 @@ impl Readiness {
             quorum_until: never,
             barrier_sequence: None,
             has_caught_up: false,
+            lag: LagTracker::default(),
         }
     }
 
@@ -51,13 +79,21 @@ impl Readiness {
     }
 
     /// `signed_sequence` is that of the own main lane, or `None` unless the replica is a voter.
-    pub fn update_barrier(&mut self, group: &Group, lag_blocks: u64, signed_sequence: Option<u64>) {
+    pub fn update_barrier(
+        &mut self,
+        group: &Group,
+        final_height: u64,
+        group_height: u64,
+        signed_sequence: Option<u64>,
+    ) {
         let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
         let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
         let has_lapsed = group.now.instant >= self.quorum_until;
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
-        let is_eligible = group.now.instant < self.quorum_until && lag_blocks <= get_max_ready_lag(group);
+        let is_behind = self.lag.update_heights(group.now.instant, final_height, group_height)
+            || group_height.saturating_sub(final_height) > get_max_ready_lag(group);
+        let is_eligible = group.now.instant < self.quorum_until && !is_behind;
         self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
             self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
         });

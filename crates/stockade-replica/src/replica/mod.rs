@@ -210,10 +210,10 @@ impl Replica {
                 RoleStep::DiscardState => self.discard_signing_state(),
             }
         }
-        let lag_blocks = self.catch_up.get_group_height().saturating_sub(self.orderer.get_final_height());
         self.readiness.update_barrier(
             &self.group,
-            lag_blocks,
+            self.orderer.get_final_height(),
+            self.catch_up.get_group_height(),
             self.own_lanes.get_signed_tips().map(|tips| tips[0].sequence),
         );
     }
