@@ -54,6 +54,7 @@ mod erasure;
 mod event;
 mod feedback;
 mod link;
+mod live_share;
 mod memory;
 mod pacing;
 mod packing;

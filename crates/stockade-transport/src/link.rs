@@ -14,6 +14,7 @@ use crate::{
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES, STREAM_RESERVE_BYTES},
     context::{Account, Context},
     datagram::{Content, DatagramPath},
+    live_share::LiveShare,
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     shard::ShardEncoder,
@@ -62,6 +63,7 @@ pub(crate) struct Link {
     pub uplink_queue_delay: Duration,
     /// For each stream, the virtual time of the scheduler at which the link's last grant ended.
     pub served_bytes: [u64; STREAM_COUNT],
+    pub live_share: LiveShare,
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
     datagrams: DatagramPath,
@@ -97,6 +99,7 @@ impl Link {
             monitor: PathMonitor::new(connection.min_rtt(), now),
             uplink_queue_delay: Duration::ZERO,
             served_bytes: [0; STREAM_COUNT],
+            live_share: LiveShare::default(),
             queues: Default::default(),
             opened_stream_count: 0,
             datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
@@ -189,11 +192,46 @@ impl Link {
         );
         account.send_packets(self.route, Some(segment_bytes), context);
         self.pacer.record_unpaced_bytes(context.packet_buffer.len());
+        self.live_share.round_bytes += context.packet_buffer.len();
         context.packet_buffer.len()
     }
 
     /// Writes at most `max_bytes` of one stream's queue, within the link's own limits. Returns the count.
     pub fn write_stream(
+        &mut self,
+        stream_index: usize,
+        max_bytes: usize,
+        account: &mut Account,
+        limits: &Limits,
+        now: Instant,
+    ) -> usize {
+        let is_urgent = stream::is_urgent(stream_index);
+        let max_bytes = max_bytes.min(self.pacer.get_available_bytes(is_urgent, now) as usize);
+        let size_bytes = self.write_unpaced(stream_index, max_bytes, account, limits, now);
+        if size_bytes > 0 {
+            self.pacer.charge_bytes(size_bytes, is_urgent, now);
+            self.live_share.round_bytes += if is_urgent { size_bytes } else { 0 };
+        }
+        size_bytes
+    }
+
+    /// Like [`Self::write_stream`], within the credit of [`LiveShare`] instead of the pacer.
+    pub fn write_live_share(
+        &mut self,
+        stream_index: usize,
+        max_bytes: usize,
+        account: &mut Account,
+        limits: &Limits,
+        now: Instant,
+    ) -> usize {
+        let max_bytes = max_bytes.min(self.live_share.credit_bytes);
+        let size_bytes = self.write_unpaced(stream_index, max_bytes, account, limits, now);
+        self.live_share.credit_bytes -= size_bytes;
+        self.pacer.record_unpaced_bytes(size_bytes);
+        size_bytes
+    }
+
+    fn write_unpaced(
         &mut self,
         stream_index: usize,
         max_bytes: usize,
@@ -213,8 +251,7 @@ impl Link {
         }
         let quota_bytes = account.send_quota.get_stream_bytes(STREAM_CHANNELS[stream_index], now)
             - self.granted_bytes as f64;
-        let max_bytes =
-            max_bytes.min(quota_bytes.min(self.pacer.get_available_bytes(is_urgent, now)) as usize);
+        let max_bytes = max_bytes.min(quota_bytes as usize);
         let (window_bytes, max_start_bytes) = if is_urgent {
             (limits.window_bytes as u64, usize::MAX)
         } else {
@@ -232,7 +269,6 @@ impl Link {
         let size_bytes =
             self.queues[stream_index].write_to(&mut stream, max_bytes, max_start_bytes).unwrap_or(0);
         if size_bytes > 0 {
-            self.pacer.charge_bytes(size_bytes, is_urgent, now);
             account.send_quota.refund_payload(size_bytes);
             self.stream_bytes_since_feedback += size_bytes;
             self.granted_bytes += size_bytes + size_bytes / 32 + PACKET_OVERHEAD_BYTES;

@@ -15,6 +15,7 @@ use stockade_types::Channel;
 use crate::{
     Limits,
     context::Context,
+    live_share::select_typical_bytes,
     pacing::{MIN_ROUND, Pacer, Round},
     peer::Peer,
     stream::{self, STREAM_CHANNELS, STREAM_COUNT},
@@ -78,6 +79,7 @@ impl Scheduler {
         for stream_index in 1..STREAM_COUNT {
             granted_bytes += self.grant_stream(stream_index, granted_bytes, peers, context, now);
         }
+        self.grant_live_shares(granted_bytes, peers, context, now);
         has_queued_datagrams || self.backlogged_indexes.iter().any(|index| has_queued_streams(&peers[*index]))
     }
 
@@ -155,6 +157,28 @@ impl Scheduler {
         size_bytes
     }
 
+    /// Grants history outside the budgets, from the part of the uplink that urgent frames leave.
+    fn grant_live_shares(
+        &mut self,
+        granted_bytes: usize,
+        peers: &mut [Peer],
+        context: &mut Context,
+        now: Instant,
+    ) {
+        let Some(stream_index) = stream::get_stream_index(Channel::Sync) else { return };
+        for &index in &self.backlogged_indexes {
+            let Peer { link: Some(link), account, .. } = &mut peers[index] else { continue };
+            let spare_bytes =
+                context.uplink.get_tokens(now) - granted_bytes as f64 - context.uplink.get_burst() / 2.0;
+            let share_bytes = spare_bytes / self.backlogged_indexes.len() as f64;
+            if share_bytes.min(link.live_share.credit_bytes as f64) >= MIN_GRANT_BYTES {
+                let size_bytes =
+                    link.write_live_share(stream_index, share_bytes as usize, account, &context.limits, now);
+                self.pacer.record_unpaced_bytes(size_bytes);
+            }
+        }
+    }
+
     fn write_channel(
         &mut self,
         stream_index: usize,
@@ -212,8 +236,11 @@ impl Scheduler {
         self.queue_delays.rotate_right(1);
         self.queue_delays[0] = uplink_round.queue_delay;
         let queue_delay = self.queue_delays.into_iter().fold(Duration::ZERO, Duration::max);
+        let links = peers.iter().filter_map(|peer| peer.link.as_ref());
+        let typical_bytes = select_typical_bytes(links.map(|link| link.live_share.round_bytes).collect());
         for link in peers.iter_mut().filter_map(|peer| peer.link.as_mut()) {
             link.uplink_queue_delay = queue_delay;
+            link.live_share.finish_round(typical_bytes, link.get_queued_bytes(Channel::Sync));
         }
     }
 }
