@@ -4,7 +4,8 @@
 //! copy_number u8 | sender u8 | packet_number u48 | AES-128-GCM ciphertext | tag     (little endian)
 //! ```
 //!
-//! Invariant: each direction of each link has its own secret and uses a packet number, the nonce, once. A key
+//! Invariant: each direction of each link has its own secret and uses a packet number once. The nonce is that
+//! number XOR a secret value, as in TLS, so that one key search cannot cover many links. A key
 //! protects 2^22 packets, half of the limit in RFC 9001, section 6.6. A packet is accepted at most once.
 
 use ring::{aead, hkdf};
@@ -12,36 +13,54 @@ use stockade_types::ReplicaId;
 
 pub(crate) const HEADER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
+const KEY_BYTES: usize = 16;
 pub(crate) const PACKET_OVERHEAD_BYTES: usize = HEADER_BYTES + TAG_BYTES;
-/// The consecutive packets that carry a duplicated frame.
-pub(crate) const COPY_COUNT: usize = 3;
+/// The consecutive packets that carry a duplicated frame are this many, or one fewer.
+pub(crate) const MAX_COPY_COUNT: usize = 3;
+/// By copy number, the packet's index among those with the same duplicated frames, and their count.
+const COPIES: [(usize, usize); 6] = [(0, 0), (0, 3), (1, 3), (2, 3), (0, 2), (1, 2)];
 const KEY_PHASE_SHIFT: u32 = 22;
 
 pub(crate) type Secret = [u8; 32];
 
 /// A QUIC packet has one of its two highest bits set (RFC 9443).
 pub(crate) fn is_datagram_packet(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|byte| usize::from(*byte) <= COPY_COUNT)
+    packet.first().is_some_and(|byte| usize::from(*byte) < COPIES.len())
+}
+
+/// Returns the copy number of a send's packet, if its first `copy_count` packets carry duplicated frames.
+pub(crate) fn find_copy_number(packet_index: usize, copy_count: usize) -> usize {
+    COPIES.iter().position(|copy| *copy == (packet_index, copy_count)).unwrap_or(0)
 }
 
 struct PhaseKey {
     phase: u64,
     key: aead::LessSafeKey,
+    nonce_mask: [u8; aead::NONCE_LEN],
 }
 
 impl PhaseKey {
     fn derive(secret: &Secret, phase: u64) -> Self {
         let pseudorandom_key = hkdf::Prk::new_less_safe(hkdf::HKDF_SHA256, secret);
-        let info: [&[u8]; 1] = [&phase.to_le_bytes()];
-        let key = pseudorandom_key.expand(&info, &aead::AES_128_GCM).expect("HKDF can output 16 bytes");
-        Self { phase, key: aead::LessSafeKey::new(key.into()) }
+        let mut output = [0; 32];
+        (pseudorandom_key
+            .expand(&[&phase.to_le_bytes()], hkdf::HKDF_SHA256)
+            .and_then(|okm| okm.fill(&mut output)))
+        .expect("HKDF can output one hash");
+        let key =
+            aead::UnboundKey::new(&aead::AES_128_GCM, &output[..KEY_BYTES]).expect("the key has 16 bytes");
+        let nonce_mask = std::array::from_fn(|index| output[KEY_BYTES + index]);
+        Self { phase, key: aead::LessSafeKey::new(key), nonce_mask }
     }
-}
 
-fn create_nonce(packet_number: u64) -> aead::Nonce {
-    let mut nonce = [0; aead::NONCE_LEN];
-    nonce[..8].copy_from_slice(&packet_number.to_le_bytes());
-    aead::Nonce::assume_unique_for_key(nonce)
+    fn create_nonce(&self, packet_number: u64) -> aead::Nonce {
+        let mut nonce = self.nonce_mask;
+        nonce
+            .iter_mut()
+            .zip(packet_number.to_le_bytes())
+            .for_each(|(byte, number_byte)| *byte ^= number_byte);
+        aead::Nonce::assume_unique_for_key(nonce)
+    }
 }
 
 pub(crate) struct Sealer {
@@ -58,8 +77,6 @@ impl Sealer {
     }
 
     /// Writes the header and the tag of `packet`, and encrypts the bytes between them.
-    ///
-    /// `copy_number` counts from 1 over the packets that carry the same duplicated frames, and is 0 in others.
     pub fn seal_packet(&mut self, copy_number: usize, packet: &mut [u8]) {
         let packet_number = self.next_packet_number;
         self.next_packet_number += 1;
@@ -68,7 +85,7 @@ impl Sealer {
         }
         let header = (packet_number << 16 | (self.sender.to_index() << 8 | copy_number) as u64).to_le_bytes();
         let tag_offset = packet.len() - TAG_BYTES;
-        let (nonce, payload) = (create_nonce(packet_number), &mut packet[HEADER_BYTES..tag_offset]);
+        let (nonce, payload) = (self.key.create_nonce(packet_number), &mut packet[HEADER_BYTES..tag_offset]);
         let tag = self.key.key.seal_in_place_separate_tag(nonce, aead::Aad::from(header), payload);
         packet[..HEADER_BYTES].copy_from_slice(&header);
         packet[tag_offset..].copy_from_slice(tag.expect("a packet is below AES-GCM's size limit").as_ref());
@@ -113,19 +130,22 @@ impl Opener {
     pub fn open_packet<'a>(&mut self, packet: &'a mut [u8]) -> Option<OpenedPacket<'a>> {
         let (&mut header, ciphertext) = packet.split_first_chunk_mut::<HEADER_BYTES>()?;
         let packet_number = u64::from_le_bytes(header) >> 16;
+        let (copy_index, copy_count) = *COPIES.get(usize::from(header[0]))?;
         if self.is_accepted(packet_number) {
             return None;
         }
         let phase = packet_number >> KEY_PHASE_SHIFT;
         let other_key = (phase != self.key.phase).then(|| Box::new(PhaseKey::derive(&self.secret, phase)));
-        let key = &other_key.as_deref().unwrap_or(&self.key).key;
-        let payload =
-            key.open_in_place(create_nonce(packet_number), aead::Aad::from(header), ciphertext).ok()?;
+        let key = other_key.as_deref().unwrap_or(&self.key);
+        let payload = key
+            .key
+            .open_in_place(key.create_nonce(packet_number), aead::Aad::from(header), ciphertext)
+            .ok()?;
         if let Some(key) = other_key {
             self.key = *key;
         }
-        let first_copy = (packet_number + 1).saturating_sub(header[0].into());
-        let is_first_copy = !(first_copy..first_copy + COPY_COUNT as u64).any(|copy| self.is_accepted(copy));
+        let first_copy = packet_number.saturating_sub(copy_index as u64);
+        let is_first_copy = !(first_copy..first_copy + copy_count as u64).any(|copy| self.is_accepted(copy));
         let advance = (packet_number + 1).saturating_sub(self.next_packet_number);
         self.next_packet_number += advance;
         self.accepted_mask = self.accepted_mask.unbounded_shl(advance.min(u128::BITS.into()) as u32)
@@ -147,6 +167,17 @@ mod tests {
         let mut packet = vec![7; PACKET_OVERHEAD_BYTES + 20];
         sealer.seal_packet(0, &mut packet);
         packet
+    }
+
+    /// The expected bytes were computed from `docs/protocol.md` with Python's `cryptography` package.
+    #[test]
+    fn sealed_packet_matches_the_specification() {
+        let (mut sealer, _) = create_pair();
+        sealer.next_packet_number = (1 << KEY_PHASE_SHIFT) + 3;
+        let mut packet = [7; PACKET_OVERHEAD_BYTES + 4];
+        sealer.seal_packet(2, &mut packet);
+        let expected = b"\x02\x05\x03\x00\x40\x00\x00\x00\x2c\x64\xb4\xed\x8d\x62\x6c\x14\x41\x24\x76\x0e\x88\x0f\x5a\xfb\xea\xc0\x17\xdc";
+        assert_eq!(&packet, expected);
     }
 
     #[test]
