@@ -1,7 +1,7 @@
 //! The log, signing state and indexes of a replica.
 //!
 //! [`initialize`] creates a voting disk. [`open`] recovers a directory and returns a [`Writer`], which has its own
-//! thread, and a [`Reader`], which any thread may use. `docs/storage.md` specifies the formats and recovery rules.
+//! thread, and a [`Reader`], which any thread may use. The crate's `README.md` specifies the formats and recovery rules.
 //!
 //! Invariants: a read returns what was appended or an error, whatever is damaged; recovery never returns a signing
 //! state older than the last synced one.

@@ -4,6 +4,7 @@ mod blocks;
 mod connection;
 mod delivery;
 mod group;
+mod live_share;
 mod quota;
 mod relay;
 mod replay;

@@ -1,0 +1,28 @@
+use std::time::Instant;
+
+use stockade_transport::Limits;
+use stockade_types::Channel;
+
+use crate::group::{Group, create_frame};
+
+/// Members 1 to 4 get slices, and 5 and 6 do not. The sync budget alone would need minutes for one frame.
+#[test]
+fn history_takes_the_bandwidth_of_omitted_slices_and_no_more() {
+    const HISTORY_BYTES: usize = 2_000_000;
+    let limits = Limits { sync_bytes_per_s: 10_000, ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 7], None);
+    for member in [1, 5, 6] {
+        assert!(group.send_frame(0, member, Channel::Sync, create_frame(member, HISTORY_BYTES)));
+    }
+    let (symbol, mut slice_bytes) = (create_frame(0, 1_000), 0);
+    group.run_until(|group| {
+        for member in (1..=4).cycle().take(40) {
+            group.send_frame(0, member, Channel::Datagram, symbol.clone());
+        }
+        slice_bytes += 10 * symbol.len();
+        group.replicas[0].transport.flush(Instant::now());
+        [5, 6].iter().all(|&member| !group.get_frames(member, Channel::Sync).is_empty())
+    });
+    assert!(slice_bytes >= HISTORY_BYTES / 2, "slice_bytes is {slice_bytes}");
+    assert!(group.get_frames(1, Channel::Sync).is_empty());
+}
