@@ -26,24 +26,46 @@ CRATES = Path(__file__).resolve().parent.parent
 # Outside the scope: block validity, the proposal budget and admission, the clock, recovery and accountability.
 SCOPE = {
     "stockade-gossip": ["**/*.rs"],
-    "stockade-consensus": ["monitor/*.rs", "orderer/repair.rs", "body_store.rs", "peers.rs", "timing.rs"],
-    "stockade-replica": ["cadence.rs", "overdue.rs", "own_lanes.rs", "status_sender.rs"],
+    "stockade-consensus": [
+        "monitor/*.rs",
+        "orderer/repair.rs",
+        "body_store.rs",
+        "peers.rs",
+        "timing.rs",
+    ],
+    "stockade-replica": [
+        "cadence.rs",
+        "overdue.rs",
+        "own_lanes.rs",
+        "status_sender.rs",
+    ],
 }
 # Field arithmetic, SIMD kernels and cache blocking, whose numbers change neither a frame nor a decision.
 ARITHMETIC = re.compile(r"coding/(engine|stripes)")
 # Tags, sizes of encodings, units and the hash kernel's width: the format or the instruction set fixes them.
-FORMAT_CONSTANTS = re.compile(r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|HASH_LANE_COUNT|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN")
+FORMAT_CONSTANTS = re.compile(
+    r"\w+_TAG|\w*HEADER_BYTES|HASH_BYTES|HASH_LANE_COUNT|SYMBOL_ALIGNMENT_BYTES|\w+_PER_TOKEN"
+)
 # Defined or used in a file of SCOPE, for a rule that is outside it.
 OTHER_RULES = {
     "admission": {"MAX_UNMEASURED_GROUP_BYTES", "MIN_RETRY_DELAY", "COMMIT_INTERVALS"},
-    "proposal budget": {"BUDGET_FACTOR", "MIN_SPARE_DIVISOR", "CARRIED_RATE_DURATION", "IDLE_BLOCK_INTERVAL"},
+    "proposal budget": {
+        "BUDGET_FACTOR",
+        "MIN_SPARE_DIVISOR",
+        "CARRIED_RATE_DURATION",
+        "IDLE_BLOCK_INTERVAL",
+    },
     "block validity": {"MAX_PIPELINE_DEPTH", "MAX_ADVANCE_BYTES"},
 }
 NEUTRAL = {0, 1, 2, 1_000, 1_000_000}
 
-DEFINITION = re.compile(r"\bconst ([A-Z_][A-Z_0-9]*): (?:\[[^]]*\]|[^=;])+=\s*((?:\[[^]]*\]|[^;])+);")
+DEFINITION = re.compile(
+    r"\bconst ([A-Z_][A-Z_0-9]*): (?:\[[^]]*\]|[^=;])+=\s*((?:\[[^]]*\]|[^;])+);"
+)
 INTEGER = r"\d[\d_]*(?:\.\d+)?(?:[uif]\d+|usize)?"
-NUMBER = re.compile(rf"(?<![\w.]){INTEGER}(?: (?:/|<<) {INTEGER})?(?!\w)|(?<=\.\.){INTEGER}")
+NUMBER = re.compile(
+    rf"(?<![\w.]){INTEGER}(?: (?:/|<<) {INTEGER})?(?!\w)|(?<=\.\.){INTEGER}"
+)
 FACTOR_OF_TWO = re.compile(r"(?<![\w.])2 \*|[*/] 2\b|_mul\(2\)")
 
 
@@ -71,14 +93,20 @@ def find_numbers(code: str, neutral: set[int]) -> list[str]:
 def list_paths(crate: str) -> set[Path]:
     source = CRATES / crate / "src"
     paths = {path for pattern in SCOPE[crate] for path in source.glob(pattern)}
-    return {path for path in paths if "tests" not in path.name and not ARITHMETIC.search(str(path))}
+    return {
+        path
+        for path in paths
+        if "tests" not in path.name and not ARITHMETIC.search(str(path))
+    }
 
 
 def list_constants(crate: str) -> Iterator[Constant]:
     source, paths = CRATES / crate / "src", list_paths(crate)
     definitions: dict[str, tuple[Path, str]] = {}
     for path in [*source.glob("tuning.rs"), *paths]:
-        definitions |= {name: (path, value) for name, value in DEFINITION.findall(read_code(path))}
+        definitions |= {
+            name: (path, value) for name, value in DEFINITION.findall(read_code(path))
+        }
     names: set[str] = set()
     for path in paths:
         code = read_code(path)
@@ -88,15 +116,28 @@ def list_constants(crate: str) -> Iterator[Constant]:
                 yield Constant(path, line.strip(), len(numbers), is_named=False)
     pending = list(names)
     while pending:
-        used = (set(re.findall(r"\w+", definitions[pending.pop()][1])) & definitions.keys()) - names
+        used = (
+            set(re.findall(r"\w+", definitions[pending.pop()][1])) & definitions.keys()
+        ) - names
         names |= used
         pending += used
-    exempt = set().union({"_"}, *OTHER_RULES.values()) if crate != "stockade-gossip" else {"_"}
+    exempt = (
+        set().union({"_"}, *OTHER_RULES.values())
+        if crate != "stockade-gossip"
+        else {"_"}
+    )
     for name in names - exempt:
         path, value = definitions[name]
         is_literal = re.fullmatch(r"(?:[\w:]+\()?[\d_.]+\)?", value)
-        if (numbers := find_numbers(value, {0} if is_literal else NEUTRAL)) and not FORMAT_CONSTANTS.fullmatch(name):
-            yield Constant(path, name, len(numbers) if value[0] in "([" and "," in value else 1, is_named=True)
+        if (
+            numbers := find_numbers(value, {0} if is_literal else NEUTRAL)
+        ) and not FORMAT_CONSTANTS.fullmatch(name):
+            yield Constant(
+                path,
+                name,
+                len(numbers) if value[0] in "([" and "," in value else 1,
+                is_named=True,
+            )
 
 
 def main() -> int:
@@ -105,14 +146,20 @@ def main() -> int:
         constants = sorted(list_constants(crate))
         crate_count = sum(constant.count for constant in constants)
         total_count += crate_count
-        factor_count = sum(len(FACTOR_OF_TWO.findall(read_code(path))) for path in list_paths(crate))
+        factor_count = sum(
+            len(FACTOR_OF_TWO.findall(read_code(path))) for path in list_paths(crate)
+        )
         print(f"{crate}: {crate_count}, and {factor_count} factors of 2")
         for constant in constants:
             is_misplaced = constant.is_named and constant.path.name != "tuning.rs"
             misplaced_count += is_misplaced
             path = constant.path.relative_to(CRATES / crate / "src")
-            print(f"  {constant.count} {path}: {constant.text}{' (belongs in tuning.rs)' * is_misplaced}")
-    print(f"total: {total_count} of at most {MAX_COUNT}; {misplaced_count} named outside tuning.rs")
+            print(
+                f"  {constant.count} {path}: {constant.text}{' (belongs in tuning.rs)' * is_misplaced}"
+            )
+    print(
+        f"total: {total_count} of at most {MAX_COUNT}; {misplaced_count} named outside tuning.rs"
+    )
     return int(total_count > MAX_COUNT or misplaced_count > 0)
 
 
