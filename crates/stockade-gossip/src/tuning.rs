@@ -92,7 +92,7 @@ pub(crate) const MIN_WINDOW_BYTES: u64 = get_transferred_bytes(TARGET_QUEUE_DELA
 /// The bytes of one urgency that are requested from one holder: a queue, and as much in transit.
 pub const MAX_HOLDER_BYTES: u64 = 2 * MIN_WINDOW_BYTES;
 
-const fn get_transferred_bytes(duration: Duration) -> u64 {
+pub(crate) const fn get_transferred_bytes(duration: Duration) -> u64 {
     MIN_TRANSFER_BYTES_PER_S * duration.as_millis() as u64 / 1_000
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariant: a frame arrives whole, at most once, and only on the link for which it was sent. Streams keep their
 //! order, take one more round trip per lost packet, and stall during a partition.
-//! Memory: at most `STREAM_QUEUE_BYTES` plus one frame per stream.
+//! Memory: at most `STREAM_QUEUE_BYTES` plus one frame per stream, apart from the requested history.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -141,7 +141,8 @@ impl Network {
         let Envelope { sender, receiver, channel, frame } = envelope;
         let path = &self.paths[sender][receiver];
         let Some(link) = path.link else { return };
-        if path.streams[channel as usize].queued_bytes >= STREAM_QUEUE_BYTES
+        // The server reads history only when the stream has room, so it drops no response.
+        if (channel != Channel::Sync && path.streams[channel as usize].queued_bytes >= STREAM_QUEUE_BYTES)
             || self.dropped_frames.iter().any(|&(host, kind)| host == receiver && kind.matches_frame(&frame))
         {
             return;

@@ -5,9 +5,9 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_types::Instant;
+use stockade_types::{Instant, MemberSet};
 
-use super::{HolderCounters, ResponseError, URGENCY_COUNT, Urgency};
+use super::{FetchSpec, HolderCounters, ResponseError, URGENCY_COUNT, Urgency, latency::LatencyModel};
 use crate::{TokenBucket, tuning::*};
 
 /// Timed-out requests whose ids are remembered, one per slot. A response to an older one is always `Late`.
@@ -152,6 +152,18 @@ impl<K: Clone> Holder<K> {
                 request.overdue_at = request.overdue_at.max(until);
                 request.stalled_at = request.stalled_at.max(until);
             }
+        }
+    }
+
+    /// A timer that was set while nothing arrived, or before the size of a usual queue was known, would let a withholder
+    /// keep a chunk for up to [`MAX_BACKOFF`] after the others have begun to deliver.
+    pub fn shorten_background_timers(&mut self, now: Instant, latency: &LatencyModel) {
+        for request in self.requests.iter_mut().filter(|request| request.urgency == Urgency::Background) {
+            let (urgency, expected_bytes) = (request.urgency, request.expected_bytes);
+            let spec =
+                FetchSpec { holders: MemberSet::EMPTY, fallback: MemberSet::EMPTY, urgency, expected_bytes };
+            let hedge_delay = latency.get_hedge_delay(self.round_trip, &spec, request.queued_bytes);
+            request.overdue_at = request.overdue_at.min(now + hedge_delay);
         }
     }
 

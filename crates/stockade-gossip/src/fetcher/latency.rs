@@ -121,7 +121,11 @@ impl LatencyModel {
         unloaded_time.min(REQUEST_TIMEOUT).max(loaded_time.mul_f64(factor).min(MAX_BACKOFF))
     }
 
+    /// Retransmissions lengthen responses by whole round trips, which no smaller window would save. So the least window
+    /// grows with the round trip.
     fn set_window(&mut self, window_bytes: u64) {
-        self.background_window_bytes = window_bytes.clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+        self.background_window_bytes = window_bytes
+            .max(MIN_WINDOW_BYTES + get_transferred_bytes(self.round_trip_cap))
+            .min(MAX_WINDOW_BYTES);
     }
 }

@@ -168,6 +168,7 @@ impl<K: Ord + Clone> Fetcher<K> {
                     let until = self.latency.record_bulk_delivery(now, &request);
                     for peer in self.connected.iter() {
                         self.holders[peer.to_index()].postpone_bulk_timers(request.sent_at, until);
+                        self.holders[peer.to_index()].shorten_background_timers(now, &self.latency);
                     }
                 }
                 self.needs.remove(&request.key);

@@ -132,8 +132,17 @@ impl<K: Ord + Clone> Fetcher<K> {
                 }
                 return Some(now + BUSY_RETRY_DELAY);
             };
-            is_served_by_proven_holder |= self.get_tier(now, peer) == Tier::Proven;
+            let tier = self.get_tier(now, peer);
+            is_served_by_proven_holder |= tier == Tier::Proven;
             self.send_request(now, peer, key, need, active_bytes);
+            // Chunks are used in order, so a withholder would stop all of them each time that its backoff ends.
+            let is_proven = |holder| self.get_tier(now, holder) == Tier::Proven;
+            if need.spec.urgency == Urgency::Background
+                && tier == Tier::Probation
+                && (unasked & need.spec.holders).iter().any(is_proven)
+            {
+                continue;
+            }
             need.awaited.insert(peer);
             if is_congested {
                 return None;
@@ -166,7 +175,7 @@ impl<K: Ord + Clone> Fetcher<K> {
         for peer in candidates.iter() {
             let is_busy = self.holders[peer.to_index()].get_requested_bytes() >= MIN_BULK_BYTES;
             let tier = match self.get_tier(now, peer) {
-                // A large duplicate would cost bandwidth, so these holders are tested with requests that are needed.
+                // These holders are tested with one request at a time.
                 Tier::Untested | Tier::Probation if urgency == Urgency::Background => Tier::Proven,
                 // Every replica has the same few proven holders at first, and would overload them.
                 Tier::Proven if is_busy && urgency != Urgency::Background => Tier::Untested,

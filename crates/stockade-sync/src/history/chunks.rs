@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{BATCH_CHARGE_BYTES, Batch, Digest, HistoryRequest, LaneTip};
+use stockade_types::{BATCH_CHARGE_BYTES, Batch, BlockHeader, Digest, HistoryRequest, LaneTip};
 
 use super::{
     HistoryPosition,
@@ -58,6 +58,14 @@ pub(super) struct ChunkWindow {
     open_chunk: Option<(u64, u64)>,
 }
 
+/// Returns whether `header` starts an epoch that is unknown, or whose frames may be larger than those of its own.
+fn raises_frame_limit(position: &HistoryPosition, header: &BlockHeader) -> bool {
+    let get_limit =
+        |epoch| Some(position.epochs.get_membership(epoch)?.epoch.parameters.get_max_frame_bytes());
+    header.next_epoch.is_some()
+        && get_limit(header.epoch + 1).is_none_or(|limit| Some(limit) > get_limit(header.epoch))
+}
+
 impl ChunkWindow {
     pub fn discard_through(&mut self, height: u64) {
         while let Some(entry) = self.entries.pop_front_if(|entry| entry.id.0 <= height) {
@@ -67,7 +75,7 @@ impl ChunkWindow {
 
     /// Adds the entries of consecutive headers. It plans one chunk beyond the window, so chunks are full.
     ///
-    /// It stops at a closing block: the next epoch's entries may exceed the frame limit until that block is delivered.
+    /// It stops before an epoch with a higher frame limit, which applies only once the closing block is delivered.
     pub fn plan_entries(&mut self, position: &HistoryPosition, headers: &HeaderWindow) {
         if self.planned_height <= position.height {
             self.planned_height = position.height;
@@ -75,7 +83,9 @@ impl ChunkWindow {
             self.open_chunk = None;
         }
         while self.planned_bytes < WINDOW_BYTES + 2 * MAX_CHUNK_BYTES
-            && headers.get_header(self.planned_height).is_none_or(|header| header.next_epoch.is_none())
+            && headers
+                .get_header(self.planned_height)
+                .is_none_or(|header| !raises_frame_limit(position, header))
             && let Some(header) = headers.get_header(self.planned_height + 1)
         {
             if self.planned_tips.is_empty() {

@@ -61,9 +61,17 @@ impl History {
     }
 
     pub fn close_epoch(&mut self) {
+        self.change_parameters(self.group.epochs.get_newest().epoch.parameters.clone());
+    }
+
+    pub fn change_parameters(&mut self, parameters: stockade_types::Parameters) {
         let newest = self.group.epochs.get_newest();
-        let epoch =
-            Epoch { number: newest.epoch.number + 1, previous: newest.epoch_digest, ..newest.epoch.clone() };
+        let epoch = Epoch {
+            number: newest.epoch.number + 1,
+            previous: newest.epoch_digest,
+            parameters,
+            ..newest.epoch.clone()
+        };
         self.append_block(Vec::new(), true, Some(epoch));
         let proof = self.blocks.last().unwrap().0.to_epoch_proof().unwrap();
         self.group.epochs.append_proof(Arc::new(proof)).unwrap();
