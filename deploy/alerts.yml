@@ -88,7 +88,7 @@ groups:
       - alert: StockadeComplaintsOpen
         expr: >-
           count by (group, member, class) (group by (group, replica, member, class) (
-            stockade_member_complaints > 0
+            stockade_member_complaints{class!="service"} > 0
           )) > on (group) group_left group:targets:third
         for: 5m
         labels: { severity: warning }

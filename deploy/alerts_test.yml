@@ -135,3 +135,29 @@ tests:
         exp_alerts:
           - exp_labels: { severity: warning, group: "g", replica: "0" }
             exp_annotations: { summary: "Replica 0 of group g has a TLS certificate that expires within 14 days. Replace it and send SIGHUP." }
+  - name: a limited lane needs more than a third of the targets, and a small host only its own
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="2"}', values: 1x60 }
+      - { series: 'up{job="stockade",group="g",replica="3"}', values: 1x60 }
+      - { series: 'stockade_member_lane_limited{group="g",replica="0",member="3"}', values: 1x60 }
+      - { series: 'stockade_member_lane_limited{group="g",replica="1",member="3"}', values: 1x60 }
+      - { series: 'stockade_member_lane_limited{group="g",replica="1",member="0"}', values: 0x60 }
+      - { series: 'stockade_member_lane_limited{group="g",replica="3",member="0"}', values: 1x60 }
+      - { series: 'stockade_event_loop_running_ratio{group="g",replica="1"}', values: 0.3x60 }
+      - { series: 'stockade_event_loop_waiting_ratio{group="g",replica="1"}', values: 0.6x60 }
+      - { series: 'stockade_event_loop_running_ratio{group="g",replica="2"}', values: 0.3x60 }
+      - { series: 'stockade_event_loop_waiting_ratio{group="g",replica="2"}', values: 0.1x60 }
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: StockadeLaneLimited
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", member: "3" }
+            exp_annotations: { summary: "Member 3 of group g orders messages that the services do not admit." }
+      - eval_time: 10m
+        alertname: StockadeHostTooSmall
+        exp_alerts:
+          - exp_labels: { severity: warning, group: "g", replica: "1" }
+            exp_annotations: { summary: "Replica 1 of group g lacks CPU time. Run `stockade doctor`." }

@@ -20,7 +20,7 @@ use super::{
     certificates::{ROLES, get_authority_path, get_certificate_path, read_pem},
     manifest::{Instance, Manifest, TlsMode},
     state_directory::{StateDirectory, TLS_DIRECTORY, UNUSED_KEY_MARKER, create_tls_options},
-    units::{TARGET_NAME, create_host_units, create_instance_units},
+    units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
 };
 use crate::{
     client::TlsOptions,
@@ -184,10 +184,12 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
         installer.install_certificates(host_name)?;
     }
     let (mut results, mut lines, mut errors) = (Vec::<Value>::new(), Vec::new(), Vec::new());
+    let mut unit_names = Vec::new();
     for instance in &instances {
         let name = &instance.name;
         match installer.install_instance(instance).await {
             Ok((config, state)) => {
+                unit_names.extend(list_unit_names(instance));
                 let (replica, port) = (config.replica, config.api_listen_address.port());
                 let disk = DiskEstimate::measure(&config, arguments.load, instances.len())?;
                 let advice = if state == "changed" { "; drain and restart it" } else { "" };
@@ -220,6 +222,10 @@ pub async fn run_apply(arguments: ApplyArguments) -> anyhow::Result<()> {
     if arguments.start {
         run_systemctl(&["daemon-reload"])?;
         run_systemctl(&["enable", "--now", TARGET_NAME])?;
+        // A target starts even if the units that it wants fail.
+        let arguments: Vec<_> =
+            ["start", TARGET_NAME].into_iter().chain(unit_names.iter().map(String::as_str)).collect();
+        run_systemctl(&arguments).context("a unit did not start; systemd finds a command only by its absolute path or in /usr/local/bin or /usr/bin")?;
     }
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())

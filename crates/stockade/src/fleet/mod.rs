@@ -9,6 +9,7 @@ mod certificates;
 mod changes;
 mod create;
 mod keygen;
+mod limits;
 mod manifest;
 mod state_directory;
 mod units;

@@ -4,30 +4,22 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use stockade_node::NodeConfig;
 
-use super::manifest::{Group, Instance};
+use super::{
+    limits::format_limits,
+    manifest::{Group, Instance},
+};
 
 pub const TARGET_NAME: &str = "stockade.target";
 const REPLICA_TEMPLATE: &str = include_str!("../../stockade@.service");
 const HEADER: &str = "# Written by `stockade fleet apply`. Change the manifest instead of this file.";
 const REPLICA_COMMAND: [&str; 5] = ["stockade", "run", "--log-json", "--config", "config.toml"];
-/// The directives of `systemd.resource-control` and `systemd.exec` that `limits` can set.
-const LIMIT_NAMES: [&str; 12] = [
-    "AllowedCPUs",
-    "CPUQuota",
-    "CPUWeight",
-    "IOWeight",
-    "LimitNOFILE",
-    "MemoryHigh",
-    "MemoryLow",
-    "MemoryMax",
-    "MemoryMin",
-    "MemorySwapMax",
-    "Nice",
-    "TasksMax",
-];
+/// The replica's template has these too. It has further ones, which an interpreter or a JIT compiler may not tolerate.
+const SERVICE_SANDBOX: &str = "UMask=0077\nProtectSystem=strict\nPrivateTmp=yes\nPrivateDevices=yes\nNoNewPrivileges=yes\n\
+    CapabilityBoundingSet=\nProtectClock=yes\nProtectControlGroups=yes\nProtectKernelLogs=yes\nProtectKernelModules=yes\n\
+    ProtectKernelTunables=yes\nRestrictNamespaces=yes\nLockPersonality=yes\n";
 
 pub fn check_text(text: &str) -> anyhow::Result<()> {
     ensure!(
@@ -55,18 +47,6 @@ fn format_command(words: &[String]) -> anyhow::Result<String> {
     Ok(words.collect::<anyhow::Result<Vec<_>>>()?.join(" "))
 }
 
-fn format_limits(limits: &toml::Table) -> anyhow::Result<String> {
-    let format_limit = |(name, value): (&String, &toml::Value)| {
-        ensure!(LIMIT_NAMES.contains(&name.as_str()), "{name:?} is not one of {}", LIMIT_NAMES.join(", "));
-        match value {
-            toml::Value::Integer(number) => Ok(format!("{name}={number}\n")),
-            toml::Value::String(text) => check_text(text).map(|()| format!("{name}={text}\n")),
-            _ => bail!("{name} = {value} is neither an integer nor a string"),
-        }
-    };
-    limits.iter().map(format_limit).collect()
-}
-
 /// Returns the directives that run `command` in `directory`. Those in `limits` come last, so they take precedence.
 fn format_execution(
     user: &str,
@@ -82,6 +62,16 @@ fn format_execution(
         format_command(command)?,
         format_limits(limits)?
     ))
+}
+
+/// Returns the names of the units that run `instance`.
+pub fn list_unit_names(instance: &Instance) -> Vec<String> {
+    let service = (!instance.group.service_command.is_empty()).then(|| get_service_unit_name(&instance.name));
+    service.into_iter().chain([format!("stockade@{}.service", instance.name)]).collect()
+}
+
+fn get_service_unit_name(instance_name: &str) -> String {
+    format!("stockade-service@{instance_name}.service")
 }
 
 /// Returns the path below the unit directory and the content of each file for `instance`.
@@ -103,12 +93,11 @@ pub fn create_instance_units(
     };
     let (mut units, mut dependencies) = (Vec::new(), format!("PartOf={TARGET_NAME}\n"));
     if !group.service_command.is_empty() {
-        let unit_name = format!("stockade-service@{name}.service");
+        let unit_name = get_service_unit_name(name);
         let text = format!(
             "{HEADER}\n[Unit]\nDescription=Service of Stockade replica {name}\nPartOf=stockade@{name}.service\n\
              Before=stockade@{name}.service\nStartLimitIntervalSec=0\n\n\
-             [Service]\nType=exec\nRestart=always\nRestartSec=1\nUMask=0077\nProtectSystem=strict\nPrivateTmp=yes\n\
-             NoNewPrivileges=yes\n{}",
+             [Service]\nType=exec\nRestart=always\nRestartSec=1\n{SERVICE_SANDBOX}{}",
             format_execution(user, directory, &group.service_command, &group.service_limits)?
         );
         dependencies += &format!("Wants={unit_name}\n");
@@ -142,8 +131,5 @@ mod tests {
         let words = ["a b", "$HOME %i", "\";\\x"].map(String::from);
         assert_eq!(format_command(&words).unwrap(), r#""a b" "$$HOME %%i" "\";\\x""#);
         assert!(format_command(&["a\nUser=root".into()]).is_err());
-        for limits in ["MemoryMax = \"1G\\nUser=root\"", "User = \"root\"", "MemoryMax = 1.5"] {
-            assert!(format_limits(&limits.parse().unwrap()).is_err(), "{limits}");
-        }
     }
 }

@@ -262,6 +262,24 @@ fn commands_can_be_repeated_and_never_give_a_used_key_a_voting_disk() {
 }
 
 #[test]
+fn start_fails_if_a_unit_does_not_start() {
+    let fleet = Fleet::install();
+    let path = fleet.get_path();
+    let script =
+        "#!/bin/sh\necho \"$@\" >> calls\ncase \"$*\" in start*stockade@votes.service*) exit 1; esac\n";
+    fs::write(path.join("script"), script).unwrap();
+    // A file that this process has opened for writing may not be executable while another test forks.
+    let mut install = std::process::Command::new("install");
+    assert!(install.args(["script", "systemctl"]).current_dir(path).status().unwrap().success());
+    let arguments = format!("fleet apply {MANIFEST} --host host0 --unit-directory units/host0 --start");
+    let output = create_command(path, &arguments).env("PATH", path).output().unwrap();
+    assert!(
+        !output.status.success() && String::from_utf8_lossy(&output.stderr).contains("a unit did not start")
+    );
+    assert!(fleet.read_file("calls").starts_with("daemon-reload\nenable --now stockade.target\n"));
+}
+
+#[test]
 fn mistakes_in_the_manifest_are_named() {
     let fleet = Fleet::new();
     let (path, original) = (fleet.get_path(), fleet.read_file("fleet/fleet.toml"));
@@ -275,6 +293,7 @@ fn mistakes_in_the_manifest_are_named() {
         ("retention_s", "retention", "unknown field `retention`"),
         ("max_disk_bytes", "replica", "settings.replica is generated"),
         ("CPUQuota", "ExecStart", "\"ExecStart\" is not one of"),
+        ("50%", "half", "CPUQuota = \"half\" is not"),
         ("../state", "state", "must hold no private key"),
         ("base_port", "format_version = 2\nbase_port", "format_version 2"),
     ] {
