@@ -3,7 +3,7 @@
 //! Invariant: the state depends only on the final blocks; the only clock is the block timestamp.
 //! Memory: three complaints per ordered pair of members, and O(1) proposals, requests and sanctions per replica id.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -76,8 +76,11 @@ impl Governance {
             state.sanctions.erase_expired(time_ms);
             state.schedule.erase_expired(time_ms);
         }
-        for (lane_owner, encoding) in records {
-            is_evaluation_due |= Self::apply_record(this, epochs, time_ms, *lane_owner, encoding);
+        let digest = LazyCell::new(|| header.compute_digest());
+        for (lane_owner, entry) in records {
+            if let Some(record) = Record::decode_block_entry(entry, *digest) {
+                is_evaluation_due |= Self::apply_record(this, epochs, time_ms, *lane_owner, record);
+            }
         }
         let mut leader_view = header.view;
         if header.next_epoch.is_some() {
@@ -104,13 +107,12 @@ impl Governance {
         epochs: &EpochChain,
         time_ms: u64,
         lane_owner: ReplicaId,
-        encoding: &[u8],
+        record: Record,
     ) -> bool {
         let mut budget = this.check_budgets.get(&lane_owner).copied().unwrap_or_default();
         if time_ms < budget.get_available_at_ms(2) {
             return false;
         }
-        let Ok(record) = Record::decode(encoding) else { return false };
         if this.check_relevance(epochs, &record, Some(time_ms)).is_err() {
             return false;
         }

@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
-    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, ReplicaId,
+    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, Record, ReplicaId,
     assemble_message,
 };
 
@@ -220,7 +220,10 @@ impl Ledger {
                         deliver_message(message, owner, batch_index, entry_index)
                     })
                 }
-                BatchKind::Record => records.push((owner, batch.get_body())),
+                BatchKind::Record => records.push((
+                    owner,
+                    Record::create_block_entry(batch.get_body(), batch.header.start_id, digest),
+                )),
                 BatchKind::Fragment => {}
                 BatchKind::LastFragment => {
                     let is_same_message = |earlier: &&Arc<Batch>| {

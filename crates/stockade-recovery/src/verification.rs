@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
 
 use serde::Serialize;
-use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree};
+use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree, Record};
 
 use crate::{Backup, RecoveryError, snapshots::verify_snapshots};
 
@@ -52,7 +52,11 @@ fn verify_content(block: &FinalBlock, batches: &[Arc<Batch>], group_id: Digest) 
         || !batches.iter().map(|batch| batch.to_tip()).eq(block.batches.iter().copied())
         || !header.cut.iter().all(|tip| block.batches.contains(tip))
         || !records
-            .map(|batch| (batch.header.lane.get_owner(), batch.get_body()))
+            .map(|batch| {
+                let entry =
+                    Record::create_block_entry(batch.get_body(), batch.header.start_id, summary.block);
+                (batch.header.lane.get_owner(), entry)
+            })
             .eq(block.records.iter().cloned())
     {
         return Err("the batches or the records differ from the header");

@@ -4,10 +4,11 @@
 //! Bound: [`MAX_RECORD_BYTES`] and at most two signatures per record.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Complaint, Digest, EpochError, EvidenceError, Member, Membership, Parameters, Proof, PublicKey,
+    Class, Complaint, Digest, EpochError, EvidenceError, Member, Membership, Parameters, Proof, PublicKey,
     ReplicaId, SecretKey, Signature, Statement, complaint::check_record_time,
 };
 
@@ -45,6 +46,38 @@ impl Record {
             return Err(RecordDecodeError::TooLarge(encoding.len()));
         }
         borsh::from_slice(encoding).map_err(|error| RecordDecodeError::Malformed(error.to_string()))
+    }
+
+    /// Returns whether release 0.1 could not decode the record, and so ignored it.
+    fn is_extension(&self) -> bool {
+        match self {
+            Self::Proof(Proof::Batch { first, second }) => first.0.start_id != 0 || second.0.start_id != 0,
+            Self::Proof(_) | Self::Rejoin(_) => false,
+            Self::Complaint(complaint) => complaint.statement.class == Class::Service,
+            Self::Approval(approval) => approval.statement.proposal.list_learners().next().is_some(),
+            Self::RemovalRequest { .. } => true,
+        }
+    }
+
+    /// Returns the entry of [`crate::FinalBlock::records`] for `encoding`, from a batch with `start_id` in `block`.
+    ///
+    /// A member could have had any bytes ordered under release 0.1, and they must stay without effect. That release
+    /// ordered no batch with a start id, and no batch contains its block's digest. So the digest marks the extensions
+    /// that count.
+    pub fn create_block_entry(encoding: Bytes, start_id: u32, block: Digest) -> Bytes {
+        if start_id != 0 && Self::decode(&encoding).is_ok_and(|record| record.is_extension()) {
+            [&block.0[..], &encoding].concat().into()
+        } else {
+            encoding
+        }
+    }
+
+    /// Returns the record of an entry of `block`, or `None` if the entry has no effect.
+    pub fn decode_block_entry(entry: &[u8], block: Digest) -> Option<Self> {
+        match entry.strip_prefix(&block.0) {
+            Some(encoding) => Self::decode(encoding).ok(),
+            None => Self::decode(entry).ok().filter(|record| !record.is_extension()),
+        }
     }
 
     /// Creates a request that is valid only in the epoch of `membership`.

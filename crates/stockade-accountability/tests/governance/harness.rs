@@ -82,8 +82,17 @@ impl Log {
     }
 
     pub fn append_encodings(&mut self, records: &[(ReplicaId, Bytes)]) {
+        self.append_from_start(1, records);
+    }
+
+    /// Appends a block whose batches have `start_id`, which is 0 in a log of release 0.1.
+    pub fn append_from_start(&mut self, start_id: u32, records: &[(ReplicaId, Bytes)]) {
         let header = self.create_header(None);
-        Governance::apply_block(&mut self.governance, &self.epochs, &header, records);
+        let create_entry = |(owner, encoding): &(ReplicaId, Bytes)| {
+            (*owner, Record::create_block_entry(encoding.clone(), start_id, header.compute_digest()))
+        };
+        let entries: Vec<_> = records.iter().map(create_entry).collect();
+        Governance::apply_block(&mut self.governance, &self.epochs, &header, &entries);
     }
 
     /// Appends one block, with `records` spread over the members' lanes.

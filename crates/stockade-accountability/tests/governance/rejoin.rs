@@ -121,3 +121,16 @@ fn rejoin_of_a_reinstated_member_is_not_delayed_by_earlier_changes() {
     log.advance_time(500);
     assert_eq!(log.get_member(1).incarnation, 4);
 }
+
+/// Release 0.1 ignored the complaints without a charge, accepted the request, and closed the epoch.
+#[test]
+fn replays_a_rejoin_of_release_0_1_after_records_that_it_could_not_decode() {
+    let mut log = Log::new(4);
+    let mut complaint = encode(&log.create_complaint(3, 0, Reason::InadmissibleMessages, log.time_ms));
+    *complaint.last_mut().unwrap() ^= 1;
+    let mut records = vec![(to_replica(3), complaint.into()); 64];
+    records.push((to_replica(3), encode(&log.create_rejoin(3)).into()));
+    log.append_from_start(0, &records);
+    log.advance_time(1_000);
+    assert_eq!(log.get_member(3).incarnation, 1);
+}
