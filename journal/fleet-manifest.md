@@ -32,3 +32,15 @@ between themselves.
 With 60 groups of 13 to 40 members on 100 hosts, a debug build took 0.2 s for one host's `keygen`, 2.3 s for `create` and
 0.7 s for one host's `apply`. The units pass `systemd-analyze verify`, but have not run under systemd. The disk estimate's
 116 bytes per message come from 40,000 messages of 512 B at n = 13, which grew the log by 629 bytes each.
+
+## The units under `systemd-analyze`
+
+`systemd-analyze verify` (252) accepts the generated units. It showed three faults:
+
+- systemd ignores a limit that it cannot parse, so `MemoryMax = "2GB"` started a replica with that limit silently unset. The manifest now checks each value.
+- A command outside systemd's fixed search path fails its unit, but the target that wants it starts, so `apply --start` reported
+  success. It now starts each unit by name.
+- The service's unit had almost no sandbox. It now has those of the replica's directives that an interpreter tolerates.
+
+The units have not run under systemd: `systemd --user` refuses to start on a machine that was not booted with it. As a
+substitute, `strace` showed that a loaded replica's 75 system calls are all in `@system-service`.

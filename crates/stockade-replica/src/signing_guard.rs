@@ -64,8 +64,9 @@ impl SigningGuard {
     }
 
     /// Returns what distinguishes the batches of this start from those that the disk may have forgotten.
+    /// It is never 0, which marks the batches of release 0.1.
     pub fn get_start_id(&self) -> u32 {
-        u32::from_le_bytes(std::array::from_fn(|index| self.nonce.0[index]))
+        u32::from_le_bytes(std::array::from_fn(|index| self.nonce.0[index])).max(1)
     }
 
     pub fn enter_epoch(&mut self) {
