@@ -37,7 +37,7 @@ With 60 groups of 13 to 40 members on 100 hosts, a debug build took 0.2 s for on
 
 `systemd-analyze verify` (252) accepts the generated units. It showed three faults:
 
-- systemd ignores a limit that it cannot parse, so `MemoryMax = "2GB"` started a replica with that limit silently unset. The manifest now checks each value.
+- systemd ignores a limit that it cannot parse, so `MemoryMax = "2GB"` would have had no effect. The manifest now checks each value.
 - A command outside systemd's fixed search path fails its unit, but the target that wants it starts, so `apply --start` reported
   success. It now starts each unit by name.
 - The service's unit had almost no sandbox. It now has those of the replica's directives that an interpreter tolerates.

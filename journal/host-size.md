@@ -9,8 +9,8 @@ On small hosts the p99 rose severalfold while every member voted and was ready, 
 | Signal | Why not |
 |---|---|
 | The process's CPU time | Falls when the host is oversubscribed: in the last row below, each event loop ran under 20% of the time |
-| CPU pressure of the host or cgroup | Counts any waiting task. A 32-core build machine showed 77% regardless of how a replica fared |
-| Wall time outside the loop's wait | Misses the time from the wake-up to getting a core, which is most of the delay |
+| CPU pressure of the host or cgroup | Counts any waiting task, including those that do not delay the replica |
+| Wall time outside the loop's wait | Misses the time from the wake-up to getting a core |
 | **The event loop thread's `schedstat`** | Chosen: time on a core and time on a run queue, from one read per second |
 
 Their sum is the share of the time in which the loop is not idle. The ratio says what to change: waiting calls for more cores or
