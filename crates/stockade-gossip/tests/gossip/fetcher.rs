@@ -32,18 +32,23 @@ pub fn drain_requests(fetcher: &mut Fetcher<u32>, time_ms: u64) -> Vec<Request> 
     std::iter::from_fn(|| fetcher.poll_request(at_ms(time_ms))).collect()
 }
 
-fn request_keys(fetcher: &mut Fetcher<u32>, time_ms: u64, keys: Range<u32>, spec: FetchSpec) -> Vec<Request> {
+pub fn request_keys(
+    fetcher: &mut Fetcher<u32>,
+    time_ms: u64,
+    keys: Range<u32>,
+    spec: FetchSpec,
+) -> Vec<Request> {
     fetcher.set_needs(at_ms(time_ms), keys.map(|key| (key, spec)));
     drain_requests(fetcher, time_ms)
 }
 
-fn answer_request(fetcher: &mut Fetcher<u32>, time_ms: u64, (peer, id, key): Request, outcome: Outcome) {
+pub fn answer_request(fetcher: &mut Fetcher<u32>, time_ms: u64, (peer, id, key): Request, outcome: Outcome) {
     assert_eq!(fetcher.match_response(peer, id), Ok(key));
     fetcher.record_outcome(at_ms(time_ms), peer, id, outcome);
 }
 
 /// Gives each of `peers` one delivery that takes `duration_ms`, from time 0.
-fn measure_holders(fetcher: &mut Fetcher<u32>, peers: MemberSet, duration_ms: u64) {
+pub fn measure_holders(fetcher: &mut Fetcher<u32>, peers: MemberSet, duration_ms: u64) {
     for peer in peers.iter() {
         let spec = create_spec(MemberSet::EMPTY.with(peer), Urgency::Early);
         let request = request_keys(fetcher, 0, 9999..10000, spec)[0];
@@ -51,7 +56,7 @@ fn measure_holders(fetcher: &mut Fetcher<u32>, peers: MemberSet, duration_ms: u6
     }
 }
 
-const PEER: ReplicaId = ReplicaId::from_index(0);
+pub const PEER: ReplicaId = ReplicaId::from_index(0);
 
 #[test]
 fn widens_after_each_round_trip_without_a_response() {

@@ -1,9 +1,14 @@
 //! Tests of the gossip layer on a virtual clock.
 
+mod assembly;
 mod fetcher;
 mod fetcher_model;
+mod fetcher_ranking;
+mod fetcher_timers;
 mod lane_memory;
+mod lane_rules;
 mod lanes;
+mod links;
 mod network;
 mod slices;
 mod token_bucket;

@@ -6,12 +6,12 @@ use stockade_types::{Reason, ReplicaId};
 
 use crate::network::{Network, SOURCE};
 
-fn create_body(size_bytes: usize, seed: u64) -> Vec<u8> {
+pub fn create_body(size_bytes: usize, seed: u64) -> Vec<u8> {
     let mut random = fastrand::Rng::with_seed(seed);
     (0..size_bytes).map(|_| random.u8(..)).collect()
 }
 
-fn corrupt_frame(frame: &Bytes) -> Bytes {
+pub fn corrupt_frame(frame: &Bytes) -> Bytes {
     let mut altered = frame.to_vec();
     *altered.last_mut().unwrap() ^= 1;
     altered.into()

@@ -1,0 +1,149 @@
+//! What one relay among 13 members forwards, keeps and decodes.
+
+use bytes::Bytes;
+use stockade_gossip::{CodedBody, Layout, Symbol};
+use stockade_types::{Channel, MemberSet, Parameters, ReplicaId};
+
+use crate::{
+    fetcher::{at_ms, create_set},
+    links::{Member, create_limits, create_member, drain_transmits},
+    network::SOURCE,
+    slices::{corrupt_frame, create_body},
+};
+
+const RELAY_INDEX: usize = 12;
+/// Two per block at the default interval, and two more.
+const BODIES_PER_S: u64 = 52;
+
+fn encode_body(size_bytes: usize, seed: u64) -> CodedBody {
+    CodedBody::encode(SOURCE, 12, create_body(size_bytes, seed)).unwrap()
+}
+
+fn get_slice(body: &CodedBody, index: usize) -> &[Symbol] {
+    body.symbols.chunks(body.symbols[0].layout.slice_length).nth(index).unwrap()
+}
+
+fn receive_frame(relay: &mut Member, sender_index: usize, frame: Bytes) {
+    relay.handle_frame::<()>(at_ms(0), ReplicaId::from_index(sender_index), frame).unwrap();
+}
+
+fn receive_symbols(relay: &mut Member, sender_index: usize, symbols: &[Symbol]) {
+    symbols.iter().for_each(|symbol| receive_frame(relay, sender_index, symbol.frame.clone()));
+}
+
+/// Each member of `senders` sends the slice with its own index.
+fn receive_slices(relay: &mut Member, body: &CodedBody, senders: impl IntoIterator<Item = usize>) {
+    senders.into_iter().for_each(|index| receive_symbols(relay, index, get_slice(body, index)));
+}
+
+fn count_bodies(relay: &mut Member) -> u64 {
+    std::iter::from_fn(|| relay.poll_body(at_ms(0))).count() as u64
+}
+
+#[test]
+fn honest_slices_have_a_spare_symbol_for_each_30() {
+    // At 128 members that is more than the spare slice.
+    let layout = Layout::new(127, 1_200_000).unwrap();
+    assert!(85 * layout.slice_length >= layout.source_count + 8 + layout.source_count / 30, "{layout:?}");
+}
+
+#[test]
+fn forwards_only_the_slice_from_the_leader_within_a_quarter_of_the_block_interval() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(100, 0));
+    receive_slices(&mut relay, &body, [1]);
+    assert_eq!(relay.get_forwarding_deadline(), None);
+    receive_slices(&mut relay, &body, [0]);
+    assert_eq!(relay.get_forwarding_deadline(), Some(at_ms(10)));
+    relay.forward_slices();
+    let transmits = drain_transmits(&mut relay);
+    assert_eq!(transmits.iter().map(|transmit| transmit.peer).collect::<MemberSet>(), create_set(1..12));
+    assert!(transmits.iter().all(|transmit| transmit.channel == Channel::Datagram));
+}
+
+#[test]
+fn sends_large_symbols_on_a_stream() {
+    let mut source = create_member(0);
+    source.disperse_body(&encode_body(1_400_000, 0));
+    assert_eq!(source.poll_transmit().unwrap().channel, Channel::Batch);
+}
+
+#[test]
+fn drops_symbols_of_former_members_and_of_bodies_above_the_limit() {
+    let mut relay = create_member(RELAY_INDEX);
+    relay.set_members(
+        create_set(0..13).without(ReplicaId::from_index(1)),
+        create_limits(&Parameters::default(), 0),
+    );
+    receive_slices(&mut relay, &encode_body(100, 0), [1]);
+    receive_slices(&mut relay, &encode_body(100_000, 0), [2]);
+    assert_eq!([1, 2].map(|index| relay.get_symbol_count(ReplicaId::from_index(index))), [0, 0]);
+}
+
+#[test]
+fn decodes_once_after_a_slice_from_the_leader_or_from_f_plus_1_members() {
+    for senders in [0..1, 1..6] {
+        let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(100, 0));
+        receive_slices(&mut relay, &body, senders);
+        assert_eq!(count_bodies(&mut relay), 1);
+        receive_slices(&mut relay, &body, 6..12);
+        assert_eq!(count_bodies(&mut relay), 0);
+    }
+}
+
+#[test]
+fn copies_of_an_honest_slice_do_not_prevent_decoding() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(30_000, 0));
+    (0..4).for_each(|index| receive_symbols(&mut relay, index, get_slice(&body, 4)));
+    receive_slices(&mut relay, &body, 4..12);
+    assert_eq!(count_bodies(&mut relay), 1);
+}
+
+#[test]
+fn takes_one_slice_from_a_member() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(30_000, 0));
+    receive_symbols(&mut relay, 0, &body.symbols);
+    assert_eq!(count_bodies(&mut relay), 0);
+}
+
+#[test]
+fn takes_no_symbol_after_a_corrupt_one() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(100, 0));
+    for frame in [corrupt_frame(&body.symbols[0].frame), body.symbols[0].frame.clone()] {
+        receive_frame(&mut relay, 0, frame);
+        assert_eq!(count_bodies(&mut relay), 0);
+    }
+}
+
+/// Returns whether a member's slice still completes its body after `run_between`.
+fn is_slice_kept(run_between: impl FnOnce(&mut Member)) -> bool {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(100, 0));
+    relay.set_members(create_set(0..13), create_limits(&Parameters::default(), 0));
+    receive_slices(&mut relay, &body, [1]);
+    run_between(&mut relay);
+    receive_slices(&mut relay, &body, 2..6);
+    count_bodies(&mut relay) == 1
+}
+
+#[test]
+fn keeps_a_bounded_number_of_bodies_and_bytes_per_member() {
+    for (size_bytes, max_count) in [(1, BODIES_PER_S - 1), (78_000, 3)] {
+        for body_count in [max_count, max_count + 1] {
+            let is_kept = is_slice_kept(|relay| {
+                let bodies = (0..body_count).map(|seed| encode_body(size_bytes + seed as usize, seed));
+                bodies.for_each(|body| receive_slices(relay, &body, [1]));
+            });
+            assert_eq!(is_kept, body_count == max_count, "size_bytes={size_bytes} body_count={body_count}");
+        }
+    }
+    assert!(!is_slice_kept(|relay| relay.reset_member(ReplicaId::from_index(1))));
+}
+
+#[test]
+fn decodes_a_bounded_number_of_bodies_per_second() {
+    let mut relay = create_member(RELAY_INDEX);
+    let decode_body = |seed| {
+        receive_slices(&mut relay, &encode_body(100, seed), [0]);
+        count_bodies(&mut relay)
+    };
+    assert_eq!((0..100).map(decode_body).sum::<u64>(), BODIES_PER_S);
+}

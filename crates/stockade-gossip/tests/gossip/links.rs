@@ -1,0 +1,216 @@
+//! Credit and quotas on the link between two of 13 members.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use stockade_gossip::{
+    CheckPurpose, CodedBody, CreditHeader, FetchSpec, Frame, Gossip, Grant, INITIAL_BYTE_CREDIT,
+    INITIAL_FRAME_CREDIT, Limits, Outcome, Received, Transmit, Urgency,
+};
+use stockade_types::{Channel, MemberSet, Parameters, Reason, ReplicaId, Thresholds};
+
+use crate::{
+    fetcher::{at_ms, create_set, create_spec},
+    network::{Network, SOURCE},
+    slices::create_body,
+};
+
+pub type Member = Gossip<()>;
+const PEER: ReplicaId = ReplicaId::from_index(1);
+
+pub fn create_limits(parameters: &Parameters, max_payload_bytes: u64) -> Limits {
+    Limits::new(Thresholds::from_member_count(13), parameters, max_payload_bytes)
+}
+
+pub fn create_member(index: usize) -> Member {
+    Network::new(13).members.swap_remove(index)
+}
+
+pub fn drain_transmits(member: &mut Member) -> Vec<Transmit> {
+    std::iter::from_fn(|| member.poll_transmit()).collect()
+}
+
+fn receive_frame(member: &mut Member, frame: Frame<(), ()>) -> Result<(), Reason> {
+    member.handle_frame::<()>(at_ms(0), PEER, frame.encode()).map(drop)
+}
+
+/// Returns the credit fields of a status to [`PEER`].
+fn issue_header(member: &mut Member, time_ms: u64) -> CreditHeader {
+    member.send_control(at_ms(time_ms), PEER, Channel::Datagram, &());
+    match Frame::<(), ()>::decode(drain_transmits(member).pop().unwrap().frame).unwrap() {
+        Frame::Control { credit, .. } | Frame::Credit(credit) => credit,
+        frame => panic!("{frame:?} has no credit fields"),
+    }
+}
+
+fn create_batch_header(batch_bytes: Grant) -> Frame<(), ()> {
+    Frame::Credit(CreditHeader { batch_bytes, ..CreditHeader::default() })
+}
+
+/// Returns how many batches of 1,000 B the credit allows.
+fn count_sendable_batches(member: &mut Member) -> u64 {
+    let encoding = Bytes::from(vec![0; 1_000]);
+    (0..100_000).take_while(|_| member.send_batch(PEER, Channel::Batch, &encoding, false)).count() as u64
+}
+
+#[test]
+fn blames_the_first_frame_beyond_the_credit() {
+    let credit = CreditHeader::default();
+    for (frame, allowed_count) in [
+        (Frame::Control { credit, body: () }, INITIAL_FRAME_CREDIT),
+        (Frame::Request { credit, request_id: 1, artifact: () }, INITIAL_FRAME_CREDIT),
+        (Frame::Batch(Bytes::new()), INITIAL_FRAME_CREDIT),
+        (Frame::OverdueBatch(vec![0; 1_000].into()), INITIAL_BYTE_CREDIT / 1_000),
+    ] {
+        let mut member = create_member(0);
+        (0..allowed_count).for_each(|_| receive_frame(&mut member, frame.clone()).unwrap());
+        assert_eq!(receive_frame(&mut member, frame), Err(Reason::CreditOverrun));
+    }
+}
+
+#[test]
+fn blames_an_unrequested_response_and_a_malformed_frame() {
+    let mut member = create_member(0);
+    let response = Frame::Response { request_id: 1, body: None };
+    assert_eq!(receive_frame(&mut member, response), Err(Reason::UnrequestedDelivery));
+    let symbol = CodedBody::encode(SOURCE, 12, create_body(100, 0)).unwrap().symbols.remove(0);
+    let mut with_large_index = symbol.frame.to_vec();
+    let index_offset = 1 + borsh::object_length(&symbol.body).unwrap();
+    with_large_index[index_offset] = symbol.layout.get_symbol_count() as u8;
+    for frame in [Bytes::from_static(&[99]), with_large_index.into()] {
+        assert_eq!(member.handle_frame::<()>(at_ms(0), PEER, frame).err(), Some(Reason::MalformedFrame));
+    }
+}
+
+#[test]
+fn grants_one_window_at_a_time_and_at_the_capacity() {
+    let (mut member, parameters) = (create_member(0), Parameters::default());
+    let window = issue_header(&mut member, 0).batch_bytes.granted;
+    assert_eq!(issue_header(&mut member, 10_000).batch_bytes.granted, window);
+    receive_frame(&mut member, Frame::Batch(vec![0; 1_000].into())).unwrap();
+    let mut granted = issue_header(&mut member, 20_000).batch_bytes.granted;
+    assert_eq!(granted, window + 1_000);
+    for time_ms in 20_001..=21_000 {
+        receive_frame(&mut member, create_batch_header(Grant { spent: granted, granted: 0 })).unwrap();
+        granted = issue_header(&mut member, time_ms).batch_bytes.granted;
+    }
+    // The first of these grants empties a full bucket.
+    assert_eq!(granted, 2 * window + 1_000 + 999 * parameters.capacity_bytes_per_s / 1_000);
+}
+
+#[test]
+fn grants_follow_new_limits() {
+    let mut member = create_member(0);
+    let window = issue_header(&mut member, 0).batch_bytes.granted;
+    let mut parameters = Parameters::default();
+    parameters.lane_window_bytes += 1_000;
+    member.set_members(create_set(0..13), create_limits(&parameters, 4_000_000));
+    assert_eq!(issue_header(&mut member, 0).batch_bytes.granted, window + 1_000);
+}
+
+#[test]
+fn spends_the_highest_grant_and_no_more() {
+    let mut member = create_member(0);
+    for granted in [900_000, 800_000] {
+        receive_frame(&mut member, create_batch_header(Grant { spent: 0, granted })).unwrap();
+    }
+    assert_eq!(count_sendable_batches(&mut member), 900);
+    drain_transmits(&mut member);
+
+    let coded = member.encode_body(create_body(1_000_000, 0)).unwrap();
+    (0..10).for_each(|_| member.disperse_body(&coded));
+    let sent_count = drain_transmits(&mut member).iter().filter(|transmit| transmit.peer == PEER).count();
+    assert_eq!(sent_count, INITIAL_BYTE_CREDIT as usize / coded.symbols[0].frame.len());
+}
+
+#[test]
+fn member_without_frame_credit_still_grants_and_asks_another_holder() {
+    let mut member = create_member(0);
+    while member.send_control(at_ms(0), PEER, Channel::Control, &()) {}
+    drain_transmits(&mut member);
+    assert_eq!(issue_header(&mut member, 0).frames.spent, INITIAL_FRAME_CREDIT);
+
+    let spec = FetchSpec { fallback: create_set(2..3), ..create_spec(create_set(1..2), Urgency::Early) };
+    member.request_artifacts(at_ms(0), vec![((), spec)], MemberSet::EMPTY);
+    let recipients: MemberSet = drain_transmits(&mut member).iter().map(|transmit| transmit.peer).collect();
+    assert_eq!(recipients, create_set(2..3));
+}
+
+#[test]
+fn new_link_gets_no_frame_of_the_old_one() {
+    let mut member = create_member(0);
+    count_sendable_batches(&mut member);
+    member.replace_link(PEER, true);
+    assert!(member.poll_transmit().is_none());
+}
+
+/// Per block interval, the source sends the capacity's bytes as one full body and one of minimal size.
+#[test]
+fn symbol_credit_covers_bodies_at_the_capacity() {
+    let parameters = Parameters { capacity_bytes_per_s: 1_000_000, ..Parameters::default() };
+    let (mut source, mut relay) = (create_member(0), create_member(1));
+    for member in [&mut source, &mut relay] {
+        member.set_members(create_set(0..13), create_limits(&parameters, 40_000));
+    }
+    let bodies = [40_000, 1].map(|size_bytes| source.encode_body(create_body(size_bytes, 0)).unwrap());
+    for time_ms in (0..40_000).step_by(40) {
+        relay.send_control(at_ms(time_ms), SOURCE, Channel::Datagram, &());
+        source.handle_frame::<()>(at_ms(time_ms), PEER, relay.poll_transmit().unwrap().frame).unwrap();
+        bodies.iter().for_each(|body| source.disperse_body(body));
+        for transmit in drain_transmits(&mut source).into_iter().filter(|transmit| transmit.peer == PEER) {
+            relay.handle_frame::<()>(at_ms(time_ms), SOURCE, transmit.frame).unwrap();
+        }
+    }
+    let slice_length: usize = bodies.iter().map(|body| body.symbols[0].layout.slice_length).sum();
+    assert_eq!(relay.get_symbol_count(SOURCE), 1_000 * slice_length as u64);
+}
+
+/// Returns how many requests for 100 kB are served at once.
+fn count_responses(member: &mut Member, peer: ReplicaId) -> usize {
+    let body = Bytes::from(vec![0; 100_000]);
+    (0..100).for_each(|request_id| member.serve_request(at_ms(0), peer, request_id, || Some(body.clone())));
+    drain_transmits(member).iter().filter(|transmit| transmit.frame.len() > body.len()).count()
+}
+
+#[test]
+fn requester_spends_its_own_quota_and_the_shared_one_until_it_is_replaced() {
+    let mut member = create_member(0);
+    assert_eq!(count_responses(&mut member, PEER), 5 + 40);
+    assert_eq!(count_responses(&mut member, ReplicaId::from_index(2)), 5);
+    member.replace_link(PEER, true);
+    assert_eq!(count_responses(&mut member, PEER), 0);
+    member.reset_member(PEER);
+    assert_eq!(count_responses(&mut member, PEER), 5);
+}
+
+#[test]
+fn signature_checks_have_one_quota_per_member_and_purpose() {
+    let mut member = create_member(0);
+    let mut count_checks = |now, peer, purpose| {
+        (0..10_000).take_while(|_| member.charge_signature_checks(now, peer, purpose, 1)).count()
+    };
+    assert_eq!(count_checks(at_ms(0), PEER, CheckPurpose::Evidence), 256);
+    assert_eq!(count_checks(at_ms(0), PEER, CheckPurpose::Consensus), 256);
+    assert_eq!(count_checks(at_ms(0), ReplicaId::from_index(2), CheckPurpose::Evidence), 256);
+    assert_eq!(count_checks(at_ms(0) + Duration::from_secs(1), PEER, CheckPurpose::Evidence), 100);
+}
+
+#[test]
+fn successor_of_a_failed_holder_is_asked_and_a_late_response_is_not_blamed() {
+    let mut member = create_member(0);
+    member.set_round_trip(PEER, Duration::from_millis(1));
+    let request_artifact = |member: &mut Member| {
+        member.request_artifacts(at_ms(0), Vec::new(), MemberSet::EMPTY);
+        let needs = vec![((), create_spec(create_set(1..3), Urgency::Early))];
+        member.request_artifacts(at_ms(0), needs, MemberSet::EMPTY);
+        drain_transmits(member)[0].peer
+    };
+    assert_eq!(request_artifact(&mut member), PEER);
+    member.record_outcome(at_ms(0), PEER, 1, Outcome::Invalid);
+    member.reset_member(PEER);
+    assert_eq!(request_artifact(&mut member), PEER);
+
+    member.replace_link(PEER, true);
+    let response = Frame::<(), ()>::Response { request_id: 2, body: None }.encode();
+    assert!(matches!(member.handle_frame(at_ms(0), PEER, response), Ok(None::<Received<(), ()>>)));
+}
