@@ -16,6 +16,10 @@ use crate::id_map::IdMap;
 /// Width of a bucket's range of expiry times.
 pub(crate) const BUCKET_MS: u64 = 1_000;
 
+/// Admission leaves this fraction of the room that a member had on average, over this many buckets.
+const RESERVE_DIVISOR: u64 = 4;
+const AVERAGED_BUCKETS: u64 = 32;
+
 const TABLES_PER_BUCKET: usize = 20;
 
 /// Occupying another message's key takes a 128-bit second preimage.
@@ -37,6 +41,8 @@ pub(crate) struct DedupTable {
     first_live_bucket: u64,
     counts: [u64; MAX_MEMBERS],
     total_count: u64,
+    /// By member, the moving average of its count plus the total, times [`AVERAGED_BUCKETS`].
+    level_sums: [u64; MAX_MEMBERS],
 }
 
 /// A message as the table sees it.
@@ -57,7 +63,13 @@ fn get_table_index(expires_at_ms: u64) -> usize {
 
 impl DedupTable {
     pub fn new() -> Self {
-        Self { buckets: BTreeMap::new(), first_live_bucket: 0, counts: [0; MAX_MEMBERS], total_count: 0 }
+        Self {
+            buckets: BTreeMap::new(),
+            first_live_bucket: 0,
+            counts: [0; MAX_MEMBERS],
+            total_count: 0,
+            level_sums: [0; MAX_MEMBERS],
+        }
     }
 
     pub fn get_live_count(&self) -> u64 {
@@ -66,6 +78,14 @@ impl DedupTable {
 
     pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, max_live_messages: u64) -> bool {
         self.counts[owner.to_index()] + self.total_count + 2 * added_count < max_live_messages
+    }
+
+    /// Like [`Self::has_room_for`], with a reserve that a burst cannot take and that is released gradually. A table that
+    /// filled at once would admit only as much as expires, which leaves the steady load no slack.
+    pub fn can_admit(&self, owner: ReplicaId, added_count: u64, max_live_messages: u64) -> bool {
+        let average_room =
+            max_live_messages.saturating_sub(self.level_sums[owner.to_index()] / AVERAGED_BUCKETS);
+        self.has_room_for(owner, added_count, max_live_messages - average_room / RESERVE_DIVISOR)
     }
 
     /// Returns the message's index, given that it is below `end_index`.
@@ -79,6 +99,11 @@ impl DedupTable {
     /// Moves the clock, forward for a new block or backward for an undone one.
     pub fn set_time(&mut self, timestamp_ms: u64) {
         let (old, new) = (self.first_live_bucket, timestamp_ms / BUCKET_MS);
+        for _ in 0..new.saturating_sub(old).min(AVERAGED_BUCKETS) {
+            for (sum, count) in self.level_sums.iter_mut().zip(&self.counts) {
+                *sum = *sum - *sum / AVERAGED_BUCKETS + count + self.total_count;
+            }
+        }
         for (_, bucket) in self.buckets.range(old.min(new)..old.max(new)) {
             for (count, &bucket_count) in self.counts.iter_mut().zip(&bucket.counts) {
                 *count = if new > old {

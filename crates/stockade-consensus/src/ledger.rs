@@ -177,7 +177,7 @@ impl Ledger {
 
     /// Returns whether `added_count` more messages from `owner`'s lanes would fit the deduplication table.
     pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, parameters: &Parameters) -> bool {
-        self.dedup.has_room_for(owner, added_count, parameters.max_live_messages)
+        self.dedup.can_admit(owner, added_count, parameters.max_live_messages)
     }
 
     /// Returns the index of `message` if a final block delivered it and it has not expired.
