@@ -3,10 +3,15 @@
 //! Invariant: each submission completes exactly once. Every attempt carries the same message, so retries get
 //! one index. A submission ends as busy only if no correct replica can have admitted it, `f + 1` members are
 //! congested, and no other member is left to try; so `f` members cannot cause it.
+//! During an outage, messages wait in one queue, and each member holds at most one as a probe.
 //! Rationale: one task and coarse timers cost about a microsecond per message; a task per message would not.
 //! Memory: `max_pending_bytes` of messages, and one timer entry per attempt.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::Duration,
+};
 
 use stockade_types::{MAX_MEMBERS, MemberSet, Membership, Message, ReplicaId};
 use tokio::{sync::mpsc, time::Instant};
@@ -57,6 +62,8 @@ pub(crate) struct Dispatcher {
     pending: PendingTable,
     pending_bytes: usize,
     timers: BTreeMap<u64, Vec<u64>>,
+    /// The tags of the messages that wait for the end of an outage, oldest first.
+    parked_tags: VecDeque<u64>,
     started_at: Instant,
     now: Instant,
     links: Links,
@@ -66,6 +73,8 @@ pub(crate) struct Dispatcher {
     congested: MemberSet,
     epoch_checks: EpochChecks,
     failures: Failures,
+    /// The busy replies since members became congested.
+    busy_failures: Failures,
     has_reached_group: bool,
     /// When the most recently submitted message that has a receipt was sent.
     newest_saved_sent_at: Instant,
@@ -112,6 +121,7 @@ pub(crate) async fn run_dispatcher(group: Arc<Group>, mut commands: mpsc::Unboun
         {
             dispatcher.handle_epoch_check(tags, is_confirmed);
         }
+        dispatcher.resume_parked_messages();
         if dispatcher.now >= next_command_at {
             ready_commands
                 .extend(std::iter::from_fn(|| commands.try_recv().ok()).take(MAX_COMMANDS_PER_STEP));
@@ -140,11 +150,13 @@ impl Dispatcher {
             pending: PendingTable::default(),
             pending_bytes: 0,
             timers: BTreeMap::new(),
+            parked_tags: VecDeque::new(),
             started_at: now,
             now,
             windows: vec![CongestionWindow::default(); MAX_MEMBERS],
             congested: MemberSet::EMPTY,
             failures: Failures::default(),
+            busy_failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
             resumed_at: now,
@@ -171,7 +183,8 @@ impl Dispatcher {
 
     fn find_deadline(&mut self) -> Option<Instant> {
         let queue_deadline = self.links.may_block().then(|| self.now + MAX_QUEUE_DELAY / 4);
-        self.find_timer_deadline().into_iter().chain(queue_deadline).min()
+        let probe_deadline = self.parked_tags.front().and_then(|_| self.selector.find_unblock_time());
+        self.find_timer_deadline().into_iter().chain(queue_deadline).chain(probe_deadline).min()
     }
 
     fn begin_step(&mut self) {
@@ -237,7 +250,8 @@ impl Dispatcher {
             refusals: Refusals::default(),
         };
         if is_shed || self.pending_bytes > self.group.config.max_pending_bytes {
-            return self.complete_submission(pending, Err(ClientError::Busy { retry_after: RETRY_INTERVAL }));
+            let error = ClientError::Busy { retry_after: RETRY_INTERVAL, failures: Failures::default() };
+            return self.complete_submission(pending, Err(error));
         }
         for _ in 0..options.duplicate_count {
             self.send_attempt(&mut pending);
@@ -333,7 +347,12 @@ impl Dispatcher {
         self.has_lacked_room |= self.is_overloaded() && pending.attempt_count == 0;
         if self.is_overloaded() && pending.is_unadmitted() && !self.group.config.retries_busy {
             self.epoch_checks.request_refresh();
-            return self.complete_submission(pending, Err(ClientError::Busy { retry_after }));
+            return self.complete_submission(pending, Err(self.create_busy_error()));
+        }
+        if self.candidates.is_outage() && pending.outstanding.is_empty() {
+            self.epoch_checks.request_refresh();
+            self.parked_tags.push_back(pending.tag);
+            return self.wait_for_timer(pending, Duration::MAX);
         }
         if self.membership.members - pending.outstanding
             == pending.refusals.list_claimants(self.membership.epoch.number)
@@ -345,6 +364,30 @@ impl Dispatcher {
         // The jitter spreads waiting messages, so that they do not all return at once.
         let delay = retry_after + rand::random_range(Duration::ZERO..2 * RETRY_INTERVAL);
         self.wait_for_timer(pending, delay);
+    }
+
+    fn create_busy_error(&self) -> ClientError {
+        ClientError::Busy { retry_after: self.candidates.retry_after, failures: self.busy_failures.clone() }
+    }
+
+    fn has_every_member_failed(&self) -> bool {
+        !self.has_reached_group
+            && self.membership.members.iter().all(|member| self.failures.get_failure(member).is_some())
+    }
+
+    fn resume_parked_messages(&mut self) {
+        let is_unreachable = !self.parked_tags.is_empty() && self.has_every_member_failed();
+        while (is_unreachable || !self.candidates.is_outage())
+            && let Some(tag) = self.parked_tags.pop_front()
+        {
+            match self.pending.take_pending(tag) {
+                Some(pending) if is_unreachable => {
+                    self.complete_submission(pending, Err(self.failures.to_error(&self.membership)))
+                }
+                Some(pending) => self.send_or_wait(pending),
+                None => {}
+            }
+        }
     }
 
     fn get_tick(&self, delay: Duration) -> u64 {
@@ -415,10 +458,17 @@ impl Dispatcher {
 
     fn describe_timeout(&self, pending: &Pending) -> ClientError {
         if pending.is_unadmitted() && self.is_overloaded() {
-            return ClientError::Busy { retry_after: self.candidates.retry_after };
+            return self.create_busy_error();
         }
         let (message_id, timeout) = (pending.submission.message.get_id(), self.group.config.submit_timeout);
-        let refusers = pending.refusals.list_refusers().iter();
+        // A message that has waited out an outage has no refusals of its own.
+        let is_parked = pending.outstanding.is_empty() && self.candidates.is_outage();
+        let refusers = if is_parked || pending.attempt_count == 0 {
+            self.membership.members
+        } else {
+            pending.refusals.list_refusers()
+        }
+        .iter();
         let failures = (refusers.filter_map(|replica| self.failures.get_failure(replica).cloned()))
             .chain(pending.outstanding.iter().map(|replica| ReplicaFailure::from_timeout(replica, timeout)))
             .collect();
@@ -496,10 +546,15 @@ impl Dispatcher {
         match failure.get_code() {
             ErrorCode::Busy => {
                 window.record_busy(self.now);
+                if self.congested.is_empty() {
+                    self.busy_failures = Failures::default();
+                }
+                self.busy_failures.record_failure(failure.clone());
+                self.selector.record_answer(failure.replica);
                 self.selector.record_busy(self.now, failure.replica, retry_after);
             }
             // These count against the replica once another one saves the message.
-            code if is_about_message(code) => {}
+            code if is_about_message(code) => self.selector.record_answer(failure.replica),
             _ => self.selector.record_failure(self.now, failure.replica),
         }
         self.failures.record_failure(failure.clone());
@@ -507,8 +562,7 @@ impl Dispatcher {
     }
 
     fn handle_refusals(&mut self, tags: &[u64], failure: &ReplicaFailure, may_be_admitted: bool) {
-        let has_every_member_failed = !self.has_reached_group
-            && self.membership.members.iter().all(|member| self.failures.get_failure(member).is_some());
+        let has_every_member_failed = self.has_every_member_failed();
         for &tag in tags {
             let Some(mut pending) = self.pending.take_pending(tag) else { continue };
             pending.outstanding.remove(failure.replica);

@@ -22,8 +22,9 @@ const MAX_BACKOFF: Duration = Duration::from_secs(128);
 const BACKOFF_HALF_LIFE: Duration = Duration::from_secs(16);
 /// The backoff after a refusal or a failed connection, which costs a message only one round trip.
 const MAX_REFUSAL_BACKOFF: Duration = Duration::from_secs(4);
-/// How long a replica that failed is not tried even as a last resort.
+/// A replica that failed is not tried even as a last resort for at least this long, or for up to half of its backoff.
 pub(crate) const RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 struct Estimate {
@@ -53,8 +54,18 @@ struct Entry {
     /// Set from a stall or a failure until the replica answers a probe: one message, which it holds alone until
     /// this time. The end of a backoff therefore exposes one message, not a hedge delay's worth.
     probed_until: Option<Instant>,
+    /// Its last answer was a failure, so it gets no message beside the probe, even as a last resort.
+    has_failed: bool,
     /// When the most recently sent message that the replica has acknowledged was sent.
     newest_saved_sent_at: Instant,
+}
+
+impl Entry {
+    fn get_unblock_time(&self) -> Instant {
+        self.probed_until
+            .filter(|_| self.has_failed)
+            .map_or(self.blocked_until, |until| until.max(self.blocked_until))
+    }
 }
 
 pub(crate) struct EntrySelector {
@@ -87,6 +98,7 @@ impl EntrySelector {
             blocked_until: now,
             busy_until: now,
             probed_until: None,
+            has_failed: false,
             newest_saved_sent_at: now,
         };
         Self {
@@ -115,6 +127,7 @@ impl EntrySelector {
     /// `newest_sent_at` is that of the newest first attempt among the acknowledged messages.
     pub fn record_receipts(&mut self, now: Instant, replica: ReplicaId, newest_sent_at: Option<Instant>) {
         let entry = &mut self.entries[replica.to_index()];
+        entry.has_failed = false;
         entry.probed_until.take_if(|until| now < *until);
         entry.newest_saved_sent_at =
             newest_sent_at.into_iter().fold(entry.newest_saved_sent_at, Instant::max);
@@ -198,12 +211,26 @@ impl EntrySelector {
     /// Records a refusal other than busy, an invalid proof or a failed connection.
     pub fn record_failure(&mut self, now: Instant, replica: ReplicaId) {
         let entry = &mut self.entries[replica.to_index()];
-        (entry.blocked_until, entry.probed_until) = (now + RETRY_INTERVAL, Some(now));
         if now >= entry.refusing_until {
             entry.refusal_backoff =
                 (2 * entry.refusal_backoff).clamp(2 * RETRY_INTERVAL, MAX_REFUSAL_BACKOFF);
             entry.refusing_until = now + entry.refusal_backoff;
         }
+        // The jitter spreads the probes of an outage, so that one of them soon finds its end.
+        let pause = rand::random_range(
+            RETRY_INTERVAL..=(entry.refusal_backoff / 2).clamp(RETRY_INTERVAL, MAX_RETRY_INTERVAL),
+        );
+        (entry.blocked_until, entry.probed_until, entry.has_failed) = (now + pause, Some(now), true);
+    }
+
+    /// Records busy, or a refusal that is about the message. Both show that the replica works.
+    pub fn record_answer(&mut self, replica: ReplicaId) {
+        self.entries[replica.to_index()].has_failed = false;
+    }
+
+    /// Returns when the first member may be tried again.
+    pub fn find_unblock_time(&self) -> Option<Instant> {
+        self.members.iter().map(|member| self.entries[member.to_index()].get_unblock_time()).min()
     }
 
     pub fn record_busy(&mut self, now: Instant, replica: ReplicaId, retry_after: Duration) {
@@ -218,7 +245,7 @@ impl EntrySelector {
             self.members.iter().filter(|member| predicate(&self.entries[member.to_index()])).collect()
         };
         let busy = select(&|entry| now < entry.busy_until);
-        let unblocked = select(&|entry| now >= entry.blocked_until);
+        let unblocked = select(&|entry| now >= entry.get_unblock_time());
         let usable = unblocked - busy - backlogged;
         let trusted = usable
             & select(&|entry| {
@@ -252,6 +279,11 @@ pub(crate) struct Candidates {
 }
 
 impl Candidates {
+    /// Returns whether every member has failed, and is paused or holds a probe.
+    pub fn is_outage(&self) -> bool {
+        self.unblocked.is_empty()
+    }
+
     pub fn is_trusted(&self, replica: ReplicaId) -> bool {
         self.trusted.contains(replica)
     }

@@ -12,10 +12,16 @@ use crate::{ErrorCode, Failures, ReplicaFailure};
 pub enum ClientError {
     /// No correct replica has admitted the message during this call. A hostile replica may save a message that
     /// it called busy, so retry with the same `Message`.
-    #[error("busy: the group refused the message; retry with the same message after {retry_after:?}")]
+    #[error(
+        "busy: {}; retry with the same message after {} ms",
+        describe_busy_cause(failures),
+        retry_after.as_millis().max(1)
+    )]
     Busy {
         /// Time until the first busy member accepts a retry.
         retry_after: Duration,
+        /// The members' recent busy replies. Empty if the client's own limit refused the message.
+        failures: Failures,
     },
     /// Confirmed by `f + 1` members of the current epoch: the message is not saved and never will be.
     #[error("expired: message_id {message_id} was not saved by its expires_at_ms {expires_at_ms}")]
@@ -65,6 +71,13 @@ pub enum ClientError {
     /// The Tokio runtime of the client has shut down. A pending message may be saved.
     #[error("the client's runtime has shut down")]
     Closed,
+}
+
+fn describe_busy_cause(failures: &Failures) -> String {
+    match failures.iter().len() {
+        0 => "the client holds more messages than it can send".into(),
+        _ => format!("the group refused the message ({failures})"),
+    }
 }
 
 /// Who refused a message as invalid or too large.

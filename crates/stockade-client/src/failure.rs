@@ -112,7 +112,7 @@ impl ReplicaFailure {
 
 /// The newest failure of each replica during one operation. Its text has the three most frequent causes.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Failures(BTreeMap<ReplicaId, ReplicaFailure>);
+pub struct Failures(Arc<BTreeMap<ReplicaId, ReplicaFailure>>);
 
 impl Failures {
     /// Returns the failures in order of replica id.
@@ -125,7 +125,7 @@ impl Failures {
     }
 
     pub(crate) fn record_failure(&mut self, failure: ReplicaFailure) {
-        self.0.insert(failure.replica, failure);
+        Arc::make_mut(&mut self.0).insert(failure.replica, failure);
     }
 
     pub(crate) fn count_refusals(&self, code: ErrorCode) -> usize {
@@ -151,7 +151,7 @@ impl Failures {
 
 impl FromIterator<ReplicaFailure> for Failures {
     fn from_iter<I: IntoIterator<Item = ReplicaFailure>>(failures: I) -> Self {
-        Self(failures.into_iter().map(|failure| (failure.replica, failure)).collect())
+        Self(Arc::new(failures.into_iter().map(|failure| (failure.replica, failure)).collect()))
     }
 }
 

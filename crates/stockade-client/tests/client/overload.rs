@@ -1,4 +1,6 @@
-//! Busy replies and replicas that do not read.
+//! Busy replies, outages, and replicas that do not read.
+
+use std::time::{Duration, Instant};
 
 use stockade_client::{ClientConfig, ClientError, ErrorCode, SubmitOptions};
 use tokio::task::JoinSet;
@@ -48,4 +50,36 @@ async fn messages_that_no_replica_reads_end_as_busy() {
         let result = results.join_next().await.unwrap().unwrap();
         assert!(matches!(result, Err(ClientError::Busy { .. })), "{result:?}");
     }
+}
+
+#[tokio::test]
+async fn busy_error_names_the_cause_that_the_replicas_gave() {
+    let group = MockGroup::start(&[BUSY; 4]);
+    let error =
+        submit_to_first_replica(&group.create_client(ClientConfig::default())).await.result.unwrap_err();
+    assert!(error.to_string().contains(": refused); retry with the same message after"), "{error}");
+}
+
+#[tokio::test]
+async fn outage_costs_one_probe_per_member_and_pause_and_its_messages_are_saved_afterwards() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
+    let (client, mut results) = (group.create_client(ClientConfig::default()), JoinSet::new());
+    let mut submit_message = || {
+        results.spawn(
+            client.submit_message(client.create_message(b"payload").unwrap(), SubmitOptions::default()),
+        )
+    };
+    submit_message();
+    while group.lock_log().submission_counts[..4].iter().any(|count| *count < 2) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    group.lock_log().submission_counts.fill(0);
+    let started_at = Instant::now();
+    (0..200).for_each(|_| _ = submit_message());
+    tokio::time::sleep(Duration::from_millis(500)).await;
+    let attempt_count: usize = group.lock_log().submission_counts.iter().sum();
+    let max_count = 4 * (2 + started_at.elapsed().as_millis() as usize / 100);
+    assert!(attempt_count <= max_count, "attempt_count {attempt_count} exceeds max_count {max_count}");
+    group.lock_log().behaviors.fill(Behavior::Honest);
+    assert!(results.join_all().await.iter().all(Result::is_ok));
 }
