@@ -150,13 +150,8 @@ impl Replica {
         // What a replica misses while it suspects the leader may be the leader's doing.
         let can_observe =
             self.get_unready_cause(now).is_none() && self.monitor.get_suspicion().cause.is_none();
-        let slow_leader =
-            self.monitor.poll_slow_leader(now.instant).map(|leader| (leader, Reason::SlowLeading));
-        for (member, reason) in self
-            .conduct
-            .watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
-            .into_iter()
-            .chain(slow_leader)
+        for (member, reason) in
+            self.conduct.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
         {
             self.report_member(member, reason);
         }
@@ -242,10 +237,10 @@ impl Replica {
                 self.send_control(carrier, Channel::Control, &approval);
             }
         }
-        let lag_blocks = self.catch_up.get_group_height().saturating_sub(self.orderer.get_final_height());
         self.readiness.update_barrier(
             &self.group,
-            lag_blocks,
+            self.orderer.get_final_height(),
+            self.catch_up.get_group_height(),
             self.own_lanes.get_signed_tips().map(|tips| tips[0].sequence),
         );
     }
