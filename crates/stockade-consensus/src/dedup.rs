@@ -158,3 +158,30 @@ impl DedupTable {
         self.buckets.values().map(|bucket| bucket.first_height).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn burst_leaves_a_reserve_that_is_admitted_over_the_following_seconds() {
+        const MAX_LIVE_MESSAGES: u64 = 16_000;
+        let (mut table, owner, mut index) = (DedupTable::new(), ReplicaId::from_index(0), 0u64);
+        let mut admit_all = |timestamp_ms: u64| {
+            table.set_time(timestamp_ms);
+            let first_index = index;
+            while table.can_admit(owner, 1, MAX_LIVE_MESSAGES) {
+                assert!(table.has_room_for(owner, 0, MAX_LIVE_MESSAGES));
+                let id = Digest::of_value("test", &index);
+                assert!(table.insert_entry(DedupEntry { id, expires_at_ms: 1_000_000, owner }, index, 1));
+                index += 1;
+            }
+            index - first_index
+        };
+        // One owner's entries count twice.
+        assert_eq!(admit_all(0), 5_999);
+        let counts: Vec<_> = (1..=300).map(|second| admit_all(second * BUCKET_MS)).collect();
+        assert!(counts[..30].iter().all(|count| (20..50).contains(count)), "{counts:?}");
+        assert!(counts.iter().sum::<u64>() > 1_990, "{counts:?}");
+    }
+}
