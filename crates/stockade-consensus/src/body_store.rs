@@ -133,17 +133,8 @@ impl BodyStore {
         }
     }
 
-    /// Returns the batches of a complete body of at most `limit_bytes`, and otherwise none.
-    pub fn list_ordered_batches(
-        &self,
-        block: BlockId,
-        limit_bytes: u64,
-    ) -> impl Iterator<Item = &Arc<Batch>> {
-        let body = self
-            .bodies
-            .get(&block)
-            .filter(|body| body.is_complete && body.batches.charged_bytes <= limit_bytes);
-        body.into_iter().flat_map(|body| body.batches.batches.values())
+    pub fn is_complete(&self, block: BlockId) -> bool {
+        self.bodies.get(&block).is_some_and(|body| body.is_complete)
     }
 
     fn get_batch(&self, block: BlockId, key: &BatchKey) -> Option<&Arc<Batch>> {

@@ -39,6 +39,8 @@ pub struct Position {
     pub has_anchor: bool,
     /// Whether the sender holds all blocks that the group retains.
     pub has_retained_history: bool,
+    /// The sender asks every member for each proposal of `view`, and for a recoded slice of its body.
+    pub is_starved: bool,
     /// The sender has irrevocably voted to leave every view below this one.
     pub next_view: u64,
     /// The sender suspects the leader of every view below this one. Retractable.

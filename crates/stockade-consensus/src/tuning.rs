@@ -23,10 +23,8 @@ pub(crate) const RETAINED_FINAL_BYTES: u64 = 6 << 20;
 /// A request names, and a response ends with, the range that reaches this size.
 pub(crate) const MAX_RESPONSE_BYTES: u64 = 240 << 10;
 
-/// Each final block that a replica could not decode adds this much to a level that falls by one per block. Above that
-/// amount it requests bodies without waiting, so a leader gains nothing by letting some of them decode.
+/// A replica is starved once it fails to decode two bodies within this many blocks, and for this many blocks per further one.
 pub(crate) const STARVATION_PER_BLOCK: u64 = 16;
-pub(crate) const MAX_STARVATION: u64 = 8 * STARVATION_PER_BLOCK;
 
 // Proposing.
 

@@ -248,7 +248,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             return;
         }
         self.quotas[peer.to_index()].symbol_count += 1;
-        if symbol.body.source == peer {
+        if symbol.body.source == peer && !symbol.body.is_recoded {
             self.unforwarded.get_or_insert((now, Vec::new())).1.push(symbol.clone());
         }
         self.assembler.insert_symbol(peer, symbol, &self.limits);
@@ -334,6 +334,26 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
                 self.send_symbols(peer, slice);
             }
         }
+    }
+
+    /// Codes a body of the leader again, and sends this member's slice to the `requesters` whose quota allows it. The
+    /// slices of any `q - f` members that do so with equal bytes restore it.
+    pub fn send_recoded_slice(&mut self, now: Instant, requesters: MemberSet, body: Vec<u8>) {
+        let relays = self.members.without(self.leader);
+        let Some(rank) = relays.iter().position(|relay| relay == self.id) else { return };
+        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), true, body) else { return };
+        let layout = coded.symbols[0].layout;
+        for peer in (requesters - self.lagging).iter() {
+            if self.charge_response(now, peer, layout.get_slice_bytes() as u64) {
+                self.send_symbols(peer, &coded.symbols[rank * layout.slice_length..][..layout.slice_length]);
+            }
+        }
+    }
+
+    /// Returns whether `peer`'s response quota or the shared one allows `size_bytes` for a standing request.
+    pub fn charge_response(&mut self, now: Instant, peer: ReplicaId, size_bytes: u64) -> bool {
+        self.quotas[peer.to_index()].responses.try_consume(now, size_bytes)
+            || self.shared_responses.try_consume(now, size_bytes)
     }
 
     /// Returns when [`Self::forward_slices`] is due at the latest.

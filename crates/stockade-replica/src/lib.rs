@@ -58,6 +58,7 @@ mod proposal_latency;
 mod protocol;
 mod queue_delay;
 mod readiness;
+mod recoding;
 mod replica;
 mod signing_guard;
 mod statements;

@@ -8,7 +8,7 @@ use std::{sync::Arc, time::Duration};
 use stockade_types::{Batch, BlockHeader, Certificate, DeliveredBlock, LogRecord, Reason};
 
 use super::{OrderEvent, Orderer, voting::log_body};
-use crate::{BlockStore, Context, Ledger, VoteTable, pipeline::Pipeline, tuning::*};
+use crate::{BlockStore, Context, Ledger, VoteTable, pipeline::Pipeline};
 
 impl Orderer {
     /// Returns the next block that a certificate has made final. The caller appends it after the pending events.
@@ -19,8 +19,7 @@ impl Orderer {
         self.events.extend(log_body(&mut block));
         let is_inherited = block.proposal.header.view < self.get_view();
         self.commit_time = if is_inherited { Duration::ZERO } else { context.now.instant - block.added_at };
-        let increase = if block.get_id().height > self.decoded_height { STARVATION_PER_BLOCK } else { 0 };
-        self.starvation = (self.starvation.saturating_sub(1) + increase).min(MAX_STARVATION);
+        self.starvation.record_final_block(context, block.get_id().height);
         let certificate = self.certificates.remove(&block.get_id().height);
         self.finalize_executed_block(context, certificate, &block.proposal.header)
     }
@@ -41,7 +40,7 @@ impl Orderer {
             self.observe_commit_certificate(certificate.block);
         }
         self.certificates.remove(&header.height);
-        self.decoded_height = self.decoded_height.max(header.height);
+        self.starvation.excuse_blocks(header.height);
         let digest = header.compute_digest();
         let is_executed = self
             .pipeline

@@ -7,6 +7,7 @@
 mod finality;
 mod proposing;
 mod repair;
+mod starvation;
 mod views;
 mod voting;
 
@@ -129,12 +130,11 @@ pub struct Orderer {
     /// The highest proposal that the best chain lacks, and since when one has been lacking.
     missing_block: Option<BlockId>,
     missing_block_since: Option<Instant>,
-    /// The highest block that was decoded, or that could not have been.
-    decoded_height: u64,
+    /// The highest block whose canonical body was polled.
+    recoded_height: u64,
     /// The time that the last final block of this view spent in the pipeline.
     commit_time: Duration,
-    /// Rises with each final block that was not decoded; see [`crate::tuning::STARVATION_PER_BLOCK`].
-    starvation: u64,
+    starvation: starvation::Starvation,
     load: LoadMeter,
     /// When a proposal of the current view last joined the pipeline.
     proposed_at: Option<Instant>,
@@ -159,9 +159,9 @@ impl Orderer {
             has_new_data: true,
             missing_block: None,
             missing_block_since: None,
-            decoded_height: 0,
+            recoded_height: 0,
             commit_time: Duration::ZERO,
-            starvation: 0,
+            starvation: Default::default(),
             load: LoadMeter::default(),
             proposed_at: None,
             views: Default::default(),

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{Batch, Digest, LaneTip, MAX_LANES, MemberSet, Proposal, encode};
 
-use super::{BlockBody, Orderer, VOTES_PER_PHASE, split_byte_strings};
+use super::{Orderer, VOTES_PER_PHASE, split_byte_strings};
 use crate::{
     BatchRange, BlockId, Context,
     body_store::BodyError,
@@ -25,14 +25,11 @@ pub enum BlockArtifact {
     Proposals { height: u64, digest: Digest, count: u8 },
     /// For each of the first ranges, a `Vec<Bytes>` of its batches in descending order, or an empty one.
     Batches { height: u64, digest: Digest, ranges: Vec<BatchRange> },
-    /// A [`BlockBody`] with the batches that the block orders, or with none if they are not held or are too large.
-    Body { height: u64, digest: Digest },
 }
 
 impl BlockArtifact {
     pub fn get_block_digest(&self) -> Digest {
-        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. } | Self::Body { digest, .. }) =
-            self;
+        let (Self::Proposals { digest, .. } | Self::Batches { digest, .. }) = self;
         *digest
     }
 }
@@ -78,20 +75,14 @@ impl Orderer {
     /// Returns everything that a vote or a delivery waits for and that will not arrive by itself.
     pub fn collect_needs(&mut self, context: &Context) -> Vec<Need> {
         let mut needs = if self.has_anchor() { Vec::new() } else { self.views.anchor_needs.clone() };
-        let body_needs = if self.is_starved() { self.collect_body_needs(context) } else { Vec::new() };
-        needs.extend(
-            self.collect_proposal_need(context)
-                .filter(|_| body_needs.is_empty() || !self.is_next_block_prepared(context)),
-        );
-        needs.extend(body_needs);
+        needs.extend(self.collect_proposal_need(context));
         if self.pipeline.count_held_blocks() == self.pipeline.blocks.len() {
             return needs;
         }
         let (now, leader) = (context.now.instant, self.get_leader(context.membership));
         let relays = context.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
-        let (slice_timeout, is_starved, has_anchor) =
-            (get_slice_timeout(context), self.is_starved(), self.has_anchor());
-        let decoders = self.select_decoders(context);
+        let (slice_timeout, has_anchor) = (get_slice_timeout(context), self.has_anchor());
+        let awaits_recoded_slices = self.is_starved() && !self.is_load_heavy(context);
         for block in self.pipeline.blocks.iter_mut().filter(|block| block.body.is_err()) {
             let BlockId { height, digest } = block.get_id();
             let (preparers, committers) =
@@ -103,92 +94,52 @@ impl Orderer {
             // While no honest member is known to hold the body, late slices are more likely than a successful request.
             let mut due_at = block.added_at + (slice_timeout + margin) * if is_advertised { 1 } else { 2 };
             // An honest member's slice leaves with its prepare vote, or earlier.
-            if (relays - preparers).is_empty() {
+            if (relays - preparers).is_empty() && !awaits_recoded_slices {
                 due_at = due_at.min(*block.relayed_at.get_or_insert(now) + margin);
-            }
-            // A request that leaves just after the prepare vote reaches the holders just after their slices, and its
-            // response arrives with their commit votes.
-            if is_starved {
-                due_at = block.added_at + ARRIVAL_MARGIN;
             }
             let is_inherited = has_anchor && block.proposal.header.view < self.voter.get_view();
             if block.requested_at.is_some() || is_inherited || context.poll_deadline(due_at) {
                 block.requested_at.get_or_insert(now);
+                if !is_inherited {
+                    self.starvation.count_block(context, height);
+                }
                 // The leader's link carries every new body, so it is asked last.
                 needs.extend(Need::for_body(
                     block,
-                    if is_advertised {
-                        committers
-                    } else if is_starved {
-                        decoders
-                    } else {
-                        preparers
-                    }
-                    .without(leader),
+                    if is_advertised { committers } else { preparers }.without(leader),
                 ));
             }
         }
         needs
     }
 
-    /// Returns whether blocks become final that this replica does not decode, as a leader and its colluders can arrange.
-    pub fn is_starved(&self) -> bool {
-        self.starvation > STARVATION_PER_BLOCK
-    }
-
-    /// Returns the members that committed the newest certified block in time. The other starved members did not.
-    fn select_decoders(&self, context: &Context) -> MemberSet {
-        context.peers.select_members(|peer| peer.commit_height >= self.get_certified_height())
-    }
-
-    fn is_next_block_prepared(&self, context: &Context) -> bool {
-        let mut prepared = self.votes.get_prepared_blocks(self.pipeline.end.height);
-        prepared.any(|(height, _, preparers)| {
-            height == self.pipeline.end.height + 1
-                && preparers.len() >= context.membership.thresholds.one_honest
-        })
-    }
-
-    /// A starved replica that gets no proposals either requests each with its body, in one round trip.
-    fn collect_body_needs(&self, context: &Context) -> Vec<Need> {
-        let (leader, decoders) = (self.get_leader(context.membership), self.select_decoders(context));
-        let unknown = self.votes.get_prepared_blocks(self.pipeline.end.height).filter(
-            |&(height, digest, preparers)| {
-                preparers.len() >= context.membership.thresholds.one_honest
-                    && self.blocks.get_proposal(BlockId { height, digest }).is_none()
-            },
-        );
-        let to_need = |(height, digest, preparers): (_, _, MemberSet)| Need {
-            artifact: BlockArtifact::Body { height, digest },
-            holders: (preparers & decoders).without(leader),
-            expected_bytes: MAX_RESPONSE_BYTES / 4,
-        };
-        unknown.take(MAX_PIPELINE_DEPTH).map(to_need).collect()
-    }
-
     fn collect_proposal_need(&mut self, context: &Context) -> Option<Need> {
         let (leader, one_honest) =
             (self.get_leader(context.membership), context.membership.thresholds.one_honest);
-        let unknown_block = self.votes.get_prepared_blocks(self.get_final_height()).find_map(
-            |(height, digest, preparers)| {
+        let unknown_blocks: Vec<_> = (self.votes.get_prepared_blocks(self.get_final_height()))
+            .filter_map(|(height, digest, preparers)| {
                 let block = BlockId { height, digest };
                 let is_known =
                     self.blocks.get_proposal(block).is_some_and(|stored| stored.view == self.get_view());
-                (!is_known && (preparers.contains(leader) || preparers.len() >= one_honest)).then_some(block)
-            },
-        );
-        let Some(block) = self.missing_block.or(unknown_block) else {
+                (!is_known && (preparers.contains(leader) || preparers.len() >= one_honest))
+                    .then_some((block, preparers))
+            })
+            .collect();
+        let Some(block) = self.missing_block.or(unknown_blocks.first().map(|unknown| unknown.0)) else {
             self.missing_block_since = None;
             return None;
         };
         let since = *self.missing_block_since.get_or_insert(context.now.instant);
         // A block of the current view also arrives inside its body.
-        let timeout = if block.height <= self.views.base_height || self.is_starved() {
+        let timeout = if block.height <= self.views.base_height {
             Duration::ZERO
         } else {
             get_slice_timeout(context) / 2 + ARRIVAL_MARGIN + 2 * context.timing.processing_delay
         };
         context.poll_deadline(since + timeout).then(|| {
+            // The leader alone could name any height.
+            let endorsed = unknown_blocks.iter().filter(|(_, preparers)| preparers.len() >= one_honest);
+            endorsed.for_each(|(block, _)| self.starvation.count_block(context, block.height));
             self.create_proposal_need(
                 context,
                 block,
@@ -222,9 +173,6 @@ impl Orderer {
             BlockArtifact::Proposals { height, digest, count } => {
                 self.accept_proposals(context, BlockId { height, digest }, count, &body)
             }
-            BlockArtifact::Body { height, digest } => {
-                self.accept_body(context, BlockId { height, digest }, body)
-            }
             BlockArtifact::Batches { height, digest, ranges } => {
                 let (block, batches) = (BlockId { height, digest }, decode_ranges(context, &ranges, body)?);
                 if height <= self.get_final_height() {
@@ -242,27 +190,6 @@ impl Orderer {
                 )
             }
         }
-    }
-
-    /// A correct holder sends the named proposal, which it verified, and no batch or exactly those that the block
-    /// orders, in ascending order. So each is a tip, or the parent of the next one.
-    fn accept_body(&mut self, context: &Context, block: BlockId, encoding: Bytes) -> Option<bool> {
-        let BlockBody { proposal, batches } = BlockBody::decode(encoding)
-            .filter(|body| BlockId::from(body.proposal.to_block_ref()) == block)?;
-        let (mut verified, mut parent) = (Vec::new(), None);
-        for encoding in batches.iter().rev() {
-            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
-            (parent == Some(batch.digest) || proposal.header.cut.contains(&batch.to_tip())).then_some(())?;
-            parent = Some(batch.header.parent);
-            verified.push(Arc::new(batch));
-        }
-        if !self.accept_proposal(context, proposal).ok()? {
-            return Some(true);
-        }
-        self.bodies.insert_batches(block, verified);
-        self.has_new_data = true;
-        self.update_pipeline(context);
-        Some(self.pipeline.find_index(block).is_none_or(|index| self.pipeline.blocks[index].body.is_ok()))
     }
 
     /// A correct holder sends at least the named proposal, and each further one is the parent of the previous one.
@@ -301,20 +228,6 @@ impl Orderer {
                     });
                 let proposals: Vec<_> = chain.take(usize::from(count).min(MAX_PIPELINE_DEPTH)).collect();
                 (!proposals.is_empty()).then(|| encode(&proposals).into())
-            }
-            BlockArtifact::Body { height, digest } => {
-                let block = BlockId { height, digest };
-                let batches = self
-                    .bodies
-                    .list_ordered_batches(block, 2 * MAX_RESPONSE_BYTES)
-                    .map(|batch| batch.encoding.clone());
-                Some(
-                    encode(&BlockBody {
-                        proposal: self.blocks.get_proposal(block)?.clone(),
-                        batches: batches.collect(),
-                    })
-                    .into(),
-                )
             }
             // A final block has other honest holders.
             BlockArtifact::Batches { height, .. }

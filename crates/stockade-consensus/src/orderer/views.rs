@@ -159,8 +159,8 @@ impl Orderer {
             ..ViewState::default()
         };
         self.views.collector.discard_verified();
-        (self.proposer, self.decoded_height) = (Default::default(), self.pipeline.end.height);
-        (self.starvation, self.proposed_at) = (0, None);
+        (self.proposer, self.starvation, self.proposed_at, self.recoded_height) = Default::default();
+        self.starvation.excuse_blocks(self.pipeline.end.height);
         (self.anchored_height, self.committed_height, self.has_new_data) = (0, 0, true);
     }
 

@@ -31,6 +31,11 @@ pub(super) fn log_body(block: &mut PipelineBlock) -> impl Iterator<Item = OrderE
     batches.map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone())))
 }
 
+/// Tiny messages are charged several times their size, so the length of a body does not bound its memory.
+pub(super) fn get_max_decoded_bytes(context: &Context) -> u64 {
+    get_max_payload_bytes(context.get_parameters()) + 2 * MAX_BATCH_BODY_BYTES as u64
+}
+
 impl Orderer {
     pub(super) fn is_height_in_window(&self, height: u64) -> bool {
         let base_height = self.views.base_height.max(self.get_final_height());
@@ -51,7 +56,8 @@ impl Orderer {
         }
     }
 
-    /// Handles a proposal from `peer`'s link. `Err` names what `peer` is blamed for.
+    /// Handles a proposal from its leader's link, or from any member's while the replica is starved.
+    /// `Err` names what `peer` is blamed for.
     pub fn handle_proposal(
         &mut self,
         context: &Context,
@@ -60,7 +66,9 @@ impl Orderer {
     ) -> Result<(), Reason> {
         let SignedProposal { proposal, tip_signatures } = signed;
         // Most members lead some skipped view. Only the previous view's proposals can still be in flight.
-        if peer != context.membership.get_leader(proposal.view)
+        let is_from_leader = peer == context.membership.get_leader(proposal.view);
+        // A member that has sent an invalid signature is unfit, and gets no further check.
+        if !(is_from_leader || (self.is_starved() && !context.unfit_members.contains(peer)))
             || ![self.get_view(), self.previous_view_votes.get_view()].contains(&proposal.view)
             || !self.is_height_in_window(proposal.header.height)
         {
@@ -68,7 +76,7 @@ impl Orderer {
         }
         let (block, tip_count) = (proposal.to_block_ref().into(), proposal.header.cut.len());
         // The leader of an earlier view could echo the current leader's block with other signatures.
-        let is_current = proposal.view == self.get_view();
+        let is_current = is_from_leader && proposal.view == self.get_view();
         if self.accept_proposal(context, proposal)? && is_current && tip_signatures.len() == tip_count {
             self.bodies.set_tip_signatures(block, tip_signatures);
         }
@@ -77,19 +85,20 @@ impl Orderer {
 
     /// Handles a decoded body. Nothing in it is blamable, since its source is not authenticated by a link.
     pub fn handle_body(&mut self, context: &Context, body: BlockBody) {
+        if body.is_canonical() {
+            return self.handle_canonical_body(context, body);
+        }
         let BlockBody { proposal, batches } = body;
         let block = BlockId::from(proposal.to_block_ref());
         let is_accepted = self.is_height_in_window(block.height)
             && self.accept_proposal(context, proposal.clone()) == Ok(true);
         if self.blocks.get_proposal(block).is_some() {
-            self.decoded_height = self.decoded_height.max(block.height);
+            self.starvation.excuse_blocks(block.height);
         }
         if !is_accepted || batches.is_empty() || self.bodies.has_decoded_copy(block) {
             return;
         }
-        // Tiny messages are charged several times their size, so the length of the body does not bound its memory.
-        let mut room_bytes =
-            get_max_payload_bytes(context.get_parameters()) + 2 * MAX_BATCH_BODY_BYTES as u64;
+        let mut room_bytes = get_max_decoded_bytes(context);
         let decode_batch = |encoding: &Bytes| {
             // A copy keeps a stored batch from holding the whole body in memory.
             let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;

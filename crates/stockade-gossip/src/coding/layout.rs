@@ -24,12 +24,18 @@ pub struct Layout {
 impl Layout {
     /// Returns `None` if `relay_count` or `body_bytes` is out of range.
     pub fn new(relay_count: usize, body_bytes: usize) -> Option<Self> {
+        Self::for_coding(relay_count, body_bytes, false)
+    }
+
+    /// A recoded body is restored by the slices of the honest members of any quorum.
+    pub(super) fn for_coding(relay_count: usize, body_bytes: usize, is_recoded: bool) -> Option<Self> {
         if !(MIN_MEMBERS - 1..MAX_MEMBERS).contains(&relay_count)
             || !(1..=MAX_BODY_BYTES).contains(&body_bytes)
         {
             return None;
         }
-        let honest_count = relay_count - Thresholds::from_member_count(relay_count + 1).max_faulty;
+        let Thresholds { quorum, max_faulty, .. } = Thresholds::from_member_count(relay_count + 1);
+        let honest_count = if is_recoded { quorum } else { relay_count } - max_faulty;
         let (symbol_bytes, slice_length) = if body_bytes > MAX_PACKET_BODY_BYTES {
             let slice_length = body_bytes.div_ceil(STREAM_SYMBOL_BYTES * honest_count);
             (body_bytes.div_ceil(slice_length * honest_count), slice_length)

@@ -67,13 +67,22 @@ pub struct CodedBody {
 
 impl CodedBody {
     /// Returns `None` if [`Layout::new`] does.
-    pub fn encode(source: ReplicaId, relay_count: usize, mut body: Vec<u8>) -> Option<Self> {
-        let (body_bytes, layout) = (body.len(), Layout::new(relay_count, body.len())?);
+    pub fn encode(source: ReplicaId, relay_count: usize, body: Vec<u8>) -> Option<Self> {
+        Self::encode_as(source, relay_count, false, body)
+    }
+
+    pub(crate) fn encode_as(
+        source: ReplicaId,
+        relay_count: usize,
+        is_recoded: bool,
+        mut body: Vec<u8>,
+    ) -> Option<Self> {
+        let (body_bytes, layout) = (body.len(), Layout::for_coding(relay_count, body.len(), is_recoded)?);
         let Layout { source_count, symbol_bytes, .. } = layout;
         body.resize(source_count * symbol_bytes, 0);
         let parity = compute_parity(layout, &body)?;
         let data: Vec<_> = body.chunks(symbol_bytes).chain(parity.chunks(symbol_bytes)).collect();
-        Self::commit_to_symbols(source, relay_count, body_bytes, &data)
+        Some(Self::add_paths(source, is_recoded, body_bytes, layout, &data))
     }
 
     /// Adds the Merkle paths to `data`, which must have one element per symbol of the layout.
@@ -83,7 +92,16 @@ impl CodedBody {
         body_bytes: usize,
         data: &[&[u8]],
     ) -> Option<Self> {
-        let layout = Layout::new(relay_count, body_bytes)?;
+        Some(Self::add_paths(source, false, body_bytes, Layout::new(relay_count, body_bytes)?, data))
+    }
+
+    fn add_paths(
+        source: ReplicaId,
+        is_recoded: bool,
+        body_bytes: usize,
+        layout: Layout,
+        data: &[&[u8]],
+    ) -> Self {
         let mut hashes = hash_leaves(data.iter().copied());
         hashes.resize(1 << layout.get_path_length(), Hash::default());
         let mut levels = Vec::new();
@@ -92,13 +110,18 @@ impl CodedBody {
             let parents = hash_nodes(&children);
             levels.push(std::mem::replace(&mut hashes, parents));
         }
-        let body =
-            BodyId { source, relay_count: relay_count as u8, body_bytes: body_bytes as u32, root: hashes[0] };
+        let body = BodyId {
+            source,
+            relay_count: layout.relay_count as u8,
+            is_recoded,
+            body_bytes: body_bytes as u32,
+            root: hashes[0],
+        };
         let symbols = data.iter().enumerate().map(|(index, data)| {
             let path = levels.iter().enumerate().map(|(level, hashes)| &hashes[(index >> level) ^ 1]);
             Symbol::new(body, layout, index as u16, path, data)
         });
-        Some(Self { symbols: symbols.collect() })
+        Self { symbols: symbols.collect() }
     }
 }
 

@@ -1,7 +1,7 @@
 //! One symbol of a coded body, as a frame that relays forward unchanged.
 //!
 //! ```text
-//! tag u8 | source u8 | relay_count u8 | body_bytes u32 | root 10 B | index u16 | Merkle path | data
+//! tag u8 | source u8 | relay_count u8 | is_recoded u8 | body_bytes u32 | root 10 B | index u16 | Merkle path | data
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,13 +11,15 @@ use stockade_types::ReplicaId;
 use super::{HASH_BYTES, Hash, Layout, hash_leaves, hash_nodes};
 use crate::frame::SYMBOL_TAG;
 
-pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 6 + HASH_BYTES + 2;
+pub(super) const SYMBOL_HEADER_BYTES: usize = 1 + 7 + HASH_BYTES + 2;
 
 /// Names one coding of a body. Symbols describe themselves, so they are usable before any announcement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct BodyId {
     pub source: ReplicaId,
     pub relay_count: u8,
+    /// The members that hold the source's body have coded it again, each for itself.
+    pub is_recoded: bool,
     pub body_bytes: u32,
     /// The root of the Merkle tree over all symbols.
     pub root: Hash,
@@ -50,7 +52,7 @@ impl Symbol {
 
     pub(crate) fn decode(frame: Bytes) -> Option<Self> {
         let (_, body, index) = <(u8, BodyId, u16)>::deserialize(&mut &frame[..]).ok()?;
-        let layout = Layout::new(body.relay_count.into(), body.body_bytes as usize)?;
+        let layout = Layout::for_coding(body.relay_count.into(), body.body_bytes as usize, body.is_recoded)?;
         (frame.len() == layout.get_frame_bytes() && usize::from(index) < layout.get_symbol_count())
             .then_some(Self { body, index, layout, frame })
     }

@@ -31,6 +31,7 @@ use crate::{
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
     readiness::{Readiness, select_lagging_members},
+    recoding::{relay_proposal, send_recoded_slices},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
     status_sender::{StatusContent, StatusSender},
@@ -322,6 +323,7 @@ impl Replica {
         }
         self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
         self.handle_order_events();
+        send_recoded_slices(&self.group.to_context(), &mut self.orderer, &mut self.gossip);
         if self.deliver_certified_blocks() {
             // A final block can admit a deferred proposal, or start an epoch.
             self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
@@ -377,6 +379,7 @@ impl Replica {
                         self.monitor.is_contended(&context),
                     );
                     self.monitor.measure_delays(&context, &self.orderer, &facts);
+                    relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
                     let proofs =
                         self.conduct.compare_tips(&self.group, &self.orderer, &mut self.gossip, &proposal);
                     self.file_proofs(proofs);
@@ -504,6 +507,7 @@ impl Replica {
             is_draining: group.is_draining,
             has_anchor: orderer.has_anchor(),
             has_retained_history: self.catch_up.has_retained_history(),
+            is_starved: orderer.is_starved(),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             suspicion_kind: suspicion.get_kind(),

@@ -310,12 +310,6 @@ impl HostileMember {
 
     fn create_response(&self, request_id: u64, artifact: Artifact) -> Frame {
         let body = match artifact {
-            Artifact::Block(BlockArtifact::Body { digest, .. }) => {
-                self.find_proposal(digest).map(|proposal| {
-                    let batches = self.batches.iter().take(3).map(|batch| batch.encoding.clone()).collect();
-                    encode(&BlockBody { proposal, batches })
-                })
-            }
             Artifact::Block(BlockArtifact::Batches { ranges, .. }) => {
                 let encode_range = |range: &BatchRange| {
                     let chain = self
@@ -348,7 +342,6 @@ impl HostileMember {
         let artifacts = [
             Artifact::Block(BlockArtifact::Proposals { height, digest, count: input.arbitrary()? }),
             Artifact::Block(BlockArtifact::Batches { height, digest, ranges }),
-            Artifact::Block(BlockArtifact::Body { height, digest }),
             Artifact::Sync(HistoryRequest::Headers { first_height: height }.into()),
             Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
             Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),

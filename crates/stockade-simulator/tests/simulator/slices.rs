@@ -166,7 +166,7 @@ fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> Te
     let mut simulation = start_steady_group(create_config(Some(starve_victims), [0, 2]))?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 75)?;
-    assert!(frames.has_frame(|sender, frame| sender > 4 && is_repair_request(frame)));
+    assert!(frames.has_status(|sender, status| sender > 4 && status.position.is_starved));
     let latency = run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 25)?;
     assert!(latency < Duration::from_millis(290), "latency={latency:?}");
     Ok(())

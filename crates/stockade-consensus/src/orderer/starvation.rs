@@ -1,0 +1,94 @@
+//! Notices that the leader's slices do not restore its bodies here, and converts bodies for members where they do not.
+//!
+//! Invariant: all members that hold a block derive the same *canonical body* from it, so their slices of it combine. It
+//! has only the batches that the block orders, and no signatures, because a leader can vary those between members.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use stockade_types::{BATCH_PREFIX_BYTES, Batch, Proposal, Signature};
+
+use super::{BlockBody, Orderer};
+use crate::{BlockId, Context, tuning::*};
+
+const NO_SIGNATURE: Signature = Signature([0; _]);
+
+#[derive(Debug, Default)]
+pub(super) struct Starvation {
+    /// Rises by [`STARVATION_PER_BLOCK`] with each block that was not decoded, and falls by one with each final block.
+    level: u64,
+    /// The highest block that was decoded, that could not have been, or that has raised the level.
+    counted_height: u64,
+}
+
+impl Starvation {
+    pub fn excuse_blocks(&mut self, height: u64) {
+        self.counted_height = self.counted_height.max(height);
+    }
+
+    /// Counts the block at `height` unless it was decoded. Call it when its body is requested, and when it is final.
+    pub fn count_block(&mut self, context: &Context, height: u64) {
+        if height > self.counted_height {
+            let max_level = FAILURE_MEMORY.div_duration_f64(context.get_block_interval()) as u64;
+            self.level = (self.level + STARVATION_PER_BLOCK).min(max_level);
+            self.counted_height = height;
+        }
+    }
+
+    pub fn record_final_block(&mut self, context: &Context, height: u64) {
+        self.level = self.level.saturating_sub(1);
+        self.count_block(context, height);
+    }
+}
+
+impl BlockBody {
+    pub(super) fn is_canonical(&self) -> bool {
+        self.proposal.signature == NO_SIGNATURE
+    }
+}
+
+fn remove_signature(batch: &Arc<Batch>) -> Bytes {
+    let mut encoding = batch.encoding.to_vec();
+    encoding[BATCH_PREFIX_BYTES - size_of::<Signature>()..BATCH_PREFIX_BYTES].fill(0);
+    encoding.into()
+}
+
+impl Orderer {
+    /// Returns whether this replica keeps lacking bodies that others decode, as a leader and its colluders can arrange.
+    pub fn is_starved(&self) -> bool {
+        self.starvation.level > STARVATION_PER_BLOCK
+    }
+
+    /// Returns the canonical body of each held block once, in ascending order.
+    pub fn poll_canonical_body(&mut self) -> Option<BlockBody> {
+        let mut held =
+            self.pipeline.blocks.iter().map_while(|block| Some((block, block.body.as_ref().ok()?)));
+        let (block, batches) = held.find(|(block, _)| block.get_id().height > self.recoded_height)?;
+        self.recoded_height = block.get_id().height;
+        Some(BlockBody {
+            proposal: Arc::new(Proposal { signature: NO_SIGNATURE, ..Proposal::clone(&block.proposal) }),
+            batches: batches.iter().map(remove_signature).collect(),
+        })
+    }
+
+    /// Stores the batches of a known block, as far as each is a tip or the parent of the next one.
+    pub(super) fn handle_canonical_body(&mut self, context: &Context, body: BlockBody) {
+        let block = BlockId::from(body.proposal.to_block_ref());
+        if block.height <= self.get_final_height()
+            || self.blocks.get_proposal(block).is_none()
+            || self.bodies.is_complete(block)
+        {
+            return;
+        }
+        let (mut parent, mut room_bytes) = (None, super::voting::get_max_decoded_bytes(context));
+        let verify_batch = |encoding: &Bytes| {
+            let batch = Batch::decode(context.membership.group_id, Bytes::copy_from_slice(encoding)).ok()?;
+            (parent == Some(batch.digest) || body.proposal.header.cut.contains(&batch.to_tip()))
+                .then_some(())?;
+            (parent, room_bytes) = (Some(batch.header.parent), room_bytes.checked_sub(batch.charge_bytes)?);
+            Some(Arc::new(batch))
+        };
+        self.bodies.insert_batches(block, body.batches.iter().rev().map_while(verify_batch).collect());
+        self.has_new_data = true;
+    }
+}
