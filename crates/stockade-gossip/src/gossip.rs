@@ -99,7 +99,7 @@ impl Quotas {
         Self {
             responses: TokenBucket::new(rate, rate / 2),
             signature_checks: [(); 2]
-                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, 4 * SIGNATURE_CHECKS_PER_S)),
+                .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)),
             symbol_count: 0,
         }
     }
@@ -155,6 +155,9 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
     }
 
     pub fn set_members(&mut self, members: MemberSet, limits: Limits) {
+        if limits.bodies_per_s != self.limits.bodies_per_s {
+            self.assembler.reset_budgets();
+        }
         (self.members, self.limits) = (members, limits);
         self.shared_responses.set_rate(limits.shared_response_bytes_per_s);
         self.quotas
@@ -248,7 +251,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
             return;
         }
         self.quotas[peer.to_index()].symbol_count += 1;
-        if symbol.body.source == peer {
+        if symbol.body.source == peer && !symbol.body.is_recoded {
             self.unforwarded.get_or_insert((now, Vec::new())).1.push(symbol.clone());
         }
         self.assembler.insert_symbol(peer, symbol, &self.limits);
@@ -336,9 +339,29 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         }
     }
 
+    /// Codes a body of the leader again, and sends this member's slice to the `requesters` whose quota allows it. The
+    /// slices of any `q - f` members that do so with equal bytes restore it.
+    pub fn send_recoded_slice(&mut self, now: Instant, requesters: MemberSet, body: Vec<u8>) {
+        let relays = self.members.without(self.leader);
+        let Some(rank) = relays.iter().position(|relay| relay == self.id) else { return };
+        let Some(coded) = CodedBody::encode_as(self.leader, relays.len(), true, body) else { return };
+        let layout = coded.symbols[0].layout;
+        for peer in (requesters - self.lagging).iter() {
+            if self.charge_response(now, peer, layout.get_slice_bytes() as u64) {
+                self.send_symbols(peer, &coded.symbols[rank * layout.slice_length..][..layout.slice_length]);
+            }
+        }
+    }
+
+    /// Returns whether `peer`'s response quota or the shared one allows `size_bytes` for a standing request.
+    pub fn charge_response(&mut self, now: Instant, peer: ReplicaId, size_bytes: u64) -> bool {
+        self.quotas[peer.to_index()].responses.try_consume(now, size_bytes)
+            || self.shared_responses.try_consume(now, size_bytes)
+    }
+
     /// Returns when [`Self::forward_slices`] is due at the latest.
     pub fn get_forwarding_deadline(&self) -> Option<Instant> {
-        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + MAX_FORWARDING_DELAY)
+        self.unforwarded.as_ref().map(|(received_at, _)| *received_at + self.limits.max_forwarding_delay)
     }
 
     /// Sends the symbols that came from the leader to every other member. Call it together with another send.
@@ -387,9 +410,7 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         read_artifact: impl FnOnce() -> Option<Bytes>,
     ) {
         let budgets = [&mut self.quotas[peer.to_index()].responses, &mut self.shared_responses];
-        let budget = budgets
-            .into_iter()
-            .find_map(|budget| budget.try_consume(now, REQUEST_CHARGE_BYTES).then_some(budget));
+        let budget = budgets.into_iter().find_map(|budget| (budget.get_available(now) > 0).then_some(budget));
         let body = budget.and_then(|budget| {
             read_artifact().inspect(|body| budget.consume_with_debt(now, body.len() as u64))
         });

@@ -11,6 +11,12 @@ use crate::tuning::*;
 /// The codec is fastest with symbols of a multiple of this size.
 const SYMBOL_ALIGNMENT_BYTES: usize = 64;
 
+/// Returns the largest symbol that fits `frame_bytes` with its header and the longest path.
+pub(crate) const fn get_max_symbol_bytes(frame_bytes: usize) -> usize {
+    let data_bytes = frame_bytes - SYMBOL_HEADER_BYTES - MAX_PATH_LENGTH * HASH_BYTES;
+    data_bytes - data_bytes % SYMBOL_ALIGNMENT_BYTES
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Layout {
     pub relay_count: usize,
@@ -24,12 +30,18 @@ pub struct Layout {
 impl Layout {
     /// Returns `None` if `relay_count` or `body_bytes` is out of range.
     pub fn new(relay_count: usize, body_bytes: usize) -> Option<Self> {
+        Self::for_coding(relay_count, body_bytes, false)
+    }
+
+    /// A recoded body is restored by the slices of the honest members of any quorum.
+    pub(super) fn for_coding(relay_count: usize, body_bytes: usize, is_recoded: bool) -> Option<Self> {
         if !(MIN_MEMBERS - 1..MAX_MEMBERS).contains(&relay_count)
             || !(1..=MAX_BODY_BYTES).contains(&body_bytes)
         {
             return None;
         }
-        let honest_count = relay_count - Thresholds::from_member_count(relay_count + 1).max_faulty;
+        let Thresholds { quorum, max_faulty, .. } = Thresholds::from_member_count(relay_count + 1);
+        let honest_count = if is_recoded { quorum } else { relay_count } - max_faulty;
         let (symbol_bytes, slice_length) = if body_bytes > MAX_PACKET_BODY_BYTES {
             let slice_length = body_bytes.div_ceil(STREAM_SYMBOL_BYTES * honest_count);
             (body_bytes.div_ceil(slice_length * honest_count), slice_length)
@@ -90,6 +102,7 @@ mod tests {
                     "{layout:?}"
                 );
                 assert_eq!(layout.get_frame_bytes() > MAX_DATAGRAM_FRAME_BYTES, is_streamed, "{layout:?}");
+                assert!(layout.get_path_length() <= MAX_PATH_LENGTH, "{layout:?}");
                 assert!(layout.source_count * layout.symbol_bytes >= body_bytes, "{layout:?}");
             }
         }
