@@ -9,7 +9,7 @@ use std::{collections::VecDeque, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
-    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, ReplicaId,
+    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, Record, ReplicaId,
     assemble_message,
 };
 
@@ -177,7 +177,7 @@ impl Ledger {
 
     /// Returns whether `added_count` more messages from `owner`'s lanes would fit the deduplication table.
     pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, parameters: &Parameters) -> bool {
-        self.dedup.has_room_for(owner, added_count, parameters.max_live_messages)
+        self.dedup.can_admit(owner, added_count, parameters.max_live_messages)
     }
 
     /// Returns the index of `message` if a final block delivered it and it has not expired.
@@ -220,7 +220,10 @@ impl Ledger {
                         deliver_message(message, owner, batch_index, entry_index)
                     })
                 }
-                BatchKind::Record => records.push((owner, batch.get_body())),
+                BatchKind::Record => records.push((
+                    owner,
+                    Record::create_block_entry(batch.get_body(), batch.header.start_id, digest),
+                )),
                 BatchKind::Fragment => {}
                 BatchKind::LastFragment => {
                     let is_same_message = |earlier: &&Arc<Batch>| {
