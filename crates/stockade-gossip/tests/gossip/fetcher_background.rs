@@ -44,11 +44,14 @@ fn chunk_does_not_wait_for_a_holder_whose_backoff_has_ended() {
     deliver_response(&mut fetcher, 120, request);
     drain_requests(&mut fetcher, 2_500);
 
-    fetcher.set_needs(at_ms(10_000), (2..6).map(|key| (key, create_chunk_spec(create_set(0..2)))));
-    let requests = drain_requests(&mut fetcher, 10_000);
-    let list_keys =
-        |peer| Vec::from_iter(requests.iter().filter(|request| request.0 == peer).map(|request| request.2));
-    assert_eq!((list_keys(honest), list_keys(withholder).len()), (vec![2, 3, 4, 5], 1));
+    // The keys exceed the slots of the honest holder.
+    let spec = create_spec(create_set(0..2), Urgency::Background);
+    fetcher.set_needs(at_ms(10_000), (2..30).map(|key| (key, spec)));
+    let mut requests = drain_requests(&mut fetcher, 10_000);
+    let (.., withheld_key) = *requests.iter().find(|request| request.0 == withholder).unwrap();
+    deliver_response(&mut fetcher, 10_100, *requests.iter().find(|request| request.0 == honest).unwrap());
+    requests.extend(drain_requests(&mut fetcher, 10_100));
+    assert!(requests.iter().any(|&(peer, _, key)| (peer, key) == (honest, withheld_key)), "{requests:?}");
 }
 
 #[test]
