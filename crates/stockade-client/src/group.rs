@@ -30,7 +30,6 @@ use crate::{
 const MAX_CACHED_PROOFS: usize = 1024;
 /// Longer summary chains, which only pages have, are not cached.
 const MAX_CACHED_SUMMARIES: usize = 32;
-const MAX_LINGER_TIME: Duration = Duration::from_millis(20);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -98,12 +97,12 @@ impl Group {
         lock(&self.epochs).get_newest().clone()
     }
 
-    /// Returns for how long submissions wait after earlier ones have left, so that they share a packet and a wake-up.
-    /// A group lengthens its block interval to save CPU, so this is an eighth of the excess over the default.
     pub fn get_linger_time(&self) -> Duration {
         let block_interval_ms = lock(&self.epochs).get_newest().epoch.parameters.block_interval_ms;
-        let excess_ms = block_interval_ms.saturating_sub(Parameters::default().block_interval_ms);
-        Duration::from_millis(excess_ms / 8).min(MAX_LINGER_TIME)
+        let proofs = lock(&self.proofs);
+        let blocks =
+            proofs.values().rev().map(|proof| (proof.summaries[0].height, proof.summaries[0].timestamp_ms));
+        compute_linger_time(block_interval_ms, blocks)
     }
 
     pub fn get_epoch_number(&self) -> u64 {
