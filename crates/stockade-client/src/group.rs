@@ -11,8 +11,8 @@ use std::{
 };
 
 use stockade_types::{
-    BlockProof, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership, Parameters,
-    ReceiptError, ReplicaId,
+    BlockProof, DeliverySummary, Digest, EpochChain, EpochChainError, EpochProof, Membership, ReceiptError,
+    ReplicaId,
 };
 use tonic::{
     Request, Response, Status,
@@ -24,6 +24,7 @@ use tonic::{
 use crate::{
     ClientConfig, FailureKind, ReplicaFailure,
     epochs::EpochCheck,
+    linger::compute_linger_time,
     proto::{self, stockade_client::StockadeClient},
 };
 

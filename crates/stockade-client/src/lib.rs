@@ -24,6 +24,7 @@ mod epochs;
 mod error;
 mod failure;
 mod group;
+mod linger;
 mod link;
 mod link_queue;
 mod links;

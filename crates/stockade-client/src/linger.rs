@@ -14,12 +14,18 @@ const SAMPLE_COUNT: usize = 8;
 const MAX_PACE_FACTOR: u64 = 5;
 
 /// `blocks` yields the height and the `timestamp_ms` of verified blocks, in descending order of height.
-pub(crate) fn compute_linger_time(block_interval_ms: u64, blocks: impl Iterator<Item = (u64, u64)> + Clone) -> Duration {
-    let get_interval_ms = |(later, earlier): ((u64, u64), (u64, u64))| later.1.saturating_sub(earlier.1) / (later.0 - earlier.0);
+pub(crate) fn compute_linger_time(
+    block_interval_ms: u64,
+    blocks: impl Iterator<Item = (u64, u64)> + Clone,
+) -> Duration {
+    let get_interval_ms = |(later, earlier): ((u64, u64), (u64, u64))| {
+        later.1.saturating_sub(earlier.1) / (later.0 - earlier.0)
+    };
     let pace_ms = (blocks.clone().zip(blocks.skip(1)).take(SAMPLE_COUNT).map(get_interval_ms).min())
         .filter(|pace_ms| *pace_ms <= MAX_PACE_FACTOR * block_interval_ms)
         .map_or(block_interval_ms, |pace_ms| pace_ms.max(block_interval_ms));
-    Duration::from_millis(pace_ms.saturating_sub(Parameters::default().block_interval_ms) / 8).min(MAX_LINGER_TIME)
+    Duration::from_millis(pace_ms.saturating_sub(Parameters::default().block_interval_ms) / 8)
+        .min(MAX_LINGER_TIME)
 }
 
 #[cfg(test)]
@@ -33,7 +39,11 @@ mod tests {
         {
             let blocks = [20, 19, 16, 15].into_iter().map(|height| (height, height * pace_ms));
             let linger_time = compute_linger_time(block_interval_ms, blocks);
-            assert_eq!(linger_time.as_millis(), expected_ms, "block_interval_ms={block_interval_ms}, pace_ms={pace_ms}");
+            assert_eq!(
+                linger_time.as_millis(),
+                expected_ms,
+                "block_interval_ms={block_interval_ms}, pace_ms={pace_ms}"
+            );
         }
     }
 }
