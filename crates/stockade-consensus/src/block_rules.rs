@@ -32,9 +32,11 @@ pub fn get_min_timestamp_step(block_interval_ms: u64) -> u64 {
     block_interval_ms * 15 / 16
 }
 
-/// Returns the bound on the batches that travel with one block, which is three intervals of the capacity.
+/// Returns the bound on the batches that travel with one block.
 pub fn get_max_payload_bytes(parameters: &Parameters) -> u64 {
-    (3 * parameters.capacity_bytes_per_s * parameters.block_interval_ms / 1_000).min(MAX_PIPELINE_BYTES / 2)
+    (u64::from(MAX_PAYLOAD_INTERVALS) * parameters.capacity_bytes_per_s * parameters.block_interval_ms
+        / 1_000)
+        .min(MAX_PIPELINE_BYTES / 2)
 }
 
 /// Returns the stated bytes above its final block at which the leader stops proposing.

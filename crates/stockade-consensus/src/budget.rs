@@ -2,16 +2,16 @@
 //!
 //! Invariants:
 //! - `f` members cannot raise the budget above its floor, because it follows the demand of the median member.
-//! - While commits are slow, only new load at a minority shrinks. A lane that asks for about what the group has been
-//!   carrying for it is served first, so filler gets what the hosts can spare.
+//! - A lane's *established* load is served first. A lane establishes only load that never waits, so filler, which
+//!   takes whatever it gets, stays in the spare part that the [`CongestionController`] sizes.
 //!
-//! Memory: one value per member and per lane.
+//! Memory: one value per member and four per lane.
 
 use std::time::Duration;
 
-use stockade_types::{LaneId, MAX_BATCH_BODY_BYTES, MAX_LANES, MAX_MEMBERS, Membership, Parameters};
+use stockade_types::{Instant, LaneId, MAX_LANES, MAX_MEMBERS, Membership, Parameters};
 
-use crate::{get_max_payload_bytes, select_largest, tuning::*};
+use crate::{congestion::CongestionController, get_max_payload_bytes, select_largest, tuning::*};
 
 /// Returns the part of the capacity that any load gets: a third, but at least that of the default capacity. A lower
 /// capacity already limits filler to less.
@@ -28,19 +28,49 @@ pub(crate) struct Allowance {
     pub light_bytes: Vec<u64>,
 }
 
+/// The ordered bytes per second of one lane.
+#[derive(Clone, Copy, Debug, Default)]
+struct LaneLoad {
+    mean_rate: f64,
+    /// The mean rate when the lane last had not waited for a while.
+    established_rate: f64,
+    /// The lowest mean rate since no lane waited. Unlike the established rate, a voter knows it too.
+    uncontested_rate: f64,
+    waiting_until: Instant,
+}
+
+/// When a block is proposed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct BlockTiming {
+    pub now: Instant,
+    /// The block interval with its stretch, and without.
+    pub interval: Duration,
+    pub base_interval: Duration,
+    /// The age of the oldest block that is not final.
+    pub pipeline_age: Duration,
+}
+
+/// Every replica keeps it up to date, so that a new leader knows which load is established.
 #[derive(Debug)]
 pub(crate) struct Budget {
     /// Each member's mean demand per block. Clients that get `busy` use the entry replicas in turn.
     mean_demands: [u64; MAX_MEMBERS],
-    /// Each lane's mean bytes per second while commits were normal.
-    carried_rates: [f64; MAX_LANES],
-    /// The fraction of the budget that is open to lanes beyond their carried rates.
-    spare_fraction: f64,
+    lanes: [LaneLoad; MAX_LANES],
+    controller: CongestionController,
+    recorded_at: Instant,
+    /// Until when the leader counts as making lanes wait.
+    limiting_until: Instant,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        Self { mean_demands: [0; MAX_MEMBERS], carried_rates: [0.0; MAX_LANES], spare_fraction: 1.0 }
+        Self {
+            mean_demands: [0; MAX_MEMBERS],
+            lanes: [LaneLoad::default(); MAX_LANES],
+            controller: CongestionController::default(),
+            recorded_at: Instant::default(),
+            limiting_until: Instant::default(),
+        }
     }
 }
 
@@ -71,15 +101,15 @@ fn compute_broad_bytes(member_demands: [u64; MAX_MEMBERS], member_count: usize) 
 }
 
 impl Budget {
-    /// Returns the allowance of a block that follows its parent after `interval`. `demands` are the waiting bytes.
+    /// Returns the allowance of a block. `demands` are the waiting bytes.
     pub fn plan_block(
         &mut self,
         demands: &[(LaneId, u64)],
-        interval: Duration,
+        timing: BlockTiming,
         membership: &Membership,
     ) -> Allowance {
         let (parameters, member_count) = (&membership.epoch.parameters, membership.thresholds.member_count);
-        let to_bytes = |bytes_per_s: f64| (bytes_per_s * interval.as_secs_f64()) as u64;
+        let to_bytes = |bytes_per_s: f64| (bytes_per_s * timing.interval.as_secs_f64()) as u64;
         let capacity_bytes = to_bytes(parameters.capacity_bytes_per_s as f64);
         let mut member_demands = sum_by_member(demands);
         for (mean, demand) in self.mean_demands.iter_mut().zip(&mut member_demands) {
@@ -90,27 +120,27 @@ impl Budget {
             .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
             .min(get_max_payload_bytes(parameters));
 
-        // A low capacity is not shrunk further than the default one is.
-        let min_spare_bytes =
-            to_bytes((get_min_budget_rate(&Parameters::default()) / MIN_SPARE_DIVISOR) as f64);
-        // Steady lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
+        // Established lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
         let (mut light_bytes, mut steady_bytes) = (vec![0; demands.len()], 0);
         let mut smallest_first: Vec<_> = demands.iter().enumerate().collect();
         smallest_first.sort_by_key(|(_, demand)| demand.1);
         for (index, &(lane, bytes)) in smallest_first {
-            // An owner that answers busy keeps its backlog short, and can clear it at a multiple of its rate.
-            let rate = self.carried_rates[lane.to_index()];
-            if bytes <= (rate * STEADY_BACKLOG.as_secs_f64()) as u64 + 2 * MAX_BATCH_BODY_BYTES as u64 {
+            // A lane clears a backlog at a multiple of its rate, but cannot keep that up.
+            let LaneLoad { mean_rate, established_rate, .. } = self.lanes[lane.to_index()];
+            if 2.0 * mean_rate <= BUDGET_FACTOR as f64 * established_rate {
                 let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
-                light_bytes[index] = bytes.min(BUDGET_FACTOR * to_bytes(rate)).min(room_bytes);
+                light_bytes[index] = bytes.min(BUDGET_FACTOR * to_bytes(established_rate)).min(room_bytes);
                 steady_bytes += light_bytes[index];
             }
         }
         let remainders: Vec<_> =
             demands.iter().zip(&light_bytes).map(|(&(lane, bytes), light)| (lane, bytes - light)).collect();
+        // A low capacity is not shrunk further than the default one is, and a stretched interval earns nothing.
+        let spare_rate = get_min_budget_rate(parameters).max(get_min_budget_rate(&Parameters::default()))
+            as f64
+            * self.controller.get_spare_fraction(timing.pipeline_age);
         // New load at most members is a burst of the clients, which `f` members cannot imitate.
-        let spare_bytes = ((budget_bytes as f64 * self.spare_fraction) as u64)
-            .max(min_spare_bytes)
+        let spare_bytes = (spare_rate as u64 * timing.base_interval.as_millis() as u64 / 1_000)
             .max(compute_broad_bytes(sum_by_member(&remainders), member_count))
             .min(budget_bytes - steady_bytes);
         let share_bytes =
@@ -123,37 +153,52 @@ impl Budget {
         Allowance { total_bytes: steady_bytes + spare_bytes, light_bytes }
     }
 
-    /// Returns whether new load gets no more than its least fraction.
-    pub fn is_at_minimum(&self) -> bool {
-        self.spare_fraction <= 1.0 / MIN_SPARE_DIVISOR as f64
+    /// Records that a block left batches of `lane` waiting. A voter learns only that some lane waits.
+    pub fn record_waiting(&mut self, now: Instant, lane: Option<LaneId>) {
+        self.limiting_until = now + PEAK_LIFETIME;
+        lane.into_iter().for_each(|lane| self.lanes[lane.to_index()].waiting_until = self.limiting_until);
     }
 
-    /// Records the bytes that a block carried per lane, and whether more were waiting. `slowdown` is the time of
-    /// commits as a multiple of what is normal.
-    pub fn record_block(
+    /// Returns whether a recent block left batches waiting.
+    pub fn is_limiting(&self, now: Instant) -> bool {
+        now < self.limiting_until
+    }
+
+    pub fn get_assured_rate(&self, lane: LaneId) -> u64 {
+        self.lanes[lane.to_index()].uncontested_rate as u64 * BUDGET_FACTOR / 2
+    }
+
+    pub fn start_view(&mut self) {
+        self.controller.start_view(self.is_limiting(self.recorded_at));
+    }
+
+    /// Records the bytes that a final block ordered per lane. `commit_time` is `None` for a block of an earlier view.
+    pub fn record_final_block(
         &mut self,
-        carried: &[(LaneId, u64)],
-        interval: Duration,
-        is_limiting: bool,
-        slowdown: f64,
+        now: Instant,
+        ordered: impl Iterator<Item = (LaneId, u64)>,
+        commit_time: Option<Duration>,
+        block_interval: Duration,
     ) {
-        // Unused room returns slowly, so that filler gains little by pausing.
-        let is_congested = slowdown > 1.0;
-        let factor = if is_congested {
-            1.0 / slowdown
-        } else if is_limiting {
-            1.2
-        } else {
-            1.02
-        };
-        let factor = factor.powf(interval.div_duration_f64(CONGESTION_DELAY));
-        self.spare_fraction = (self.spare_fraction * factor).clamp(1.0 / MIN_SPARE_DIVISOR as f64, 1.0);
-        if !is_congested {
-            let weight = interval.div_duration_f64(CARRIED_RATE_DURATION).min(1.0);
-            self.carried_rates.iter_mut().for_each(|rate| *rate *= 1.0 - weight);
-            carried.iter().for_each(|&(lane, bytes)| {
-                self.carried_rates[lane.to_index()] += weight * bytes as f64 / interval.as_secs_f64()
-            });
+        // A stall is no decline of the load.
+        let elapsed = (now - std::mem::replace(&mut self.recorded_at, now))
+            .min(block_interval.mul_f64(MAX_INTERVAL_STRETCH));
+        if let Some(commit_time) = commit_time {
+            self.controller.record_commit(commit_time, elapsed, self.is_limiting(now));
+        }
+        let decay = (-elapsed.div_duration_f64(RATE_DURATION)).exp();
+        self.lanes.iter_mut().for_each(|load| load.mean_rate *= decay);
+        for (lane, bytes) in ordered {
+            self.lanes[lane.to_index()].mean_rate += bytes as f64 / RATE_DURATION.as_secs_f64();
+        }
+        let is_limiting = self.is_limiting(now);
+        for load in &mut self.lanes {
+            if now >= load.waiting_until {
+                load.established_rate = load.mean_rate;
+            }
+            if !is_limiting || load.mean_rate < load.uncontested_rate {
+                load.uncontested_rate = load.mean_rate;
+            }
         }
     }
 }
@@ -175,33 +220,76 @@ mod tests {
             .collect()
     }
 
+    /// A leader whose blocks are final at once, with the commit time that the test names.
+    struct Leader {
+        membership: std::sync::Arc<Membership>,
+        budget: Budget,
+        now: Instant,
+    }
+
+    impl Leader {
+        fn new() -> Self {
+            Self { membership: TestGroup::new(13).membership, budget: Budget::default(), now: Instant(0) }
+        }
+
+        fn plan_block(&mut self, sizes: impl IntoIterator<Item = u64>, interval: Duration) -> Allowance {
+            let timing = BlockTiming {
+                now: self.now,
+                interval,
+                base_interval: INTERVAL,
+                pipeline_age: Duration::ZERO,
+            };
+            self.budget.plan_block(&to_demands(sizes), timing, &self.membership)
+        }
+
+        /// Orders `sizes` in each of `count` blocks. The lanes from `first_waiting_index` on have more.
+        fn run_blocks(&mut self, count: usize, sizes: &[u64], first_waiting_index: usize, commit_ms: u64) {
+            let ordered = to_demands(sizes.iter().copied());
+            for _ in 0..count {
+                self.now = self.now + INTERVAL;
+                (ordered.iter().skip(first_waiting_index))
+                    .for_each(|(lane, _)| self.budget.record_waiting(self.now, Some(*lane)));
+                let commit_time = Some(Duration::from_millis(commit_ms));
+                self.budget.record_final_block(self.now, ordered.iter().copied(), commit_time, INTERVAL);
+            }
+        }
+    }
+
     #[test]
     fn broad_load_raises_the_budget_at_once_and_filler_does_not() {
-        let membership = TestGroup::new(13).membership;
-        let plan_block =
-            |demands: &[_]| Budget::default().plan_block(demands, INTERVAL, &membership).total_bytes;
-        assert_eq!(plan_block(&to_demands([2_000_000; 4].into_iter().chain([2_000; 9]))), FLOOR_BYTES);
-        assert_eq!(plan_block(&to_demands([70_000; 13])), 1_280_000);
+        let filler = [2_000_000; 4].into_iter().chain([2_000; 9]);
+        assert_eq!(Leader::new().plan_block(filler, INTERVAL).total_bytes, FLOOR_BYTES);
+        assert_eq!(Leader::new().plan_block([70_000; 13], INTERVAL).total_bytes, 1_280_000);
     }
 
     #[test]
     fn slow_commits_shrink_only_the_load_that_is_new() {
-        let (membership, mut budget) = (TestGroup::new(13).membership, Budget::default());
-        let honest = [60_000, 2_000, 2_000];
-        (0..250).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, false, 0.8));
-        let demands = to_demands(honest.into_iter().chain([2_000_000; 4]));
-        (0..50).for_each(|_| budget.record_block(&demands, INTERVAL, true, 1.5));
-        let allowance = budget.plan_block(&demands, INTERVAL, &membership);
+        let (mut leader, honest) = (Leader::new(), [60_000, 2_000, 2_000]);
+        let demands = || honest.into_iter().chain([2_000_000; 4]);
+        leader.run_blocks(250, &honest, 3, 150);
+        // Filler that was served for a long time has established nothing.
+        let served = [60_000, 2_000, 2_000, 90_000, 90_000, 90_000, 90_000];
+        leader.run_blocks(1_000, &served, 3, 150);
+        leader.run_blocks(50, &served, 3, 250);
+        let allowance = leader.plan_block(demands(), INTERVAL);
         assert_eq!(allowance.light_bytes, [60_000, 2_000, 2_000, 0, 0, 0, 0]);
         assert_eq!(allowance.total_bytes, 64_000 + FLOOR_BYTES / MIN_SPARE_DIVISOR);
-        assert_eq!(
-            budget.plan_block(&to_demands([70_000; 13]), INTERVAL, &membership).total_bytes,
-            1_280_000
-        );
-        // A lane that has fallen behind keeps more than its rate, or it would never become light again.
-        let delayed = to_demands([600_000].into_iter().chain([2_000_000; 6]));
-        assert!(budget.plan_block(&delayed, INTERVAL, &membership).light_bytes[0] > 120_000);
-        (0..40).for_each(|_| budget.record_block(&to_demands(honest), INTERVAL, true, 0.8));
-        assert!(budget.plan_block(&demands, INTERVAL, &membership).total_bytes >= FLOOR_BYTES);
+        assert_eq!(leader.plan_block(demands(), 5 * INTERVAL).total_bytes, allowance.total_bytes);
+        // A lane that has fallen behind gets more than its rate, or it would never catch up.
+        let delayed = [600_000].into_iter().chain([2_000_000; 6]);
+        assert!(leader.plan_block(delayed, INTERVAL).light_bytes[0] > 120_000);
+        assert_eq!(leader.plan_block([250_000; 13], INTERVAL).total_bytes, 1_280_000);
+        leader.run_blocks(40, &served, 3, 150);
+        assert!(leader.plan_block(demands(), INTERVAL).total_bytes >= FLOOR_BYTES);
+    }
+
+    #[test]
+    fn lane_cannot_keep_a_multiple_of_its_established_rate() {
+        let mut leader = Leader::new();
+        leader.run_blocks(500, &[50_000], 1, 150);
+        leader.run_blocks(10, &[150_000], 0, 150);
+        assert!(leader.plan_block([2_000_000], INTERVAL).light_bytes[0] > 140_000);
+        leader.run_blocks(40, &[150_000], 0, 150);
+        assert_eq!(leader.plan_block([2_000_000], INTERVAL).light_bytes[0], 0);
     }
 }

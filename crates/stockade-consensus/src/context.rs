@@ -4,7 +4,7 @@ use std::{cell::Cell, time::Duration};
 
 use stockade_types::{Epoch, Instant, MemberSet, Membership, Now, Parameters, ReplicaId};
 
-use crate::{GroupClock, Peers, Timing};
+use crate::{GroupClock, Peers, Timing, tuning::*};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Context<'a> {
@@ -40,8 +40,15 @@ impl Context<'_> {
         &self.membership.epoch.parameters
     }
 
+    /// Returns `block_interval_ms`, or the hosts' pace as far as one body can carry that much of the capacity.
     pub fn get_block_interval(&self) -> Duration {
-        Duration::from_millis(self.get_parameters().block_interval_ms)
+        let interval = Duration::from_millis(self.get_parameters().block_interval_ms);
+        self.timing.pace.get_min_interval().clamp(interval, MAX_PAYLOAD_INTERVALS * interval)
+    }
+
+    /// Returns the longest time between two statuses of the leader. Hosts that are short of CPU save the extra sends.
+    pub fn get_leader_heartbeat(&self) -> Duration {
+        self.timing.pace.get_min_interval().max(MIN_LEADER_HEARTBEAT)
     }
 
     /// Returns the round trip to `member`, which is zero for the replica itself.

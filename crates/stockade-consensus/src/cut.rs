@@ -8,12 +8,12 @@
 //!
 //! Memory: O(lanes).
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc, time::Duration};
+use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
 
 use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, Membership, ReplicaId};
 
 use crate::{
-    budget::{Allowance, Budget},
+    budget::{Allowance, BlockTiming, Budget},
     get_hard_backlog_limit,
     tuning::*,
 };
@@ -26,9 +26,23 @@ pub(crate) struct LaneQueue {
     pub batches: Vec<Arc<Batch>>,
     /// The batches are scheduled like a single one, and are not larger than one.
     pub is_indivisible: bool,
+    /// The counts of batches that a block may order, in ascending order. An owner can split a message into thousands
+    /// of fragments, so a turn must not scan them.
+    boundaries: Vec<usize>,
 }
 
 impl LaneQueue {
+    pub fn new(previous: LaneTip, batches: Vec<Arc<Batch>>, is_indivisible: bool) -> Self {
+        let is_boundary =
+            |&count: &usize| count == 0 || (!is_indivisible && batches[count - 1].is_message_boundary());
+        Self {
+            previous,
+            boundaries: (0..batches.len()).filter(is_boundary).collect(),
+            batches,
+            is_indivisible,
+        }
+    }
+
     /// Returns the charged bytes of the first `count` batches.
     fn get_bytes(&self, count: usize) -> u64 {
         count.checked_sub(1).map_or(0, |index| self.batches[index].header.offset - self.previous.offset)
@@ -36,11 +50,8 @@ impl LaneQueue {
 
     /// Returns the least count from `count` on that ends at a message boundary.
     fn round_up(&self, count: usize) -> usize {
-        (count..self.batches.len()).find(|&count| self.is_boundary(count)).unwrap_or(self.batches.len())
-    }
-
-    fn is_boundary(&self, count: usize) -> bool {
-        count == 0 || (!self.is_indivisible && self.batches[count - 1].is_message_boundary())
+        let index = self.boundaries.partition_point(|&boundary| boundary < count);
+        self.boundaries.get(index).map_or(self.batches.len(), |&boundary| boundary.min(self.batches.len()))
     }
 }
 
@@ -61,7 +72,6 @@ pub(crate) struct CutScheduler {
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
     excess_bytes: u64,
-    budget: Budget,
 }
 
 impl Default for CutScheduler {
@@ -71,29 +81,23 @@ impl Default for CutScheduler {
             virtual_time: 0,
             carried_tips: [None; MAX_LANES],
             excess_bytes: 0,
-            budget: Budget::default(),
         }
     }
 }
 
 impl CutScheduler {
-    pub fn is_budget_at_minimum(&self) -> bool {
-        self.budget.is_at_minimum()
-    }
-
     /// Records that the last choices for `owner`'s lanes did not travel.
     pub fn discard_choices(&mut self, owner: ReplicaId) {
         LaneId::both_of(owner).iter().for_each(|lane| self.carried_tips[lane.to_index()] = None);
     }
 
-    /// Returns one choice per queue, for a block that follows its parent after `interval`. `backlog_bytes` is the level
-    /// of the capacity's leaky bucket before the block.
+    /// Returns one choice per queue. `backlog_bytes` is the level of the capacity's leaky bucket before the block.
     pub fn choose_batches(
         &mut self,
         queues: &[LaneQueue],
-        interval: Duration,
+        budget: &mut Budget,
+        timing: BlockTiming,
         backlog_bytes: u64,
-        slowdown: f64,
         membership: &Membership,
     ) -> Vec<LaneChoice> {
         let parameters = &membership.epoch.parameters;
@@ -104,17 +108,12 @@ impl CutScheduler {
         let mut choices: Vec<_> = (queues.iter().map(get_carried_count))
             .map(|count| LaneChoice { carried: count..count, ordered_count: 0 })
             .collect();
-        let list_bytes = |choices: &[LaneChoice],
-                          get_range: fn(&LaneQueue, &LaneChoice) -> (usize, usize)| {
-            let get_bytes = |(queue, choice): (&LaneQueue, &LaneChoice)| {
-                let (first, end) = get_range(queue, choice);
-                (queue.previous.lane, queue.get_bytes(end) - queue.get_bytes(first))
-            };
-            queues.iter().zip(choices).map(get_bytes).collect::<Vec<_>>()
+        let get_demand = |(queue, choice): (&LaneQueue, &LaneChoice)| {
+            (queue.previous.lane, queue.get_bytes(queue.batches.len()) - queue.get_bytes(choice.carried.end))
         };
-        let demands = list_bytes(&choices, |queue, choice| (choice.carried.end, queue.batches.len()));
+        let demands: Vec<_> = queues.iter().zip(&choices).map(get_demand).collect();
         let Allowance { total_bytes: budget_bytes, light_bytes } =
-            self.budget.plan_block(&demands, interval, membership);
+            budget.plan_block(&demands, timing, membership);
         let mut advance_bytes: u64 = queues
             .iter()
             .zip(&choices)
@@ -173,9 +172,10 @@ impl CutScheduler {
             turns.push(create_turn(index, choice, start_time + if is_heavy { added_bytes } else { 0 }));
         }
         self.excess_bytes = used_bytes.saturating_sub(budget_bytes);
-        let carried = list_bytes(&choices, |_, choice| (choice.carried.start, choice.carried.end));
-        self.budget.record_block(&carried, interval, used_bytes >= budget_bytes, slowdown);
         for (queue, choice) in queues.iter().zip(&choices) {
+            if choice.ordered_count < queue.batches.len() {
+                budget.record_waiting(timing.now, Some(queue.previous.lane));
+            }
             self.carried_tips[queue.previous.lane.to_index()] =
                 choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());
         }

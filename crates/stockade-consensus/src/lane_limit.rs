@@ -62,7 +62,7 @@ mod tests {
                 writer.queue_message(Message::new(group_id, b"", step, &vec![0; payload_bytes]).unwrap());
                 batches.push(writer.seal_messages());
             }
-            let mut queues = vec![LaneQueue { previous, batches: batches.clone(), is_indivisible: false }];
+            let mut queues = vec![LaneQueue::new(previous, batches.clone(), false)];
             limits.truncate_queues(
                 Instant(0) + Duration::from_millis(100 * step),
                 limited_members,

@@ -26,6 +26,7 @@ mod block_rules;
 mod block_store;
 mod body_store;
 mod budget;
+mod congestion;
 mod context;
 mod cut;
 mod dedup;
@@ -36,6 +37,7 @@ mod lane_writer;
 mod ledger;
 mod monitor;
 mod orderer;
+mod pace;
 mod peers;
 mod pipeline;
 mod timing;
@@ -57,6 +59,7 @@ pub use monitor::{Cause, LaneFacts, LeaderMonitor, Suspicion};
 pub use orderer::{
     BlockArtifact, BlockBody, Need, OrderEvent, Orderer, Signed, SignedProposal, VOTES_PER_PHASE,
 };
+pub use pace::Pace;
 pub use peers::{Peer, Peers, Position, SuspicionKind};
 pub use timing::Timing;
 pub use view_change::{NewView, Report, ReportStatement, ViewChangeError};

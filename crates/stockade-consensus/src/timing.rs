@@ -71,6 +71,7 @@ pub struct Timing {
     pub processing_delay: Duration,
     /// The time that frames queue on links.
     pub queue_delay: Duration,
+    pub pace: crate::Pace,
     own_round_trip: Duration,
     own_voter_round_trip: Peak,
     own_processing_delay: Peak,
@@ -100,6 +101,7 @@ impl Timing {
     }
 
     pub fn update_estimates(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
+        self.pace.update_agreement(now, peers, thresholds);
         let responsive = || peers.iter().filter(|peer| peer.is_responsive(now));
         let get_quorum_round_trip = |min_commit_height: u64| {
             let voters = responsive().filter(|peer| peer.commit_height >= min_commit_height);
@@ -141,6 +143,7 @@ impl Timing {
             quorum_round_trip_ms: to_ms(self.own_round_trip),
             voter_round_trip_ms: to_ms(self.own_voter_round_trip.value),
             processing_delay_ms: self.own_processing_delay.value.as_millis().try_into().unwrap_or(u8::MAX),
+            requested_pace_ms: self.pace.get_requested_ms(),
             ..Position::default()
         }
     }

@@ -16,6 +16,8 @@ pub(crate) const MAX_PIPELINE_DEPTH: usize = 32;
 pub(crate) const MAX_HEIGHT_AHEAD: u64 = 96;
 /// The leader's bound on the bytes that are not final is half a second of the capacity, up to this.
 pub(crate) const MAX_PIPELINE_BYTES: u64 = 36 << 20;
+/// A body carries at most this many block intervals of the capacity.
+pub(crate) const MAX_PAYLOAD_INTERVALS: u32 = 3;
 /// The leader sends fragments ahead of the block that orders them for at most this many bytes of messages.
 pub(crate) const MAX_ADVANCE_BYTES: u64 = 2 * BULK_WINDOW_BYTES;
 /// Final bodies that are kept, so that a peer that lags by a few blocks is served without a disk read.
@@ -34,19 +36,25 @@ pub(crate) const MAX_STARVATION: u64 = 8 * STARVATION_PER_BLOCK;
 pub(crate) const IDLE_BLOCK_INTERVAL: Duration = from_ms(1_000);
 /// Load at fewer than half of the members gets this fraction of a high capacity, and broad load this multiple of itself.
 pub(crate) const BUDGET_FACTOR: u64 = 3;
-/// The blocks over which a member's demand is averaged, and the time over which a lane's carried rate is.
+/// The blocks over which a member's demand is averaged, and the time over which a lane's rate and the commit time are.
 pub(crate) const DEMAND_BLOCKS: u64 = 16;
-pub(crate) const CARRIED_RATE_DURATION: Duration = from_ms(4_000);
-/// A lane keeps its carried rate while its backlog is at most this long at that rate.
-pub(crate) const STEADY_BACKLOG: Duration = from_ms(2_000);
-/// Commits that take this much longer than the network explains show that hosts or links are overloaded.
-pub(crate) const CONGESTION_DELAY: Duration = from_ms(90);
-/// While they do, new load still gets this fraction of the budget.
-pub(crate) const MIN_SPARE_DIVISOR: u64 = 10;
+pub(crate) const RATE_DURATION: Duration = from_ms(4_000);
+/// New load at a minority may add this fraction of the commit time, which with its variation stays within 20% of p99.
+pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 8;
+/// The logarithm of the spare rate changes by at most this much per commit time. At 1 it oscillates.
+pub(crate) const SPARE_GAIN: f64 = 0.5;
+/// However slow commits are, new load gets this fraction of the budget.
+pub(crate) const MIN_SPARE_DIVISOR: u64 = 20;
 /// Time beyond the network delay and two block intervals in which a block normally becomes final.
 pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 /// Most work is per block, so a group that is short of CPU recovers by making up to this many times fewer blocks.
 pub(crate) const MAX_INTERVAL_STRETCH: f64 = 5.0;
+
+/// A member asks for a slower pace while its event loop waits for a core this share of the time, and for a faster one
+/// below half of it, by one step per second. Beyond the longest pace, the work per byte dominates.
+pub(crate) const MAX_WAITING_SHARE: f64 = 0.3;
+pub(crate) const PACE_STEP: Duration = from_ms(20);
+pub(crate) const MAX_PACE: Duration = from_ms(140);
 
 // Measurements of peers.
 
@@ -67,7 +75,9 @@ pub(crate) const MAX_RECENT_BATCHES: usize = 16;
 
 // Suspicion.
 
-/// Three of the leader's heartbeats, and their jitter.
+/// The leader's silence ends its view, so it is heard this often, or at the hosts' pace if that is slower.
+pub(crate) const MIN_LEADER_HEARTBEAT: Duration = from_ms(50);
+/// Three of those heartbeats, and their jitter. It grows with the heartbeat.
 pub(crate) const SILENCE_TIMEOUT: Duration = from_ms(170);
 /// Added to twice the allowed time to delivery. It is also the most that a leader's load excuses per hop.
 pub(crate) const PROGRESS_TIMEOUT: Duration = from_ms(500);

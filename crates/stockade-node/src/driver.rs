@@ -351,6 +351,10 @@ impl<P: Protocol> Driver<P> {
             self.latencies.record_latency(Stage::ToLeader, latency);
         }
         snapshot.health = self.state.health.assess_health(now, &snapshot);
+        if let Some(waiting_share) = self.state.health.load_meter.get_new_waiting_share(now.instant) {
+            self.protocol.handle_input(now, Input::CpuWait(waiting_share));
+        }
+        self.transport.adapt_tick(Duration::from_millis(snapshot.status.block_interval_ms));
         self.state.status_log.log_changes(now, &snapshot);
         let interval =
             if snapshot.status.is_draining { DRAINING_SNAPSHOT_INTERVAL } else { SNAPSHOT_INTERVAL };

@@ -65,6 +65,17 @@ impl LoadMeter {
         }
     }
 
+    /// Returns the waiting share between the last two readings, if the last one was made at `now`.
+    pub fn get_new_waiting_share(&self, now: Instant) -> Option<f64> {
+        let mut newest_first = self.readings.iter().rev();
+        let (_, last) = newest_first.next().filter(|(read_at, _)| *read_at == now)?;
+        let (started_at, first) = newest_first.next()?;
+        Some(
+            Duration::from_nanos(last.run_delay.saturating_sub(first.run_delay))
+                .div_duration_f64(now - *started_at),
+        )
+    }
+
     fn compute_load(&self) -> Option<EventLoopLoad> {
         let ((started_at, first), (ended_at, last)) = (self.readings.front()?, self.readings.back()?);
         let period = Some(*ended_at - *started_at).filter(|period| *period >= MIN_PERIOD)?;

@@ -151,7 +151,7 @@ pub(crate) struct HealthMonitor {
     /// The delivered height, and when it last changed or the replica last expected no block.
     progress: (u64, Instant),
     previous: Health,
-    load_meter: LoadMeter,
+    pub load_meter: LoadMeter,
 }
 
 fn list_members(members: impl Iterator<Item = ReplicaId>) -> String {

@@ -10,19 +10,16 @@ use std::{collections::VecDeque, time::Duration};
 use stockade_consensus::get_min_timestamp_step;
 use stockade_types::Instant;
 
-/// The offset estimate is a minimum that rises by this much per punctual block, so that it follows drifting clocks.
-/// Following a leader that delays its proposals would make the batches miss their blocks as well.
-const OFFSET_RISE_US: i128 = 50;
-/// The estimate starts anew when the round trip to the leader has grown by this much.
-const ROUTE_CHANGE: Duration = Duration::from_millis(10);
+use crate::tuning::*;
 
-/// The margin covers two syncs and the jitter of the path. The ratio of its steps makes 1 batch in 200 miss its block.
-const INITIAL_MARGIN: Duration = Duration::from_millis(9);
-const MARGIN_INCREASE: Duration = Duration::from_millis(2);
-const MARGIN_DECREASE: Duration = Duration::from_micros(10);
+/// Returns the lateness up to which something that is due once per `interval` is punctual.
+pub(crate) fn get_tolerance(interval: Duration) -> Duration {
+    interval / INTERVAL_PER_TOLERANCE
+}
 
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(crate) struct Cadence {
+    /// Covers two syncs and the jitter of the path. Zero until a proposal has arrived.
     margin: Duration,
     /// The sequence of each aligned batch, and when the proposal that names it should arrive.
     expectations: VecDeque<(u64, Instant)>,
@@ -33,19 +30,6 @@ pub(crate) struct Cadence {
     round_trip: Duration,
     /// Until when the leader is expected to propose once per block interval.
     regular_until: Instant,
-}
-
-impl Default for Cadence {
-    fn default() -> Self {
-        Self {
-            margin: INITIAL_MARGIN,
-            expectations: VecDeque::new(),
-            timestamp_ms: 0,
-            offset_us: 0,
-            round_trip: Duration::ZERO,
-            regular_until: Instant::default(),
-        }
-    }
 }
 
 impl Cadence {
@@ -63,12 +47,13 @@ impl Cadence {
         while let Some((_, expected_at)) =
             self.expectations.pop_front_if(|expectation| expectation.0 <= sequence)
         {
-            if due_us - i128::from(expected_at.0) > interval.as_micros() as i128 * 2 / 3 {
-                self.margin = (self.margin + MARGIN_INCREASE).min(interval * 2 / 3);
+            let (step, max_margin) = (interval / MARGIN_STEPS, interval - get_tolerance(interval));
+            if due_us - i128::from(expected_at.0) > max_margin.as_micros() as i128 {
+                self.margin = (self.margin + step).min(max_margin);
                 // The batches in flight were sealed with the old margin.
                 self.expectations.clear();
             } else {
-                self.margin = self.margin.saturating_sub(MARGIN_DECREASE);
+                self.margin = self.margin.saturating_sub(step / BATCHES_PER_MISS).max(step);
             }
         }
     }
@@ -83,21 +68,27 @@ impl Cadence {
     ) {
         let step_ms = timestamp_ms.wrapping_sub(self.timestamp_ms);
         let offset_us = i128::from(now.0) - i128::from(timestamp_ms) * 1_000;
-        let (lateness_us, interval_us) = (offset_us - self.offset_us, interval.as_micros() as i128);
+        let (lateness_us, tolerance) = (offset_us - self.offset_us, get_tolerance(interval));
+        if self.margin.is_zero() {
+            self.margin = tolerance;
+        }
         // At the least step, block time is losing a lead, so it does not show when the leader proposed.
         let is_continuous = now < self.regular_until
-            && lateness_us < 4 * interval_us
-            && round_trip < self.round_trip + ROUTE_CHANGE
+            && lateness_us < (CADENCE_INTERVALS * interval).as_micros() as i128
+            && round_trip < self.round_trip + tolerance
             && step_ms > get_min_timestamp_step(interval.as_millis() as u64);
         if !is_continuous {
             (self.offset_us, self.round_trip) = (offset_us, round_trip);
-        } else if lateness_us < interval_us / 4 {
+        } else if lateness_us < tolerance.as_micros() as i128 {
             self.offset_us += lateness_us.min(OFFSET_RISE_US);
             self.round_trip = self.round_trip.min(round_trip);
         }
         self.timestamp_ms = timestamp_ms;
-        self.regular_until =
-            if Duration::from_millis(step_ms) < interval + interval / 4 { now + 3 * interval } else { now };
+        self.regular_until = if Duration::from_millis(step_ms) < interval + tolerance {
+            now + CADENCE_INTERVALS * interval
+        } else {
+            now
+        };
     }
 
     /// Returns the first time from `earliest` on at which a batch just reaches a block, if the leader is regular.

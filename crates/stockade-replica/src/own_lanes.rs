@@ -19,8 +19,13 @@ use stockade_types::{
 };
 
 use crate::{
-    Admission, cadence::Cadence, durability::Synced, overdue::encode_chain, queue_delay::QueueDelay,
-    tuning::*, wire::Gossip,
+    Admission,
+    cadence::{Cadence, get_tolerance},
+    durability::Synced,
+    overdue::encode_chain,
+    queue_delay::QueueDelay,
+    tuning::*,
+    wire::Gossip,
 };
 
 /// A batch is normally final within about this many block intervals.
@@ -67,7 +72,8 @@ fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
 /// skewed burst has, for a little over the time until its first proposal.
 fn get_unmeasured_limit(context: &Context) -> u64 {
     let duration = context.timing.round_trip + 2 * context.get_block_interval() + 2 * OVERDUE_MARGIN;
-    let bytes = (context.get_parameters().capacity_bytes_per_s as f64 / 3.0 * duration.as_secs_f64()) as u64;
+    let bytes = (context.get_parameters().capacity_bytes_per_s as f64 / CAPACITY_PER_BUSIEST_LANE
+        * duration.as_secs_f64()) as u64;
     bytes
         .min(MAX_UNMEASURED_GROUP_BYTES / context.membership.thresholds.member_count as u64)
         .max(MAX_BATCH_BODY_BYTES as u64)
@@ -165,8 +171,8 @@ impl OwnLanes {
         }
         // A replica that is behind may have outdated parameters, so it rejects nothing for good.
         let Some(writer) = self.writer.as_mut().filter(|_| is_ready) else { return Admission::Unavailable };
-        // The margin covers the difference between this replica's clock and the leader's.
-        let max_ahead_ms = parameters.max_lifetime_ms - parameters.max_lifetime_ms / 6;
+        let max_ahead_ms =
+            parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN;
         if message.get_expiry_ms() > context.now.unix_ms.max(block_time_ms).saturating_add(max_ahead_ms) {
             return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
         }
@@ -288,9 +294,11 @@ impl OwnLanes {
         gossip: &mut Gossip,
     ) -> Option<Instant> {
         let leader = Some(orderer.get_leader(context.membership)).filter(|&leader| leader != context.id)?;
+        let interval = orderer.get_paced_interval(context);
         // The acknowledgement leaves with the leader's next status.
         let timeout = context.get_round_trip(leader).max(context.peers[leader].status_round_trip)
-            + 3 * orderer.get_paced_interval(context) / 2
+            + interval
+            + 2 * get_tolerance(interval)
             + 2 * context.timing.processing_delay;
         let send_batches = |sender: &mut LaneSender| {
             sender.send_batches(context.now.instant, timeout, |channel, batch| {

@@ -63,6 +63,9 @@ pub struct ReplicaStatus {
     /// By how much the own clock is ahead of the group's range; negative if it is behind.
     #[serde(default)]
     pub clock_offset_ms: i64,
+    /// The parameter, or up to three times that while a third of the members are short of CPU.
+    #[serde(default)]
+    pub block_interval_ms: u64,
     /// Charged bytes that the log has ordered from this replica's lanes.
     #[serde(default)]
     pub ordered_bytes: u64,

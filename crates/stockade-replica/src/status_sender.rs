@@ -10,6 +10,7 @@ use stockade_consensus::{Context, Phase, Position, VOTES_PER_PHASE, Vote};
 use stockade_types::{Batch, BatchStatement, Channel, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
 
 use crate::{
+    cadence::get_tolerance,
     durability::Synced,
     tuning::*,
     wire::{Control, Gossip, Status},
@@ -148,8 +149,10 @@ impl StatusSender {
             ..Position::default()
         };
         self.version += u64::from(self.opinion.replace(opinion) != Some(opinion));
-        let heartbeat = if content.is_leader { LEADER_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
-        let heartbeat = content.block_interval.map_or(heartbeat, |interval| heartbeat.min(interval * 3 / 2));
+        let heartbeat = if content.is_leader { context.get_leader_heartbeat() } else { HEARTBEAT_INTERVAL };
+        let heartbeat = content
+            .block_interval
+            .map_or(heartbeat, |interval| heartbeat.min(interval + 2 * get_tolerance(interval)));
         let mut has_news = false;
         for peer in peers.iter().filter(|&peer| context.peers[peer].is_linked) {
             let link = &mut self.links[peer.to_index()];

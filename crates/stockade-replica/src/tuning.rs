@@ -11,11 +11,22 @@ pub(crate) const MIN_TICK_INTERVAL: Duration = from_ms(16);
 pub(crate) const MAX_TICK_INTERVAL: Duration = from_ms(45);
 /// The duration of a backlog overstates how long each frame waits, so it counts only up to this.
 pub(crate) const MAX_BACKLOG_DELAY: Duration = from_ms(250);
-/// A link without a status for this long gets one. The leader's silence ends its view, so it is heard more often.
+/// A link without a status for this long gets one.
 pub(crate) const HEARTBEAT_INTERVAL: Duration = from_ms(130);
-pub(crate) const LEADER_HEARTBEAT_INTERVAL: Duration = from_ms(50);
 /// Added to two round trips, the interval at which a report, a view start or a query is repeated.
 pub(crate) const REPEAT_MARGIN: Duration = from_ms(200);
+
+/// What is due once per block interval is punctual within this fraction of it.
+pub(crate) const INTERVAL_PER_TOLERANCE: u32 = 4;
+/// The leader's cadence is forgotten after this many intervals without a punctual proposal.
+pub(crate) const CADENCE_INTERVALS: u32 = 3;
+/// The estimate of when proposals arrive is a minimum that rises by this much per punctual block, so that it follows
+/// drifting clocks. Following a leader that delays its proposals would make the batches miss their blocks as well.
+pub(crate) const OFFSET_RISE_US: i128 = 50;
+/// A batch that misses its block makes the next ones leave this fraction of the interval earlier. The others undo
+/// that so slowly that one in [`BATCHES_PER_MISS`] misses, which is beyond p99.
+pub(crate) const MARGIN_STEPS: u32 = 20;
+pub(crate) const BATCHES_PER_MISS: u32 = 200;
 
 /// While the group carries messages, an idle lane seals an empty batch this often, to measure the leader.
 pub(crate) const PROBE_INTERVAL: Duration = from_ms(250);
@@ -23,6 +34,10 @@ pub(crate) const PROBE_INTERVAL: Duration = from_ms(250);
 pub(crate) const MIN_RECORD_SPACING: Duration = from_ms(100);
 /// With a raised capacity and window, the lanes could otherwise admit seconds of the hosts' work at once.
 pub(crate) const MAX_UNMEASURED_GROUP_BYTES: u64 = 96 << 20;
+/// The busiest lane of a skewed burst has about this fraction of the capacity.
+pub(crate) const CAPACITY_PER_BUSIEST_LANE: f64 = 3.0;
+/// This fraction of `max_lifetime_ms` covers the difference between a replica's clock and the leader's.
+pub(crate) const LIFETIME_PER_CLOCK_MARGIN: u64 = 6;
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
 /// Added to the round trip and two block intervals, the wait after which an owner shows its batch to all members.
 pub(crate) const OVERDUE_MARGIN: Duration = from_ms(50);

@@ -59,8 +59,13 @@ impl Waker {
 pub(crate) struct Poller {
     epoll: Epoll,
     waker: Waker,
+    tick: Duration,
     wakeups: TokenBucket,
     events: Vec<EpollEvent>,
+}
+
+fn create_wakeup_budget(tick: Duration, now: Instant) -> TokenBucket {
+    TokenBucket::new(1.0 / tick.as_secs_f64(), tick * MAX_SAVED_WAKEUPS, 1.0, now)
 }
 
 impl Poller {
@@ -72,9 +77,16 @@ impl Poller {
         Ok(Self {
             epoll,
             waker: Waker(Arc::new(state)),
-            wakeups: TokenBucket::new(1.0 / tick.as_secs_f64(), tick * MAX_SAVED_WAKEUPS, 1.0, now),
+            tick,
+            wakeups: create_wakeup_budget(tick, now),
             events: vec![EpollEvent::empty(); MAX_MEMBERS + 2],
         })
+    }
+
+    pub fn set_tick(&mut self, tick: Duration) {
+        if std::mem::replace(&mut self.tick, tick) != tick {
+            self.wakeups = create_wakeup_budget(tick, Instant::now());
+        }
     }
 
     pub fn create_waker(&self) -> Waker {

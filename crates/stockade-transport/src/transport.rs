@@ -40,6 +40,9 @@ const AMORTIZED_PASS_BYTES: usize = 256 * 1024;
 const MAX_TURNS_PER_PASS: usize = 6;
 /// The block interval for which the packet and datagram quotas are stated.
 const QUOTA_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
+/// A group with long blocks is short of CPU, and gains more from fewer wake-ups than it loses by waiting up to 10 ms.
+const TICKS_PER_BLOCK: u32 = 16;
+const MAX_TICKED_INTERVAL: Duration = Duration::from_millis(160);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
 /// The links of one replica to all other members.
@@ -181,6 +184,13 @@ impl Transport {
             account.read_quota.apply_limits(limits);
             account.send_quota.apply_limits(limits);
         }
+    }
+
+    /// Lengthens the tick to a fixed fraction of the current `block_interval`, if that exceeds the configured one.
+    pub fn adapt_tick(&mut self, block_interval: Duration) {
+        self.poller.set_tick(
+            self.context.limits.tick.max(block_interval.min(MAX_TICKED_INTERVAL) / TICKS_PER_BLOCK),
+        );
     }
 
     /// Queues a frame until the next [`flush`](Self::flush). Never blocks.

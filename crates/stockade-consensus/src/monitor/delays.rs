@@ -18,7 +18,7 @@ use crate::{
 };
 
 fn to_block_bytes(bytes_per_s: u64, context: &Context) -> u64 {
-    bytes_per_s * context.get_parameters().block_interval_ms / 1_000
+    bytes_per_s * context.get_block_interval().as_millis() as u64 / 1_000
 }
 
 /// The delays of one stage.
@@ -83,8 +83,8 @@ pub(super) struct LeaderDelays {
     sampled_height: u64,
     /// The size of the largest block within about [`PEAK_LIFETIME`], and its time.
     largest_block: (u64, Instant),
-    /// For how much longer the leader may have reduced its budget because commits were slow.
-    recovery_time: Duration,
+    /// The leader says that its budget makes lanes wait.
+    is_limiting: bool,
 }
 
 impl Default for LeaderDelays {
@@ -95,7 +95,7 @@ impl Default for LeaderDelays {
             allowed: AllowedDelays::default(),
             sampled_height: 0,
             largest_block: (0, Instant::default()),
-            recovery_time: Duration::ZERO,
+            is_limiting: false,
         }
     }
 }
@@ -144,31 +144,35 @@ impl LeaderDelays {
         {
             self.largest_block = (orderer.get_largest_block_bytes(), now);
         }
-        // The excuse is in proportion to the slow commits, so a leader cannot earn it without exceeding their limit.
-        let elapsed = (now - self.delivery.updated_at).min(SILENCE_TIMEOUT);
-        self.recovery_time = if orderer.get_slowdown(context, Duration::ZERO) > 1.0 {
-            (self.recovery_time + 2 * elapsed).min(2 * PEAK_LIFETIME)
-        } else {
-            self.recovery_time.saturating_sub(elapsed)
-        };
+        self.is_limiting = context.peers[orderer.get_leader(context.membership)].position.is_limiting;
     }
 
-    /// Returns the least bytes per second that waiting lanes share, if blocks are so large or slow that lanes may wait.
+    fn has_large_blocks(&self, context: &Context) -> bool {
+        self.largest_block.0 >= to_block_bytes(get_min_budget_rate(context.get_parameters()), context) / 2
+    }
+
+    /// Returns the least bytes per second that waiting lanes share, if lanes may have to wait.
     pub fn get_contended_rate(&self, context: &Context) -> Option<u64> {
         let min_rate = get_min_budget_rate(context.get_parameters());
-        if !self.recovery_time.is_zero() {
+        if self.is_limiting {
             return Some(min_rate / MIN_SPARE_DIVISOR);
         }
-        (self.largest_block.0 >= to_block_bytes(min_rate, context) / 2).then_some(min_rate / BUDGET_FACTOR)
+        self.has_large_blocks(context).then_some(min_rate / BUDGET_FACTOR)
     }
 
-    /// While the budget is contended, only a lane within an equal share never waits.
+    /// While the budget is contended, only a lane within an equal share or its assured rate never waits.
     fn may_own_lane_wait(&self, context: &Context, orderer: &Orderer, facts: &LaneFacts) -> bool {
         let share_rate = (self.get_contended_rate(context))
             .map_or(get_min_budget_rate(context.get_parameters()) / 2, |rate| {
                 rate / context.membership.thresholds.member_count as u64
             });
-        facts.largest_block_demand > to_block_bytes(share_rate, context).max(2 * BATCH_CHARGE_BYTES)
+        let assured_rate = if self.has_large_blocks(context) {
+            0
+        } else {
+            orderer.get_assured_rate(LaneId::main_of(context.id))
+        };
+        facts.largest_block_demand
+            > to_block_bytes(share_rate.max(assured_rate), context).max(2 * BATCH_CHARGE_BYTES)
             || orderer.is_pipeline_full(context)
     }
 

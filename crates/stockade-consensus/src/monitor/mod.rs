@@ -258,7 +258,9 @@ impl LeaderMonitor {
     /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
         let margin = context.timing.get_host_delay() + self.succession.get_slack(context);
-        let timeout = self.scale_timeout(context, SILENCE_TIMEOUT + margin) - lead;
+        let silence_timeout =
+            SILENCE_TIMEOUT.mul_f64(context.get_leader_heartbeat().div_duration_f64(MIN_LEADER_HEARTBEAT));
+        let timeout = self.scale_timeout(context, silence_timeout + margin) - lead;
         let peer = &context.peers[leader];
         let is_heard = peer.is_heard_within(context.now.instant, timeout)
             && (peer.position.is_voter || peer.position.epoch < context.membership.epoch.number);

@@ -15,9 +15,11 @@ use stockade_types::{
 use super::{BlockBody, OrderEvent, Orderer, Signed, SignedProposal, voting::log_body};
 use crate::{
     BlockId, Context,
+    budget::BlockTiming,
     cut::{CutScheduler, LaneQueue},
     get_pipeline_limit,
     lane_limit::LaneLimits,
+    pipeline::PipelineBlock,
     tuning::*,
 };
 
@@ -27,23 +29,6 @@ pub(super) struct Proposer {
     lane_limits: LaneLimits,
     /// The start of the block interval in which the last block was proposed.
     interval_start: Instant,
-    /// The mean time by which commits exceed what the network explains, and the part of it that new load does not cause.
-    mean_excess: Duration,
-    inherent_excess: Duration,
-}
-
-impl Proposer {
-    /// An excess that outlasts the least budget has another cause, such as slow disks, and refusing load cannot end it.
-    fn record_excess(&mut self, excess: Duration, interval: Duration) {
-        let weight = interval.div_duration_f64(PEAK_LIFETIME).min(1.0);
-        self.mean_excess = self.mean_excess.mul_f64(1.0 - weight) + excess.mul_f64(weight);
-        let rise = if self.scheduler.is_budget_at_minimum() {
-            CONGESTION_DELAY.mul_f64(weight)
-        } else {
-            Duration::ZERO
-        };
-        self.inherent_excess = self.mean_excess.min(self.inherent_excess + rise);
-    }
 }
 
 /// Returns the owners of the batches whose signatures are invalid.
@@ -65,6 +50,34 @@ impl Orderer {
     /// Returns when the leader proposes next, if it then has batches.
     pub fn get_next_proposal_time(&self, context: &Context) -> Instant {
         self.proposer.interval_start + self.get_paced_interval(context)
+    }
+
+    /// Returns whether this replica leads, and a recent block of its own left batches waiting.
+    pub fn is_limiting(&self, context: &Context) -> bool {
+        self.get_leader(context.membership) == context.id && self.budget.is_limiting(context.now.instant)
+    }
+
+    /// Returns the bytes per second of `lane` that a correct leader serves before any new load, while the capacity
+    /// allows. A leader cannot lower it by claiming that lanes wait.
+    pub fn get_assured_rate(&self, lane: LaneId) -> u64 {
+        self.budget.get_assured_rate(lane)
+    }
+
+    /// Returns the age of the oldest block of this view that is not final.
+    fn get_pipeline_age(&self, now: Instant) -> Duration {
+        let oldest = self.pipeline.blocks.iter().find(|block| block.proposal.header.view == self.get_view());
+        oldest.map_or(Duration::ZERO, |block| now - block.added_at)
+    }
+
+    /// Tells the budget about a block that has just become final.
+    pub(super) fn record_final_load(&mut self, context: &Context, block: &PipelineBlock) {
+        let (now, leader) = (context.now.instant, self.get_leader(context.membership));
+        if leader != context.id && context.peers[leader].position.is_limiting {
+            self.budget.record_waiting(now, None);
+        }
+        let commit_time = (block.proposal.header.view == self.get_view()).then(|| now - block.added_at);
+        let ordered = block.ranges.iter().map(|range| (range.tip.lane, range.stated_bytes));
+        self.budget.record_final_block(now, ordered, commit_time, context.get_block_interval());
     }
 
     /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip, and
@@ -116,18 +129,17 @@ impl Orderer {
         let timestamp_ms = (context.clock.get_proposal_time_ms(context.now).saturating_sub(lateness_ms))
             .max(self.pipeline.end.get_earliest_timestamp(parameters));
         let mut backlog_bytes = self.pipeline.end.get_backlog_at(timestamp_ms, parameters);
-        // The leader sees a commit one hop later after its proposal than a voter does.
-        let allowance = context.timing.pacing_round_trip / 2 + ARRIVAL_MARGIN;
-        self.proposer.record_excess(
-            self.commit_time.saturating_sub(context.timing.pacing_round_trip + allowance),
+        let timing = BlockTiming {
+            now,
             interval,
-        );
-        let slowdown = self.get_slowdown(context, allowance + self.proposer.inherent_excess);
+            base_interval: context.get_block_interval(),
+            pipeline_age: self.get_pipeline_age(now),
+        };
         let choices = self.proposer.scheduler.choose_batches(
             &queues,
-            interval,
+            &mut self.budget,
+            timing,
             backlog_bytes,
-            slowdown,
             context.membership,
         );
 
@@ -177,13 +189,13 @@ impl Orderer {
         let queues = lanes.filter_map(|lane| {
             let previous = self.pipeline.end.lane_tips[lane.to_index()];
             if let batches @ [_, ..] = get_overdue_chain(previous) {
-                return Some(LaneQueue { previous, batches: batches.to_vec(), is_indivisible: true });
+                return Some(LaneQueue::new(previous, batches.to_vec(), true));
             }
             let window_end = previous.offset + context.get_parameters().get_window_bytes(lane);
             let mut batches: Vec<_> =
                 get_chain(previous).take_while(|batch| batch.header.offset <= window_end).cloned().collect();
             batches.truncate(batches.iter().rposition(|batch| batch.is_message_boundary())? + 1);
-            Some(LaneQueue { previous, batches, is_indivisible: false })
+            Some(LaneQueue::new(previous, batches, false))
         });
         queues.collect()
     }

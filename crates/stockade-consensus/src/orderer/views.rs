@@ -160,6 +160,7 @@ impl Orderer {
         };
         self.views.collector.discard_verified();
         (self.proposer, self.decoded_height) = (Default::default(), self.pipeline.end.height);
+        self.budget.start_view();
         (self.starvation, self.proposed_at) = (0, None);
         (self.anchored_height, self.committed_height, self.has_new_data) = (0, 0, true);
     }

@@ -348,6 +348,7 @@ impl Replica {
             suspicion: self.monitor.get_suspicion().cause.map(|cause| cause.to_string()),
             view_change_cause: self.monitor.get_view_change_cause().map(|cause| cause.to_string()),
             is_deduplication_full: !ledger.has_room_for(group.id, 1, &group.membership.epoch.parameters),
+            block_interval_ms: group.to_context().get_block_interval().as_millis() as u64,
             clock_offset_ms: group.clock.get_own_offset_ms(now),
             ordered_bytes: get_ordered_bytes(group.id),
             peers: group.membership.members.without(group.id).iter().map(get_peer_status).collect(),

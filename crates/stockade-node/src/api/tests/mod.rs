@@ -63,6 +63,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         view_change_cause: None,
         is_deduplication_full: false,
         clock_offset_ms: 0,
+        block_interval_ms: 40,
         ordered_bytes: 0,
         replica: REPLICA,
         role: Role::Voter,

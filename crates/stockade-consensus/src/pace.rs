@@ -1,0 +1,89 @@
+//! Lengthens the block interval while the members' hosts are short of CPU.
+//!
+//! Rationale: most work is per block. A quorum of fast hosts would otherwise run at a pace at which the slow ones fall
+//! seconds behind, and the group would stall as soon as it needs them.
+//! Invariant: the pace is the `f + 1`-th longest that the members ask for, so `f` of them can neither lengthen it
+//! beyond an honest member's need nor shorten it, and all members agree on it within a round trip.
+
+use std::time::Duration;
+
+use stockade_types::{Instant, Thresholds};
+
+use crate::{Peers, select_largest, tuning::*};
+
+#[derive(Debug, Default)]
+pub struct Pace {
+    requested: Duration,
+    agreed: Duration,
+}
+
+impl Pace {
+    /// Records the share of the last second in which the event loop had work and waited for a core.
+    pub fn record_cpu_wait(&mut self, waiting_share: f64) {
+        self.requested = if waiting_share > MAX_WAITING_SHARE {
+            (self.agreed + PACE_STEP).min(MAX_PACE)
+        } else if waiting_share < MAX_WAITING_SHARE / 2.0 {
+            self.agreed.saturating_sub(PACE_STEP)
+        } else {
+            self.agreed
+        };
+    }
+
+    pub(crate) fn update_agreement(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
+        let requests = (peers.iter().filter(|peer| peer.is_heard_within(now, PEAK_LIFETIME)))
+            .map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
+        self.agreed =
+            select_largest(requests.chain([self.requested]), thresholds.one_honest).unwrap_or_default();
+    }
+
+    pub(crate) fn get_requested_ms(&self) -> u8 {
+        self.requested.as_millis() as u8
+    }
+
+    /// Returns the shortest block interval that the hosts sustain. It is zero while they have CPU to spare.
+    pub fn get_min_interval(&self) -> Duration {
+        self.agreed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::ReplicaId;
+
+    use super::*;
+
+    /// Returns the pace of 13 members after `duration_s`. Member 0 and `loaded_count` more have `waiting_share`, and four
+    /// others always ask for `hostile_ms`.
+    fn run_seconds(
+        pace: &mut Pace,
+        duration_s: u64,
+        waiting_share: f64,
+        loaded_count: usize,
+        hostile_ms: u8,
+    ) -> u128 {
+        let (mut peers, now) = (Peers::default(), Instant(0));
+        peers.members = (1..13).map(ReplicaId::from_index).collect();
+        for _ in 0..duration_s {
+            pace.record_cpu_wait(waiting_share);
+            for index in 1..13 {
+                let peer = &mut peers[ReplicaId::from_index(index)];
+                (peer.is_linked, peer.heard_at) = (true, Some(now));
+                let honest_ms = if index <= loaded_count { pace.get_requested_ms() } else { 0 };
+                peer.position.requested_pace_ms = if index >= 9 { hostile_ms } else { honest_ms };
+            }
+            pace.update_agreement(now, &peers, Thresholds::from_member_count(13));
+        }
+        pace.get_min_interval().as_millis()
+    }
+
+    #[test]
+    fn follows_the_loaded_third_and_no_minority() {
+        let (mut pace, max_ms) = (Pace::default(), MAX_PACE.as_millis());
+        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, u8::MAX), 0);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 3, 0), 0);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 4, 0), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 8, u8::MAX), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.75 * MAX_WAITING_SHARE, 4, 0), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, u8::MAX), 0);
+    }
+}
