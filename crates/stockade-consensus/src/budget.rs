@@ -93,11 +93,8 @@ fn sum_by_member(demands: &[(LaneId, u64)]) -> [u64; MAX_MEMBERS] {
     member_demands
 }
 
-/// Returns the bytes that the median member's demand justifies for the whole group, with room for skew.
-fn compute_broad_bytes(member_demands: [u64; MAX_MEMBERS], member_count: usize) -> u64 {
-    BUDGET_FACTOR
-        * member_count as u64
-        * select_largest(member_demands, member_count.div_ceil(2)).unwrap_or(0)
+fn select_median(member_demands: [u64; MAX_MEMBERS], member_count: usize) -> u64 {
+    select_largest(member_demands, member_count.div_ceil(2)).unwrap_or(0)
 }
 
 impl Budget {
@@ -116,9 +113,10 @@ impl Budget {
             *mean = (*mean * (DEMAND_BLOCKS - 1) + (*demand).min(capacity_bytes)) / DEMAND_BLOCKS;
             *demand = (*mean).max(*demand);
         }
-        let budget_bytes = compute_broad_bytes(member_demands, member_count)
-            .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
-            .min(get_max_payload_bytes(parameters));
+        let budget_bytes =
+            (BUDGET_FACTOR * member_count as u64 * select_median(member_demands, member_count))
+                .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
+                .min(get_max_payload_bytes(parameters));
 
         // Established lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
         let (mut light_bytes, mut steady_bytes) = (vec![0; demands.len()], 0);
@@ -139,9 +137,8 @@ impl Budget {
         let spare_rate = get_min_budget_rate(parameters).max(get_min_budget_rate(&Parameters::default()))
             as f64
             * self.controller.get_spare_fraction(timing.pipeline_age);
-        // New load at most members is a burst of the clients, which `f` members cannot imitate.
         let spare_bytes = (spare_rate as u64 * timing.base_interval.as_millis() as u64 / 1_000)
-            .max(compute_broad_bytes(sum_by_member(&remainders), member_count))
+            .saturating_add(self.compute_burst_bytes(&remainders, member_count))
             .min(budget_bytes - steady_bytes);
         let share_bytes =
             compute_fair_share(remainders.iter().map(|(_, bytes)| *bytes).collect(), spare_bytes);
@@ -151,6 +148,19 @@ impl Budget {
             }
         }
         Allowance { total_bytes: steady_bytes + spare_bytes, light_bytes }
+    }
+
+    /// Returns the part of the `new_demands` that is a burst of the clients. That reaches most members, which `f` members
+    /// cannot imitate, and has the skew of the established load, so filler gets no more of it than the median member.
+    fn compute_burst_bytes(&self, new_demands: &[(LaneId, u64)], member_count: usize) -> u64 {
+        let median_bytes = select_median(sum_by_member(new_demands), member_count);
+        let group_bytes = (BUDGET_FACTOR * member_count as u64 * median_bytes) as f64;
+        let group_rate = self.lanes.iter().map(|load| load.established_rate).sum::<f64>().max(1.0);
+        let get_burst_bytes = |&(lane, bytes): &(LaneId, u64)| {
+            let skewed_bytes = group_bytes * self.lanes[lane.to_index()].established_rate / group_rate;
+            bytes.min(median_bytes.max(skewed_bytes as u64))
+        };
+        new_demands.iter().map(get_burst_bytes).sum()
     }
 
     /// Records that a block left batches of `lane` waiting. A voter learns only that some lane waits.
@@ -259,7 +269,7 @@ mod tests {
     fn broad_load_raises_the_budget_at_once_and_filler_does_not() {
         let filler = [2_000_000; 4].into_iter().chain([2_000; 9]);
         assert_eq!(Leader::new().plan_block(filler, INTERVAL).total_bytes, FLOOR_BYTES);
-        assert_eq!(Leader::new().plan_block([70_000; 13], INTERVAL).total_bytes, 1_280_000);
+        assert_eq!(Leader::new().plan_block([100_000; 13], INTERVAL).total_bytes, 1_280_000);
     }
 
     #[test]
@@ -281,6 +291,19 @@ mod tests {
         assert_eq!(leader.plan_block([250_000; 13], INTERVAL).total_bytes, 1_280_000);
         leader.run_blocks(40, &served, 3, 150);
         assert!(leader.plan_block(demands(), INTERVAL).total_bytes >= FLOOR_BYTES);
+    }
+
+    #[test]
+    fn skewed_burst_is_served_while_commits_are_slow_and_filler_gains_little_from_it() {
+        let (mut leader, honest) =
+            (Leader::new(), [30_000, 15_000, 10_000, 7_000, 6_000, 5_000, 4_000, 4_000, 3_000]);
+        leader.run_blocks(500, &honest, 9, 150);
+        leader.run_blocks(50, &honest, 9, 250);
+        let burst = honest.map(|bytes| 10 * bytes);
+        assert_eq!(leader.plan_block(burst, INTERVAL).light_bytes, burst);
+        let demands = honest.map(|bytes| 4 * bytes).into_iter().chain([2_000_000; 4]);
+        let total_bytes = leader.plan_block(demands, INTERVAL).total_bytes;
+        assert!(total_bytes < 4 * honest.iter().sum::<u64>() + 70_000, "total_bytes={total_bytes}");
     }
 
     #[test]

@@ -2,10 +2,10 @@
 //!
 //! Rationale: most work is per block. A quorum of fast hosts would otherwise run at a pace at which the slow ones fall
 //! seconds behind, and the group would stall as soon as it needs them.
-//! Invariant: the pace is the `f + 1`-th longest that the members ask for, so `f` of them can neither lengthen it
+//! Invariant: the pace is the fastest that a quorum of voting members asks for. So `f` members can neither lengthen it
 //! beyond an honest member's need nor shorten it, and all members agree on it within a round trip.
 
-use std::time::Duration;
+use std::{cmp::Reverse, time::Duration};
 
 use stockade_types::{Instant, Thresholds};
 
@@ -30,10 +30,14 @@ impl Pace {
     }
 
     pub(crate) fn update_agreement(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
-        let requests = (peers.iter().filter(|peer| peer.is_heard_within(now, PEAK_LIFETIME)))
-            .map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
-        self.agreed =
-            select_largest(requests.chain([self.requested]), thresholds.one_honest).unwrap_or_default();
+        let newest_height = peers.iter().map(|peer| peer.commit_height).max().unwrap_or(0);
+        let voters = peers.iter().filter(|peer| {
+            peer.is_heard_within(now, PEAK_LIFETIME)
+                && newest_height - peer.commit_height <= MAX_PIPELINE_DEPTH as u64
+        });
+        let requests = voters.map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
+        let pace = select_largest(requests.chain([self.requested]).map(Reverse), thresholds.quorum);
+        self.agreed = pace.map_or(self.agreed, |pace| pace.0);
     }
 
     pub(crate) fn get_requested_ms(&self) -> u8 {
@@ -53,13 +57,13 @@ mod tests {
     use super::*;
 
     /// Returns the pace of 13 members after `duration_s`. Member 0 and `loaded_count` more have `waiting_share`, and four
-    /// others always ask for `hostile_ms`.
+    /// others always ask for `hostile_ms`, or do not vote.
     fn run_seconds(
         pace: &mut Pace,
         duration_s: u64,
         waiting_share: f64,
         loaded_count: usize,
-        hostile_ms: u8,
+        hostile_ms: Option<u8>,
     ) -> u128 {
         let (mut peers, now) = (Peers::default(), Instant(0));
         peers.members = (1..13).map(ReplicaId::from_index).collect();
@@ -69,7 +73,9 @@ mod tests {
                 let peer = &mut peers[ReplicaId::from_index(index)];
                 (peer.is_linked, peer.heard_at) = (true, Some(now));
                 let honest_ms = if index <= loaded_count { pace.get_requested_ms() } else { 0 };
-                peer.position.requested_pace_ms = if index >= 9 { hostile_ms } else { honest_ms };
+                peer.position.requested_pace_ms =
+                    if index >= 9 { hostile_ms.unwrap_or(0) } else { honest_ms };
+                peer.commit_height = if index >= 9 && hostile_ms.is_none() { 0 } else { 100 };
             }
             pace.update_agreement(now, &peers, Thresholds::from_member_count(13));
         }
@@ -77,13 +83,18 @@ mod tests {
     }
 
     #[test]
+    fn follows_the_slowest_host_while_every_vote_is_needed() {
+        assert_eq!(run_seconds(&mut Pace::default(), 20, 0.9, 0, None), MAX_PACE.as_millis());
+    }
+
+    #[test]
     fn follows_the_loaded_third_and_no_minority() {
         let (mut pace, max_ms) = (Pace::default(), MAX_PACE.as_millis());
-        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, u8::MAX), 0);
-        assert_eq!(run_seconds(&mut pace, 20, 0.9, 3, 0), 0);
-        assert_eq!(run_seconds(&mut pace, 20, 0.9, 4, 0), max_ms);
-        assert_eq!(run_seconds(&mut pace, 20, 0.9, 8, u8::MAX), max_ms);
-        assert_eq!(run_seconds(&mut pace, 20, 0.75 * MAX_WAITING_SHARE, 4, 0), max_ms);
-        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, u8::MAX), 0);
+        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, Some(u8::MAX)), 0);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 3, Some(0)), 0);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 4, Some(0)), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9, 8, Some(u8::MAX)), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.75 * MAX_WAITING_SHARE, 4, Some(0)), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, Some(u8::MAX)), 0);
     }
 }

@@ -41,6 +41,8 @@ pub struct Position {
     pub has_retained_history: bool,
     /// The sender asks every member for each proposal of `view`, and for a recoded slice of its body.
     pub is_starved: bool,
+    /// The sender leads, and its budget has recently left batches waiting.
+    pub is_limiting: bool,
     /// The sender has irrevocably voted to leave every view below this one.
     pub next_view: u64,
     /// The sender suspects the leader of every view below this one. Retractable.
@@ -52,6 +54,8 @@ pub struct Position {
     pub voter_round_trip_ms: u16,
     /// The recent peak of the sender's own delays in syncs and wake-ups.
     pub processing_delay_ms: u8,
+    /// The shortest block interval that the sender's host sustains.
+    pub requested_pace_ms: u8,
 }
 
 #[derive(Clone, Debug)]

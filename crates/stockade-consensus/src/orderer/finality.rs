@@ -3,7 +3,7 @@
 //! Invariant: a block is delivered only if a verified certificate covers it, and only with the summary that the
 //! certificate attests.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use stockade_types::{Batch, BlockHeader, Certificate, DeliveredBlock, LogRecord, Reason};
 
@@ -17,8 +17,7 @@ impl Orderer {
         certificates.find(|(_, certificate)| self.pipeline.find_index(certificate.block.into()).is_some())?;
         let mut block = self.pipeline.blocks.pop_front()?;
         self.events.extend(log_body(&mut block));
-        let is_inherited = block.proposal.header.view < self.get_view();
-        self.commit_time = if is_inherited { Duration::ZERO } else { context.now.instant - block.added_at };
+        self.record_final_load(context, &block);
         self.starvation.record_final_block(context, block.get_id().height);
         let certificate = self.certificates.remove(&block.get_id().height);
         self.finalize_executed_block(context, certificate, &block.proposal.header)

@@ -132,8 +132,7 @@ pub struct Orderer {
     missing_block_since: Option<Instant>,
     /// The highest block whose canonical body was polled.
     recoded_height: u64,
-    /// The time that the last final block of this view spent in the pipeline.
-    commit_time: Duration,
+    budget: crate::budget::Budget,
     starvation: starvation::Starvation,
     load: LoadMeter,
     /// When a proposal of the current view last joined the pipeline.
@@ -160,7 +159,7 @@ impl Orderer {
             missing_block: None,
             missing_block_since: None,
             recoded_height: 0,
-            commit_time: Duration::ZERO,
+            budget: Default::default(),
             starvation: Default::default(),
             load: LoadMeter::default(),
             proposed_at: None,
@@ -374,15 +373,6 @@ impl Orderer {
         self.pipeline.end.is_closed
             || self.pipeline.blocks.len() >= MAX_PIPELINE_DEPTH * 3 / 4
             || self.pipeline.get_stated_bytes() >= crate::get_pipeline_limit(context.get_parameters()) / 2
-    }
-
-    /// Returns the time from a block's arrival until it is final, as a multiple of what two hops and `allowance` explain.
-    pub(crate) fn get_slowdown(&self, context: &Context, allowance: Duration) -> f64 {
-        let oldest = self.pipeline.blocks.iter().find(|block| block.proposal.header.view == self.get_view());
-        oldest
-            .map_or(Duration::ZERO, |block| context.now.instant - block.added_at)
-            .max(self.commit_time)
-            .div_duration_f64(context.timing.pacing_round_trip + CONGESTION_DELAY + allowance)
     }
 
     /// Returns the time within which a block normally becomes final.

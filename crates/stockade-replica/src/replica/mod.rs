@@ -508,6 +508,7 @@ impl Replica {
             has_anchor: orderer.has_anchor(),
             has_retained_history: self.catch_up.has_retained_history(),
             is_starved: orderer.is_starved(),
+            is_limiting: orderer.is_limiting(&group.to_context()),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             suspicion_kind: suspicion.get_kind(),
@@ -564,6 +565,7 @@ impl Protocol for Replica {
             Input::Backlog(duration) => {
                 self.group.timing.record_delay(now.instant, duration.min(MAX_BACKLOG_DELAY))
             }
+            Input::CpuWait(waiting_share) => self.group.timing.pace.record_cpu_wait(waiting_share),
             Input::Synced { token } => {
                 let Some((requested_at, effects)) = self.durability.finish_sync(token) else { return };
                 self.group.timing.record_delay(now.instant, now.instant - requested_at);
