@@ -36,7 +36,7 @@ disable_rule successor-gets-new-quotas gossip 'self.quotas[member.to_index()] = 
 disable_rule bucket-burst token_bucket '.min(to_microtokens(self.burst))' ''
 
 # Coding and forwarding
-disable_rule honest-slices-suffice coding/layout '- Thresholds::from_member_count(relay_count + 1).max_faulty' ''
+disable_rule honest-slices-suffice coding/layout '} - max_faulty;' '};'
 disable_rule base-spare-symbols coding/layout 'BASE_SPARE_SYMBOLS + source_count' source_count
 disable_rule proportional-spare-symbols coding/layout '+ source_count / SOURCE_SYMBOLS_PER_SPARE' ''
 disable_rule spare-slice coding/layout '.max(source_count.div_ceil(honest_count - 1))' ''
@@ -46,11 +46,15 @@ disable_rule symbols-of-members-only gossip '!self.members.contains(peer) ||' ''
 disable_rule longest-body gossip '> self.limits.max_body_bytes' '> u64::MAX - 1'
 disable_rule forward-one-hop gossip 'symbol.body.source == peer' true
 disable_rule forward-for-leader-only gossip 'symbol.body.source == self.leader' true
-disable_rule no-slices-back-to-leader gossip '.without(self.leader)' ''
+disable_rule no-slices-back-to-leader gossip '.without(self.id).without(self.leader)' '.without(self.id)'
 disable_rule source-skips-lagging gossip '!self.lagging.contains(peer)' true
 disable_rule relay-skips-lagging gossip '(self.members - self.lagging)' self.members
 disable_rule forwarding-delay gossip '+ self.limits.max_forwarding_delay' ''
 disable_rule large-symbols-on-stream gossip 'symbol.frame.len() <= MAX_DATAGRAM_FRAME_BYTES' true
+disable_rule recoded-quorum-suffices coding/layout 'if is_recoded {' 'if false {'
+disable_rule recoded-not-forwarded gossip '&& !symbol.body.is_recoded' ''
+disable_rule recoded-within-quota gossip 'self.charge_response(now, peer, layout.get_slice_bytes() as u64)' true
+disable_rule recoded-skips-lagging gossip '(requesters - self.lagging)' requesters
 
 # Assembly
 disable_rule verify-symbols assembly '**is_valid).count' 'true).count'
@@ -162,4 +166,7 @@ disable_rule timers-follow-holder-queue fetcher/latency '.mul_f64(factor)' ''
 disable_rule window-grows fetcher/latency '(ratio - 1.0)' '(ratio - 1.0).min(0.0)'
 disable_rule window-shrinks fetcher/latency '(ratio - 1.0)' '(ratio - 1.0).max(0.0)'
 disable_rule window-halves-when-idle fetcher/latency 'self.background_window_bytes / 2' self.background_window_bytes
+disable_rule window-covers-round-trip fetcher/latency '+ get_transferred_bytes(self.round_trip_cap)' ''
+disable_rule delivery-shortens-timers fetcher/holder '.min(now + hedge_delay)' ''
+disable_rule chunk-does-not-await-probation fetcher/scheduling '&& tier == Tier::Probation' '&& false'
 disable_rule stall-allows-queue fetcher/latency '* 2 + TARGET_QUEUE_DELAY' '* 2'

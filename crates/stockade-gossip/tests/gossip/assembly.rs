@@ -147,3 +147,28 @@ fn decodes_a_bounded_number_of_bodies_per_second() {
     };
     assert_eq!((0..100).map(decode_body).sum::<u64>(), BODIES_PER_S);
 }
+
+#[test]
+fn recoded_slices_of_q_minus_f_members_restore_the_body_and_are_not_forwarded() {
+    let (mut relay, requesters) = (create_member(RELAY_INDEX), create_set(RELAY_INDEX..13));
+    for index in 1..6 {
+        let mut holder = create_member(index);
+        holder.send_recoded_slice(at_ms(0), requesters, create_body(30_000, 0));
+        for transmit in drain_transmits(&mut holder) {
+            receive_frame(&mut relay, index, transmit.frame.clone());
+            receive_frame(&mut relay, 0, transmit.frame);
+        }
+    }
+    assert_eq!(count_bodies(&mut relay), 1);
+    assert_eq!(relay.get_forwarding_deadline(), None);
+}
+
+#[test]
+fn sends_no_recoded_slice_to_a_lagging_member_or_beyond_the_quota() {
+    let mut holder = create_member(1);
+    holder.set_lagging(create_set(2..3));
+    while holder.charge_response(at_ms(0), ReplicaId::from_index(3), 1_000) {}
+    holder.send_recoded_slice(at_ms(0), create_set(2..5), create_body(30_000, 0));
+    let recipients: MemberSet = drain_transmits(&mut holder).iter().map(|transmit| transmit.peer).collect();
+    assert_eq!(recipients, create_set(4..5));
+}

@@ -180,3 +180,16 @@ fn serves_needs_in_order_and_charges_each_at_most_the_smallest_window() {
     assert_eq!(list_keys(&[2_000_000, 2_000_000, 1_000], Urgency::Background), [100]);
     assert_eq!(list_keys(&[1 << 40, 1_000], Urgency::Early), [100, 99]);
 }
+
+#[test]
+fn early_requests_leave_tokens_for_the_slots_of_blocking_ones() {
+    let mut fetcher = create_fetcher(1, 1);
+    for _ in 0..3 {
+        let requests = request_keys(&mut fetcher, 0, 0..16, create_spec(create_set(0..1), Urgency::Early));
+        requests.into_iter().for_each(|request| answer_request(&mut fetcher, 0, request, Outcome::Delivered));
+    }
+    assert_eq!(
+        request_keys(&mut fetcher, 0, 0..16, create_spec(create_set(0..1), Urgency::Blocking)).len(),
+        16
+    );
+}
