@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+import urllib.error
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -64,9 +65,9 @@ class Group:
         command = [STOCKADE, *arguments.split(), "--group", "group.toml"]
         return subprocess.run(command, cwd=self.directory, stdout=subprocess.PIPE, text=True).stdout
 
-    def read_api(self, replica, path):
+    def read_api(self, replica, path, body=None):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(f"http://127.0.0.1:{self.base_port + replica}{path}") as reply:
+        with opener.open(f"http://127.0.0.1:{self.base_port + replica}{path}", body) as reply:
             return reply.read().decode()
 
     def wait_for_status(self, replica, **expected):
@@ -155,6 +156,10 @@ def test_member_that_bypasses_admission_is_limited_and_not_expelled(group):
         valid = client.submit_message(sign_transfer(group_id, key, bytes(32), 1, 0), entry=3)
         assert client.wait_for_result(valid) == b"accepted"
 
+    request = json.dumps({"payload": "A" * 20_000}).encode()
+    with pytest.raises(urllib.error.HTTPError) as refusal:
+        group.read_api(3, "/v1/messages", request)
+    assert (refusal.value.code, b"services have reported" in refusal.value.read()) == (429, True)
     assert "DEGRADED, limited lanes 3" in group.run_stockade("status")
     assert "replica 3 is limited to a minimal share" in group.run_stockade("doctor --interval-s 0.1")
     assert re.search(r'stockade_member_lane_limited\{.*member="3".*\} 1', group.read_api(0, "/metrics"))

@@ -11,6 +11,7 @@ use std::{collections::hash_map::Entry, sync::Arc, time::Duration};
 use bytes::Bytes;
 use foldhash::HashMap;
 use stockade_client::proto::ErrorCode;
+use stockade_consensus::LIMITED_BYTES_PER_S;
 use stockade_replica::Admission;
 use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, encode};
 use tokio::{sync::mpsc, time::Instant};
@@ -156,6 +157,13 @@ fn describe_refusal(admission: Admission, snapshot: &NodeSnapshot) -> Option<Api
         Admission::Busy { retry_after } => {
             let error = match &snapshot.get_health().problem {
                 Some(problem) => ApiError::from_problem(ErrorCode::Busy, problem),
+                None if snapshot.governance.get_limited().contains(snapshot.status.replica) => {
+                    let message = format!(
+                        "services have reported this replica, so it holds at most {LIMITED_BYTES_PER_S} bytes of \
+                         unordered messages; submit to another replica"
+                    );
+                    ApiError::new(ErrorCode::Busy, message)
+                }
                 None => {
                     ApiError::new(ErrorCode::Busy, "the replica is at capacity; the message was not admitted")
                 }
