@@ -41,8 +41,7 @@ impl StatusLog {
         }
         if previous.is_none_or(|previous| (previous.epoch, previous.view) != (epoch, view)) {
             let member_count = snapshot.epochs.get_newest().members.len();
-            let cause = status.view_change_cause.as_deref().filter(|_| view > 0);
-            tracing::info!(epoch, view, %leader, member_count, height, cause, "entered view");
+            tracing::info!(epoch, view, %leader, member_count, height, "entered view");
         }
         if std::mem::replace(&mut self.cause, snapshot.health.get_cause()) != self.cause {
             match &snapshot.health.problem {

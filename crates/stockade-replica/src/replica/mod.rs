@@ -391,7 +391,13 @@ impl Replica {
                 OrderEvent::Repaired(duration) => self.monitor.record_repair(duration),
                 OrderEvent::LeftView { view } => {
                     let cause = self.monitor.get_suspicion().cause;
-                    tracing::debug!(view = self.orderer.get_view(), ?cause, "entered a view");
+                    // A view ends only with a quorum's votes, so no peer can raise the rate of this line.
+                    tracing::info!(
+                        view,
+                        leader = %self.group.membership.get_leader(view),
+                        cause = cause.map_or("other members suspected the leader".into(), |cause| cause.to_string()),
+                        "left view"
+                    );
                     if matches!(cause, Some(Cause::SlowTurnaround | Cause::OmittedLane)) {
                         self.own_lanes.reset_cadence();
                     }
