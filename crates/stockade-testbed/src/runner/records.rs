@@ -1,4 +1,4 @@
-//! Writes the records for an independent checker, in the format that `docs/testbed.md` specifies.
+//! Writes the records for an independent checker, in the format that `crates/stockade-testbed/README.md` specifies.
 //!
 //! Memory: one digest per distinct block proof, and the outcomes that are not written yet, which the schedule bounds.
 
