@@ -178,7 +178,9 @@ fn leader_that_chooses_who_can_decode_delays_its_targets_only_briefly() {
             "duration_s = 6\nhostile.leads = true\nload.sizes = [{ bytes = 2000, weight = 1 }]",
             &strategy,
         );
-        let is_recovered = outcome.seconds[3..].iter().all(|second| second.p99_ms < MAX_P99_MS);
+        // The p99 of a minute tolerates 0.6 s of slow messages, so only the half second after the onset may be slow.
+        let is_recovered = outcome.seconds[0].p99_ms < 1_000.0
+            && outcome.seconds[1..].iter().all(|second| second.p99_ms < MAX_P99_MS);
         assert!(outcome.repair_request_count > 0 && is_recovered, "{strategy}: {outcome:?}");
     }
 }
