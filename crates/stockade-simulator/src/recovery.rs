@@ -20,8 +20,6 @@ const STEADY_ROUND_COUNT: usize = 5;
 /// Shorter than most retention periods, so that a missing block does not simply expire.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(5);
 const STEADY_MARGIN: Duration = Duration::from_millis(500);
-/// A hostile leader can make a lane wait for two rounds of overdue batches.
-const HOSTILE_LEADER_ALLOWANCE: Duration = Duration::from_millis(1_600);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// What has not recovered yet, and the only host that it depends on, if any.
@@ -52,17 +50,13 @@ impl Simulation {
         Ok(recovery_time)
     }
 
-    /// Returns twice the latency of four one-way delays, each with a sync, a tick and a block interval, plus the
-    /// delay that a hostile leader can add without being replaced.
+    /// Returns twice the latency of four one-way delays, each with a sync, a tick and a block interval, plus a
+    /// margin. It also applies under a hostile leader.
     fn get_steady_latency_limit(&self) -> Duration {
         let Config { network, disk, tick, .. } = &self.config;
         let interval_ms = self.get_epochs().get_newest().epoch.parameters.block_interval_ms;
         let hop = *network.round_trip.end() / 2 + network.jitter + *disk.sync_latency.end() + *tick;
-        let members = self.get_honest_members();
-        let leader = members.iter().find_map(|&host| self.get_status(host)).map(|status| status.leader);
-        let is_leader_honest = members.iter().any(|&host| Some(self.hosts[host].replica) == leader);
-        let allowance = if is_leader_honest { Duration::ZERO } else { HOSTILE_LEADER_ALLOWANCE };
-        2 * (4 * hop + Duration::from_millis(interval_ms)) + STEADY_MARGIN + allowance
+        2 * (4 * hop + Duration::from_millis(interval_ms)) + STEADY_MARGIN
     }
 
     fn wait_for_steady_state(&mut self) -> Result<(), Violation> {

@@ -62,7 +62,9 @@ fn replaces_a_silent_leader_five_delays_after_the_timeout() -> TestResult {
     for phase_index in 0..5 {
         let mut simulation = start_group(add_delay(create_idle_config(4)))?;
         simulation.run_for(Duration::from_millis(2_000 + 10 * phase_index))?;
-        total_duration += fail_leader(&mut simulation)?;
+        let duration = fail_leader(&mut simulation)?;
+        assert!(duration < Duration::from_millis(500), "phase_index={phase_index}, duration={duration:?}");
+        total_duration += duration;
     }
     assert!(total_duration / 5 < timeout + 6 * ONE_WAY_DELAY, "five view changes took {total_duration:?}");
     Ok(())
