@@ -142,22 +142,25 @@ impl BodyStore {
         maps.chain([&self.advance, &self.recovered]).find_map(|map| map.batches.get(key))
     }
 
-    /// Returns the range in descending order, or its part that first exceeds `window_bytes`. `None` if one is absent.
+    /// Returns the range in descending order, or its part that first exceeds `window_bytes`. If a batch is absent,
+    /// `Err` has those above it.
     pub fn collect_range(
         &self,
         block: BlockId,
         range: &BatchRange,
         window_bytes: u64,
-    ) -> Option<Vec<Arc<Batch>>> {
+    ) -> Result<Vec<Arc<Batch>>, Vec<Arc<Batch>>> {
         let (mut batches, mut charged_bytes) = (Vec::new(), 0);
         let (mut sequence, mut digest) = (range.tip.sequence, range.tip.digest);
         while sequence > range.previous_sequence && charged_bytes <= window_bytes {
-            let batch = self.get_batch(block, &(range.tip.lane, sequence, digest))?;
+            let Some(batch) = self.get_batch(block, &(range.tip.lane, sequence, digest)) else {
+                return Err(batches);
+            };
             (sequence, digest) = (sequence - 1, batch.header.parent);
             charged_bytes += batch.charge_bytes;
             batches.push(batch.clone());
         }
-        Some(batches)
+        Ok(batches)
     }
 
     /// Returns the block's batches by lane and sequence.
@@ -175,7 +178,7 @@ impl BodyStore {
         for range in ranges {
             let (lane, window_bytes) =
                 (range.tip.lane, membership.epoch.parameters.get_window_bytes(range.tip.lane));
-            let Some(collected) = self.collect_range(block, range, window_bytes) else {
+            let Ok(collected) = self.collect_range(block, range, window_bytes) else {
                 missing.push(*range);
                 continue;
             };

@@ -186,7 +186,7 @@ impl Orderer {
                 Some(
                     ranges
                         .iter()
-                        .any(|range| self.bodies.collect_range(block, range, window_bytes(range)).is_some()),
+                        .any(|range| self.bodies.collect_range(block, range, window_bytes(range)).is_ok()),
                 )
             }
         }
@@ -241,10 +241,11 @@ impl Orderer {
                 let (mut response, mut has_batches) = (Vec::new(), false);
                 for range in ranges.iter().filter(|_| is_ascending) {
                     let window_bytes = context.get_parameters().get_window_bytes(range.tip.lane);
+                    // An incomplete range is sent too, so that the requester's quota pays for the search.
                     let batches = self
                         .bodies
                         .collect_range(BlockId { height, digest }, range, window_bytes)
-                        .unwrap_or_default();
+                        .unwrap_or_else(|prefix| prefix);
                     let encodings: Vec<_> = batches.iter().map(|batch| &batch.encoding).collect();
                     has_batches |= !encodings.is_empty();
                     encodings.serialize(&mut response).ok()?;
