@@ -60,6 +60,8 @@ pub struct Peer {
     pub round_trip: Duration,
     /// The round trip without queueing.
     pub base_round_trip: Duration,
+    /// The lowest round trip since this replica started.
+    pub lowest_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
     pub status_round_trip: Duration,
     pub position: Position,
@@ -78,6 +80,7 @@ impl Default for Peer {
             is_linked: false,
             round_trip: INITIAL_ROUND_TRIP,
             base_round_trip: MAX_ROUND_TRIP,
+            lowest_round_trip: MAX_ROUND_TRIP,
             status_round_trip: Duration::ZERO,
             position: Position::default(),
             heard_at: None,
@@ -91,6 +94,7 @@ impl Default for Peer {
 impl Peer {
     pub fn set_round_trip(&mut self, round_trip: Duration) {
         self.round_trip = round_trip.min(MAX_ROUND_TRIP);
+        self.lowest_round_trip = self.lowest_round_trip.min(self.round_trip);
         self.base_round_trip = self.round_trip.min(self.base_round_trip + BASE_ROUND_TRIP_RISE);
     }
 

@@ -6,7 +6,7 @@
 
 use std::{cmp::Reverse, collections::VecDeque, time::Duration};
 
-use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, Parameters, Thresholds};
+use stockade_types::{Instant, MAX_BATCH_BODY_BYTES, MemberSet, Parameters, Thresholds};
 
 use crate::{
     Context, Peer, Peers, Position, budget::get_min_budget_rate, get_max_payload_bytes, select_largest,
@@ -63,7 +63,7 @@ impl LoadMeter {
 pub struct Timing {
     /// The round trip, without queueing, within which a member reaches a quorum of responsive members.
     pub round_trip: Duration,
-    /// The same for members whose votes arrive in time. It is higher when nearby members answer but do not vote.
+    /// The same for members whose votes and slices arrive in time. It is higher when nearby members withhold theirs.
     pub voter_round_trip: Duration,
     /// The same without a limit. It only keeps the leader from taking distant voters for slow hosts.
     pub pacing_round_trip: Duration,
@@ -97,6 +97,13 @@ impl Timing {
     /// Records a block that became final through this replica's own certificate.
     pub fn record_certified_block(&mut self, now: Instant, height: u64) {
         self.final_blocks.push_back((now, height));
+    }
+
+    /// Records the relays whose slices restored a body. Distant ones are needed when nearby members withhold theirs.
+    pub fn record_needed_relays(&mut self, now: Instant, peers: &Peers, relays: MemberSet) {
+        if let Some(round_trip) = relays.iter().map(|relay| peers[relay].base_round_trip).max() {
+            self.own_voter_round_trip.record_value(now, round_trip);
+        }
     }
 
     pub fn update_estimates(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {

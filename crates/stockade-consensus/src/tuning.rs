@@ -78,6 +78,8 @@ pub(crate) const JOIN_DELAY: Duration = from_ms(2_000);
 /// The accumulated excess delays at which the leader is suspected.
 pub(crate) const TURNAROUND_LIMIT: Duration = from_ms(300);
 pub(crate) const DELIVERY_LIMIT: Duration = from_ms(1_500);
+/// A full link loses symbols, and their repair takes up to this multiple of the queueing that statuses measure.
+pub(crate) const LOAD_DELAY_PER_HOST_DELAY: u32 = 4;
 
 // Succession.
 

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use crate::{
     BodyId, Layout, Limits, Symbol, TokenBucket, coding::HASH_LANE_COUNT, decode_body, verify_paths,
@@ -88,6 +88,8 @@ pub(crate) struct Assembler {
     candidates: BTreeSet<BodyId>,
     /// The newest decoded bodies, whose late symbols are dropped.
     decoded: VecDeque<BodyId>,
+    /// The relays whose symbols restored the leader's bodies, until the caller takes them.
+    pub needed_relays: MemberSet,
     /// By source.
     decoding_budgets: BTreeMap<ReplicaId, TokenBucket>,
 }
@@ -99,6 +101,7 @@ impl Assembler {
             contributions: (0..MAX_MEMBERS).map(|_| Contributions::default()).collect(),
             candidates: BTreeSet::new(),
             decoded: VecDeque::new(),
+            needed_relays: MemberSet::EMPTY,
             decoding_budgets: BTreeMap::new(),
         }
     }
@@ -161,6 +164,9 @@ impl Assembler {
             let budget = (self.decoding_budgets.entry(id.source))
                 .or_insert_with(|| TokenBucket::new(limits.bodies_per_s, limits.bodies_per_s));
             let body = budget.try_consume(now, 1).then(|| decode_body(&symbols)).flatten();
+            let needed =
+                assembly.slices.iter().filter(|(_, slice)| slice.verified_count > 0 && id.source == leader);
+            self.needed_relays = self.needed_relays | needed.map(|(&relay, _)| relay).collect();
             for sender in assembly.slices.keys().copied().collect::<Vec<_>>() {
                 self.remove_slice(id, sender);
             }

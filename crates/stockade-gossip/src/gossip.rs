@@ -380,6 +380,11 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         self.assembler.poll_body(now, self.leader, one_honest, &self.limits)
     }
 
+    /// Returns the members whose symbols have restored the leader's bodies since the last call.
+    pub fn take_needed_relays(&mut self) -> MemberSet {
+        std::mem::take(&mut self.assembler.needed_relays)
+    }
+
     /// Replaces the set of needs, and sends the requests that are due. `demoted` holders are the last choice.
     pub fn request_artifacts(&mut self, now: Instant, needs: Vec<(A, FetchSpec)>, demoted: MemberSet) {
         self.fetcher.set_demoted(demoted);

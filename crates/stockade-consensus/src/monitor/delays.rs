@@ -175,17 +175,23 @@ impl LeaderDelays {
     fn compute_allowed_delays(&self, context: &Context, orderer: &Orderer, slack: Duration) -> AllowedDelays {
         let (timing, interval) = (context.timing, context.get_block_interval());
         let leader = orderer.get_leader(context.membership);
+        // The leader chooses the load, so it counts only as far as the queues among the other members confirm it.
+        let load_delay = orderer.get_load_delay().min(timing.get_host_delay() * LOAD_DELAY_PER_HOST_DELAY);
         let margin = slack
             + timing.get_host_delay()
-            + orderer.get_load_delay()
+            + load_delay
             + get_transfer_time(self.largest_block.0, context.get_parameters());
         // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
         let stretch = (orderer.get_paced_interval(context) - interval) * 3;
-        // A leader can make itself seem distant, so its distance counts only up to a limit.
+        // A leader can make itself seem distant, so its distance counts only up to a limit. The operators chose the first
+        // one, which keeps the distance that it has always had; the members choose nearby successors.
+        let is_chosen_by_operators = orderer.get_view() == 0 && leader != context.id;
+        let own_distance =
+            if is_chosen_by_operators { context.peers[leader].lowest_round_trip } else { Duration::ZERO };
         let leader_round_trip =
             Duration::from_millis(context.peers[leader].position.quorum_round_trip_ms.into());
         let leader_hops = ((context.get_round_trip(leader) + leader_round_trip) / 2)
-            .clamp(timing.round_trip, get_max_leader_round_trip(timing.round_trip));
+            .clamp(timing.round_trip, get_max_leader_round_trip(timing.round_trip.max(own_distance)));
         // A certificate that needs distant voters can take three hops of their distance.
         let voter_hops = timing.voter_round_trip + (timing.voter_round_trip - timing.round_trip) / 2;
         AllowedDelays {

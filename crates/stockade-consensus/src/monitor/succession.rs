@@ -152,7 +152,7 @@ fn select_distant_members(context: &Context) -> MemberSet {
         Duration::from_millis(position.quorum_round_trip_ms.into())
     };
     let median = select_largest(members.iter().map(get_round_trip), members.len().div_ceil(2));
-    let limit = get_max_leader_round_trip(median.unwrap_or_default()) + context.get_block_interval();
+    let limit = get_max_leader_round_trip(median.unwrap_or_default()) + ARRIVAL_MARGIN;
     members.iter().filter(|&member| get_round_trip(member) > limit).collect()
 }
 

@@ -137,6 +137,9 @@ impl Replica {
     fn run_tick(&mut self) {
         let (now, group) = (self.group.now, &mut self.group);
         self.ticked_at = now.instant;
+        let needed_relays =
+            self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
+        group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
