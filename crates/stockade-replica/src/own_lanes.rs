@@ -360,11 +360,11 @@ impl OwnLanes {
         // showing batches to all members would add to the load.
         let is_overdue = |&(_, published_at): &(u64, Instant)| {
             let (age, idle_time) = (now - published_at, now - self.advanced.1);
-            age >= normal_wait + OVERDUE_MARGIN
+            age >= normal_wait
                 && if is_contended {
                     idle_time >= 2 * OVERDUE_INTERVAL
                 } else {
-                    idle_time >= 2 * interval + OVERDUE_MARGIN || age >= normal_wait + OVERDUE_INTERVAL
+                    idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL
                 }
         };
         let bulk_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
