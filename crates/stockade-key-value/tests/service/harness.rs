@@ -202,7 +202,11 @@ impl Drop for Node {
     fn drop(&mut self) {
         self.handle.stop_node();
         let result = self.thread.take().unwrap().join();
-        assert!(matches!(result, Ok(Ok(()))) || thread::panicking(), "{result:?}");
+        if !matches!(result, Ok(Ok(()))) {
+            // A test that waits for this node has only a timeout to report.
+            eprintln!("a node has failed: {result:?}");
+            assert!(thread::panicking(), "{result:?}");
+        }
     }
 }
 
