@@ -2,6 +2,7 @@
 
 mod assembly;
 mod fetcher;
+mod fetcher_background;
 mod fetcher_model;
 mod fetcher_ranking;
 mod fetcher_timers;

@@ -394,7 +394,13 @@ impl Replica {
                 OrderEvent::Repaired(duration) => self.monitor.record_repair(duration),
                 OrderEvent::LeftView { view } => {
                     let cause = self.monitor.get_suspicion().cause;
-                    tracing::debug!(view = self.orderer.get_view(), ?cause, "entered a view");
+                    // A view ends only with a quorum's votes, so no peer can raise the rate of this line.
+                    tracing::info!(
+                        view,
+                        leader = %self.group.membership.get_leader(view),
+                        cause = cause.map_or("other members suspected the leader".into(), |cause| cause.to_string()),
+                        "left view"
+                    );
                     if matches!(cause, Some(Cause::SlowTurnaround | Cause::OmittedLane)) {
                         self.own_lanes.reset_cadence();
                     }
@@ -511,6 +517,7 @@ impl Replica {
             has_anchor: orderer.has_anchor(),
             has_retained_history: self.catch_up.has_retained_history(),
             is_starved: orderer.is_starved(),
+            is_limiting: orderer.is_limiting(&group.to_context()),
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             suspicion_kind: suspicion.get_kind(),
@@ -567,6 +574,7 @@ impl Protocol for Replica {
             Input::Backlog(duration) => {
                 self.group.timing.record_delay(now.instant, duration.min(MAX_BACKLOG_DELAY))
             }
+            Input::CpuWait(waiting_share) => self.group.timing.pace.record_cpu_wait(waiting_share),
             Input::Synced { token } => {
                 let Some((requested_at, effects)) = self.durability.finish_sync(token) else { return };
                 self.group.timing.record_delay(now.instant, now.instant - requested_at);
