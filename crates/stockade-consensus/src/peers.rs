@@ -17,7 +17,7 @@ pub enum SuspicionKind {
     Indirect,
     /// A silence that is about to reach the timeout. It counts only for a member whose own timeout has passed.
     Early,
-    /// The sender's commit latency. No member joins it.
+    /// The time that the leader's blocks take to reach the sender. No member joins it.
     SlowCommits,
     /// The leader's own conduct toward the sender. All members may join.
     Accusation,

@@ -2,8 +2,9 @@
 //!
 //! Rationale: the leader is judged by accumulated excess delay, because a mean hides the rare stalls that decide p99.
 //! The *turnaround*, from an own batch to the proposal that names it and from a proposal to its body, is the leader's
-//! own conduct. The time to *delivery* also depends on the voters. It is sampled per block, so every member measures it.
-//! Memory: one sample per unproposed batch of the own main lane, and one per block that is not final.
+//! own conduct. The time to *delivery*, from a batch until this replica holds and has prepared its block, also depends on
+//! the leader's distance. Nothing after that counts, because no leader can cure a slow voter.
+//! Memory: one sample per unproposed batch of the own main lane, and one per block that is not delivered.
 
 use std::{collections::VecDeque, time::Duration};
 
@@ -71,7 +72,7 @@ pub(super) struct AllowedDelays {
     pub proposal: Duration,
     /// From a proposal to its body.
     body: Duration,
-    /// From a batch until it is final.
+    /// From a batch until its block is held and prepared.
     pub delivery: Duration,
 }
 
@@ -105,7 +106,7 @@ impl LeaderDelays {
         self.turnaround.samples.push_back((sequence, now));
     }
 
-    pub fn record_repair(&mut self, block_age: Duration) {
+    pub fn record_body(&mut self, block_age: Duration) {
         self.turnaround.add_excess(block_age.saturating_sub(self.allowed.body));
     }
 
@@ -134,7 +135,7 @@ impl LeaderDelays {
             self.delivery.samples.push_back((height, sent_at.map_or(latest, |sent_at| sent_at.min(latest))));
         }
         self.sampled_height = self.sampled_height.max(height);
-        self.delivery.complete_samples(now, orderer.get_final_height(), self.allowed.delivery);
+        self.delivery.complete_samples(now, orderer.get_ready_height(), self.allowed.delivery);
     }
 
     fn observe_load(&mut self, context: &Context, orderer: &Orderer) {
@@ -196,12 +197,12 @@ impl LeaderDelays {
             Duration::from_millis(context.peers[leader].position.quorum_round_trip_ms.into());
         let leader_hops = ((context.get_round_trip(leader) + leader_round_trip) / 2)
             .clamp(timing.round_trip, get_max_leader_round_trip(timing.round_trip.max(own_distance)));
-        // A certificate that needs distant voters can take three hops of their distance.
-        let voter_hops = timing.voter_round_trip + (timing.voter_round_trip - timing.round_trip) / 2;
+        // Slices take one hop, or up to two if they must come from distant relays.
+        let slice_hops = timing.voter_round_trip - timing.round_trip / 2;
         AllowedDelays {
             proposal: interval + stretch + ARRIVAL_MARGIN + margin,
             body: get_slice_timeout(context) + ARRIVAL_MARGIN + 2 * margin,
-            delivery: leader_hops + voter_hops + interval / 2 + ARRIVAL_MARGIN + 2 * margin,
+            delivery: leader_hops + slice_hops + interval / 2 + stretch + ARRIVAL_MARGIN + 2 * margin,
         }
     }
 
@@ -209,7 +210,7 @@ impl LeaderDelays {
         let now = context.now.instant;
         let allowed = context.get_round_trip(orderer.get_leader(context.membership)) + self.allowed.proposal;
         let body_excesses =
-            orderer.list_missing_body_ages(now).map(|age| age.saturating_sub(self.allowed.body));
+            orderer.list_unready_block_ages(now).map(|age| age.saturating_sub(self.allowed.body));
         self.turnaround.get_excess(now, allowed) + body_excesses.sum() > TURNAROUND_LIMIT
     }
 

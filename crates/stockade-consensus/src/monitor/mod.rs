@@ -1,7 +1,7 @@
 //! Decides whether to suspect the leader. Suspicion is retractable and affects only liveness.
 //!
 //! There are four grounds: the leader is silent, makes no progress, is slow, or is unfit. A cause that is the leader's
-//! own conduct is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on the voters,
+//! own conduct is an *accusation*, which all members join once `f + 1` make it. Slow delivery also depends on geography,
 //! so no member joins that suspicion.
 //!
 //! Invariant: `f` members cannot get a leader replaced.
@@ -50,7 +50,7 @@ impl fmt::Display for Cause {
             Self::SlowTurnaround => {
                 "the leader proposes this replica's batches late, or its bodies do not arrive"
             }
-            Self::SlowDelivery => "blocks become final late",
+            Self::SlowDelivery => "the leader's blocks reach this replica late",
             Self::OmittedLane => "the leader omits a batch that this replica has sent to it",
             Self::UnclosedEpoch => "the leader does not close the epoch",
             Self::StaleTimestamp => "the leader holds block time behind the members' clocks",
@@ -187,9 +187,9 @@ impl LeaderMonitor {
         }
     }
 
-    /// Records that a body had to be requested, and arrived `block_age` after its proposal.
-    pub fn record_repair(&mut self, block_age: Duration) {
-        self.delays.record_repair(block_age);
+    /// Records that a body arrived `block_age` after its proposal.
+    pub fn record_body(&mut self, block_age: Duration) {
+        self.delays.record_body(block_age);
     }
 
     /// Call it after each block that was proposed or became final.
@@ -279,8 +279,10 @@ impl LeaderMonitor {
         self.closing_since = self.closing_since.or(Some(now)).filter(|_| context.pending_epoch.is_some());
         // It covers the leader's longest interval, a commit, and a repair of the body.
         let allowed = self.delays.allowed;
-        let progress_timeout = self.scale_timeout(context, PROGRESS_TIMEOUT + 2 * allowed.delivery)
-            + 2 * orderer.get_paced_interval(context);
+        let progress_timeout = self.scale_timeout(
+            context,
+            PROGRESS_TIMEOUT + 2 * (allowed.delivery + context.timing.voter_round_trip),
+        ) + 2 * orderer.get_paced_interval(context);
         // In one round of fair queueing, each lane sends a batch within the least budget.
         let round_bytes = (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
         let full_rate = orderer.is_pipeline_full(context).then(|| get_min_budget_rate(parameters));

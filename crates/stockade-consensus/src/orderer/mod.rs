@@ -102,8 +102,8 @@ pub enum OrderEvent {
     Certified {
         height: u64,
     },
-    /// A body of the current view had to be requested, and arrived this long after its proposal.
-    Repaired(Duration),
+    /// The body of a block of the current view arrived this long after its proposal.
+    Held(Duration),
     LeftView {
         view: u64,
     },
@@ -346,10 +346,21 @@ impl Orderer {
         self.proposed_at
     }
 
-    /// Returns the time since the proposal of each block of the current view whose body is lacking.
-    pub(crate) fn list_missing_body_ages(&self, now: Instant) -> impl Iterator<Item = Duration> {
+    /// Returns the height up to which this replica has prepared the blocks and holds their bodies.
+    pub(crate) fn get_ready_height(&self) -> u64 {
+        let held_height = self.get_final_height() + self.pipeline.count_held_blocks() as u64;
+        held_height.min(self.get_prepared_height())
+    }
+
+    fn get_prepared_height(&self) -> u64 {
+        self.voter.get_last_prepare_in_view().map_or(0, |block| block.height).max(self.get_final_height())
+    }
+
+    /// Returns the time since the proposal of each block of the current view that is not held or not prepared.
+    pub(crate) fn list_unready_block_ages(&self, now: Instant) -> impl Iterator<Item = Duration> {
         (self.pipeline.blocks.iter())
-            .filter(|block| block.body.is_err() && block.proposal.header.view == self.get_view())
+            .filter(|block| block.proposal.header.view == self.get_view())
+            .filter(|block| block.body.is_err() || block.get_id().height > self.get_prepared_height())
             .map(move |block| now - block.added_at)
     }
 

@@ -391,7 +391,7 @@ impl Replica {
                     self.group.timing.record_certified_block(now, height);
                     self.monitor.record_progress(now);
                 }
-                OrderEvent::Repaired(duration) => self.monitor.record_repair(duration),
+                OrderEvent::Held(block_age) => self.monitor.record_body(block_age),
                 OrderEvent::LeftView { view } => {
                     let cause = self.monitor.get_suspicion().cause;
                     // A view ends only with a quorum's votes, so no peer can raise the rate of this line.
