@@ -50,6 +50,7 @@ mod checkpoint;
 mod conduct;
 mod durability;
 mod group;
+mod lag;
 mod learner;
 mod memory;
 mod overdue;

@@ -6,49 +6,18 @@
 //! Rationale: a peer counts only by echoing a recent stamp of this replica, so frames that were queued during a pause
 //! prove nothing.
 
-use std::{collections::VecDeque, time::Duration};
+use std::time::Duration;
 
 use stockade_consensus::select_largest;
-use stockade_types::{Instant, MAX_MEMBERS, MemberSet, ReplicaId};
+use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
-use crate::{Role, UnreadyCause, group::Group, tuning::*};
-
-/// Returns the number of blocks by which a ready replica may lag.
-fn get_max_ready_lag(group: &Group) -> u64 {
-    MAX_READY_LAG_MS / group.membership.epoch.parameters.block_interval_ms
-}
-
-/// Returns the members whose stated height is too far below `final_height` for them to be ready.
-pub(crate) fn select_lagging_members(group: &Group, final_height: u64) -> MemberSet {
-    let min_height = final_height.saturating_sub(get_max_ready_lag(group));
-    group.peers.select_members(|peer| peer.position.height < min_height)
-}
-
-/// Measures the lag in time, because a count of blocks understates it while the leader stretches its interval.
-#[derive(Debug, Default)]
-struct LagTracker {
-    /// The heights that the replica lacks, each with when the group had reached it. One per tick of the last
-    /// [`MAX_READY_LAG_MS`], and the highest older one.
-    missing_heights: VecDeque<(u64, Instant)>,
-}
-
-impl LagTracker {
-    /// Returns whether the replica lacks a block that the group had [`MAX_READY_LAG_MS`] ago.
-    fn update_heights(&mut self, now: Instant, final_height: u64, group_height: u64) -> bool {
-        let is_overdue =
-            |&(_, reached_at): &(u64, Instant)| now - reached_at > Duration::from_millis(MAX_READY_LAG_MS);
-        let heights = &mut self.missing_heights;
-        if heights.back().is_none_or(|&(height, _)| group_height > height) {
-            heights.push_back((group_height, now));
-        }
-        while heights.front().is_some_and(|&(height, _)| height <= final_height)
-            || heights.get(1).is_some_and(is_overdue)
-        {
-            heights.pop_front();
-        }
-        heights.front().is_some_and(is_overdue)
-    }
-}
+pub(crate) use crate::lag::select_lagging_members;
+use crate::{
+    Role, UnreadyCause,
+    group::Group,
+    lag::{MAX_LIVE_LAG, MAX_READY_LAG, OwnLag, get_max_ready_lag},
+    tuning::*,
+};
 
 #[derive(Debug)]
 pub(crate) struct Readiness {
@@ -58,7 +27,7 @@ pub(crate) struct Readiness {
     /// The sequence of the own main lane that must be final. `None` while the replica lags or has no quorum.
     barrier_sequence: Option<u64>,
     has_caught_up: bool,
-    lag: LagTracker,
+    lag: OwnLag,
 }
 
 impl Readiness {
@@ -69,7 +38,7 @@ impl Readiness {
             quorum_until: never,
             barrier_sequence: None,
             has_caught_up: false,
-            lag: LagTracker::default(),
+            lag: OwnLag::default(),
         }
     }
 
@@ -91,12 +60,19 @@ impl Readiness {
         let has_lapsed = group.now.instant >= self.quorum_until;
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
-        let is_behind = self.lag.update_heights(group.now.instant, final_height, group_height)
+        self.lag.update_heights(group.now.instant, final_height, group_height);
+        let is_behind = self.lag.get_duration(group.now.instant) > MAX_READY_LAG
             || group_height.saturating_sub(final_height) > get_max_ready_lag(group);
         let is_eligible = group.now.instant < self.quorum_until && !is_behind;
         self.barrier_sequence = (signed_sequence.filter(|_| is_eligible)).map(|signed_sequence| {
             self.barrier_sequence.filter(|_| !has_lapsed).unwrap_or(signed_sequence + 1)
         });
+    }
+
+    /// Returns whether correct members may be sending this replica no slices, although it is ready. They see a lag
+    /// that is longer by a round trip.
+    pub fn may_be_skipped(&self, now: Instant) -> bool {
+        self.lag.get_duration(now) > MAX_LIVE_LAG / 2
     }
 
     /// Returns the sequence of the own main lane that must be sealed, if the replica is a voter with a quorum.

@@ -26,11 +26,12 @@ use crate::{
     conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
+    lag::SkippedMembers,
     learner::Learner,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
-    readiness::{Readiness, select_lagging_members},
+    readiness::Readiness,
     recoding::{relay_proposal, send_recoded_slices},
     signing_guard::{RoleStep, SigningGuard},
     statements::StatementTable,
@@ -63,6 +64,7 @@ pub struct Replica {
     guard: SigningGuard,
     learner: Learner,
     readiness: Readiness,
+    skipped_members: SkippedMembers,
     statements: StatementTable,
     conduct: Conduct,
     reporter: Reporter,
@@ -148,12 +150,13 @@ impl Replica {
             self.update_linked_members();
         }
         self.update_role();
-        // A lagging member is not ready, so it reports nobody for the slices that it lacks.
-        self.gossip.set_lagging(select_lagging_members(&self.group, self.orderer.get_final_height()));
+        self.gossip
+            .set_lagging(self.skipped_members.update_members(&self.group, self.orderer.get_final_height()));
         self.watch_leader();
         // What a replica misses while it suspects the leader may be the leader's doing.
-        let can_observe =
-            self.get_unready_cause(now).is_none() && self.monitor.get_suspicion().cause.is_none();
+        let can_observe = self.get_unready_cause(now).is_none()
+            && !self.readiness.may_be_skipped(now.instant)
+            && self.monitor.get_suspicion().cause.is_none();
         for (member, reason) in
             self.conduct.watch_members(&self.group, &self.orderer, &self.gossip, can_observe)
         {

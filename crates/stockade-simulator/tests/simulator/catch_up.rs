@@ -1,6 +1,6 @@
 //! Replicas that are behind the group.
 
-use std::time::Duration;
+use std::{cell::Cell, rc::Rc, time::Duration};
 
 use stockade_replica::wire::Frame;
 
@@ -20,4 +20,38 @@ fn is_not_ready_while_it_lacks_a_few_blocks_that_span_seconds() -> TestResult {
     assert_eq!(status.unready_cause, Some(stockade_replica::UnreadyCause::CatchingUp));
     FrameLog::install(&mut simulation, |_, _, _| true);
     simulation.verify_recovery().map(drop)
+}
+
+/// Host 3 states a lag, in blocks of 40 ms, that falls from above the limit of a ready replica and then stays.
+#[test]
+fn member_gets_slices_again_once_its_lag_is_short_or_stops_shrinking() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.load.messages_per_s = 200.0;
+    let mut simulation = start_steady_group(config)?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > 100)?;
+    let steps = [
+        (80, 400, false),
+        (55, 400, false),
+        (35, 1_500, false),
+        (35, 3_000, true),
+        (80, 400, false),
+        (5, 400, true),
+    ];
+    for (lag_blocks, duration_ms, expected) in steps {
+        let slice_count = Rc::new(Cell::new(0));
+        let filter_count = slice_count.clone();
+        FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+            if let Some(status) = get_status_mut(frame).filter(|_| sender == 3) {
+                status.position.height -= lag_blocks;
+            }
+            filter_count
+                .update(|count| count + u32::from(receiver == 3 && matches!(frame, Frame::Symbol(_))));
+            true
+        });
+        simulation.run_for(Duration::from_millis(duration_ms))?;
+        slice_count.set(0);
+        simulation.run_for(Duration::from_millis(300))?;
+        assert_eq!(slice_count.get() > 0, expected, "lag_blocks={lag_blocks}, duration_ms={duration_ms}");
+    }
+    Ok(())
 }

@@ -1,0 +1,92 @@
+//! How far this replica and its peers are behind the group.
+//!
+//! Invariant: a member within [`MAX_READY_LAG`] gets slices again once history stops reducing its lag.
+//! Rationale: slices take twice the payload of a downlink, and are of no use until the blocks below them have arrived.
+//! With one threshold for both directions, a member of a saturated group stayed at that threshold.
+//! Memory: one entry per replica id, and one per tick of [`MAX_READY_LAG`].
+
+use std::{collections::VecDeque, time::Duration};
+
+use stockade_types::{Instant, MAX_MEMBERS, MemberSet};
+
+use crate::{group::Group, tuning::*};
+
+pub(crate) const MAX_READY_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS);
+/// A member within this lag has caught up.
+pub(crate) const MAX_LIVE_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS / 4);
+
+fn to_block_count(group: &Group, duration: Duration) -> u64 {
+    duration.as_millis() as u64 / group.membership.epoch.parameters.block_interval_ms
+}
+
+/// Returns the number of blocks by which a ready replica may lag.
+pub(crate) fn get_max_ready_lag(group: &Group) -> u64 {
+    to_block_count(group, MAX_READY_LAG)
+}
+
+/// Returns the members whose stated height is too far below `final_height` for them to be ready.
+pub(crate) fn select_lagging_members(group: &Group, final_height: u64) -> MemberSet {
+    let min_height = final_height.saturating_sub(get_max_ready_lag(group));
+    group.peers.select_members(|peer| peer.position.height < min_height)
+}
+
+/// The members that get no slices.
+#[derive(Debug)]
+pub(crate) struct SkippedMembers {
+    /// Indexed by replica id: the least lag in blocks since the member was last too far behind, and when it was reached.
+    least_lags: [Option<(u64, Instant)>; MAX_MEMBERS],
+}
+
+impl SkippedMembers {
+    pub fn new() -> Self {
+        Self { least_lags: [None; MAX_MEMBERS] }
+    }
+
+    pub fn update_members(&mut self, group: &Group, final_height: u64) -> MemberSet {
+        let (now, lagging) = (group.now.instant, select_lagging_members(group, final_height));
+        let mut skipped = MemberSet::EMPTY;
+        for member in group.peers.members.iter() {
+            let lag_blocks = final_height.saturating_sub(group.peers[member].position.height);
+            let least_lag = &mut self.least_lags[member.to_index()];
+            if lagging.contains(member)
+                || least_lag.is_some_and(|(least_blocks, _)| lag_blocks < least_blocks)
+            {
+                *least_lag = Some((lag_blocks, now));
+            }
+            least_lag.take_if(|&mut (_, reached_at)| {
+                lag_blocks <= to_block_count(group, MAX_LIVE_LAG) || now - reached_at > MAX_READY_LAG
+            });
+            if least_lag.is_some() {
+                skipped.insert(member);
+            }
+        }
+        skipped
+    }
+}
+
+/// Measures the lag in time, because a count of blocks understates it while the leader stretches its interval.
+#[derive(Debug, Default)]
+pub(crate) struct OwnLag {
+    /// The heights that the replica lacks, each with when the group had reached it. Of those that are older than
+    /// [`MAX_READY_LAG`], only the highest is kept.
+    missing_heights: VecDeque<(u64, Instant)>,
+}
+
+impl OwnLag {
+    pub fn update_heights(&mut self, now: Instant, final_height: u64, group_height: u64) {
+        let heights = &mut self.missing_heights;
+        if heights.back().is_none_or(|&(height, _)| group_height > height) {
+            heights.push_back((group_height, now));
+        }
+        while heights.front().is_some_and(|&(height, _)| height <= final_height)
+            || heights.get(1).is_some_and(|&(_, reached_at)| now - reached_at > MAX_READY_LAG)
+        {
+            heights.pop_front();
+        }
+    }
+
+    /// Returns for how long the group has had a block that the replica lacks. Beyond [`MAX_READY_LAG`] it is a lower bound.
+    pub fn get_duration(&self, now: Instant) -> Duration {
+        self.missing_heights.front().map_or(Duration::ZERO, |&(_, reached_at)| now - reached_at)
+    }
+}
