@@ -5,11 +5,11 @@
 //! - A lane's *established* load is served first. A lane establishes only load that never waits, so filler, which
 //!   takes whatever it gets, stays in the spare part that the [`CongestionController`] sizes.
 //!
-//! Memory: one value per member and four per lane.
+//! Memory: one value per member and six per lane.
 
 use std::time::Duration;
 
-use stockade_types::{Instant, LaneId, MAX_LANES, MAX_MEMBERS, Membership, Parameters};
+use stockade_types::{Instant, LaneId, MAX_LANES, MAX_MEMBERS, MemberSet, Membership, Parameters};
 
 use crate::{congestion::CongestionController, get_max_payload_bytes, select_largest, tuning::*};
 
@@ -32,8 +32,10 @@ pub(crate) struct Allowance {
 #[derive(Clone, Copy, Debug, Default)]
 struct LaneLoad {
     mean_rate: f64,
-    /// The mean rate when the lane last had not waited for a while.
+    /// The mean rate when the lane last had not waited for a while, times the growth of the median member's since then.
     established_rate: f64,
+    /// The lane's and the median member's mean rates at that time.
+    unlimited_rates: (f64, u64),
     /// The lowest mean rate since no lane waited. Unlike the established rate, a voter knows it too.
     uncontested_rate: f64,
     waiting_until: Instant,
@@ -125,11 +127,12 @@ impl Budget {
         for (index, &(lane, bytes)) in smallest_first {
             // A lane clears a backlog at a multiple of its rate, but cannot keep that up.
             let LaneLoad { mean_rate, established_rate, .. } = self.lanes[lane.to_index()];
-            if 2.0 * mean_rate <= BUDGET_FACTOR as f64 * established_rate {
-                let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
-                light_bytes[index] = bytes.min(BUDGET_FACTOR * to_bytes(established_rate)).min(room_bytes);
-                steady_bytes += light_bytes[index];
-            }
+            let sustained_bytes = to_bytes(established_rate) * BUDGET_FACTOR / 2;
+            let is_spent = to_bytes(mean_rate) > sustained_bytes;
+            let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
+            light_bytes[index] =
+                bytes.min(if is_spent { sustained_bytes } else { 2 * sustained_bytes }).min(room_bytes);
+            steady_bytes += light_bytes[index];
         }
         let remainders: Vec<_> =
             demands.iter().zip(&light_bytes).map(|(&(lane, bytes), light)| (lane, bytes - light)).collect();
@@ -189,12 +192,13 @@ impl Budget {
         ordered: impl Iterator<Item = (LaneId, u64)>,
         commit_time: Option<Duration>,
         block_interval: Duration,
+        members: MemberSet,
     ) {
         // A stall is no decline of the load.
         let elapsed = (now - std::mem::replace(&mut self.recorded_at, now))
             .min(block_interval.mul_f64(MAX_INTERVAL_STRETCH));
         if let Some(commit_time) = commit_time {
-            self.controller.record_commit(commit_time, elapsed, self.is_limiting(now));
+            self.controller.record_commit(commit_time, elapsed, (now + PEAK_LIFETIME) - self.limiting_until);
         }
         let decay = (-elapsed.div_duration_f64(RATE_DURATION)).exp();
         self.lanes.iter_mut().for_each(|load| load.mean_rate *= decay);
@@ -202,10 +206,17 @@ impl Budget {
             self.lanes[lane.to_index()].mean_rate += bytes as f64 / RATE_DURATION.as_secs_f64();
         }
         let is_limiting = self.is_limiting(now);
+        let get_member_rate = |member| {
+            LaneId::both_of(member).iter().map(|lane| self.lanes[lane.to_index()].mean_rate as u64).sum()
+        };
+        let median_rate =
+            select_largest(members.iter().map(get_member_rate), members.len().div_ceil(2)).unwrap_or(0);
         for load in &mut self.lanes {
             if now >= load.waiting_until {
-                load.established_rate = load.mean_rate;
+                load.unlimited_rates = (load.mean_rate, median_rate);
             }
+            let (rate, earlier_median_rate) = load.unlimited_rates;
+            load.established_rate = rate * (median_rate as f64 / earlier_median_rate.max(1) as f64).max(1.0);
             if !is_limiting || load.mean_rate < load.uncontested_rate {
                 load.uncontested_rate = load.mean_rate;
             }
@@ -260,7 +271,13 @@ mod tests {
                 (ordered.iter().skip(first_waiting_index))
                     .for_each(|(lane, _)| self.budget.record_waiting(self.now, Some(*lane)));
                 let commit_time = Some(Duration::from_millis(commit_ms));
-                self.budget.record_final_block(self.now, ordered.iter().copied(), commit_time, INTERVAL);
+                self.budget.record_final_block(
+                    self.now,
+                    ordered.iter().copied(),
+                    commit_time,
+                    INTERVAL,
+                    self.membership.members,
+                );
             }
         }
     }
@@ -307,12 +324,21 @@ mod tests {
     }
 
     #[test]
+    fn lane_that_waits_during_a_burst_grows_with_the_median_member() {
+        let mut leader = Leader::new();
+        let get_sizes = |factor: u64| [vec![2_000 * factor; 12], vec![20_000 * factor]].concat();
+        leader.run_blocks(500, &get_sizes(1), 13, 150);
+        leader.run_blocks(100, &get_sizes(7), 12, 250);
+        assert_eq!(leader.plan_block(get_sizes(7), INTERVAL).light_bytes, get_sizes(7));
+    }
+
+    #[test]
     fn lane_cannot_keep_a_multiple_of_its_established_rate() {
         let mut leader = Leader::new();
         leader.run_blocks(500, &[50_000], 1, 150);
         leader.run_blocks(10, &[150_000], 0, 150);
         assert!(leader.plan_block([2_000_000], INTERVAL).light_bytes[0] > 140_000);
         leader.run_blocks(40, &[150_000], 0, 150);
-        assert_eq!(leader.plan_block([2_000_000], INTERVAL).light_bytes[0], 0);
+        assert!((70_000..=75_000).contains(&leader.plan_block([2_000_000], INTERVAL).light_bytes[0]));
     }
 }

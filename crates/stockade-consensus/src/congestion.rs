@@ -38,12 +38,14 @@ impl CongestionController {
     }
 
     /// Records a block that became final `commit_time` after its proposal and `elapsed` after its parent.
-    pub fn record_commit(&mut self, commit_time: Duration, elapsed: Duration, is_limiting: bool) {
+    /// `unlimited_time` has passed since a block last left batches waiting.
+    pub fn record_commit(&mut self, commit_time: Duration, elapsed: Duration, unlimited_time: Duration) {
+        let (is_limiting, is_used) = (unlimited_time < PEAK_LIFETIME, unlimited_time <= 2 * elapsed);
         let base = self.base.unwrap_or(commit_time);
         let margin = get_margin(base);
         let headroom = (1.0 - commit_time.saturating_sub(base).div_duration_f64(margin)).max(-1.0);
         // Unused room returns slowly, so that filler gains little by pausing, and hosts with uneven delays keep little.
-        let gain = if headroom > 0.0 && !is_limiting { 2.0 * SPARE_GAIN * MIN_FRACTION } else { SPARE_GAIN };
+        let gain = if headroom > 0.0 && !is_used { 2.0 * SPARE_GAIN * MIN_FRACTION } else { SPARE_GAIN };
         // A change shows one commit later, so that is the unit of time.
         let step = gain * headroom * elapsed.div_duration_f64(base + margin).min(1.0);
         let may_rise = !is_limiting || self.spare_fraction <= MIN_FRACTION;
@@ -76,7 +78,11 @@ mod tests {
         let mut fractions = std::collections::VecDeque::from([controller.spare_fraction; 4]);
         for _ in 0..count {
             let commit_ms = base_ms + cost_ms * fractions.pop_front().unwrap();
-            controller.record_commit(Duration::from_secs_f64(commit_ms / 1e3), INTERVAL, cost_ms > 0.0);
+            controller.record_commit(
+                Duration::from_secs_f64(commit_ms / 1e3),
+                INTERVAL,
+                if cost_ms > 0.0 { Duration::ZERO } else { Duration::MAX },
+            );
             fractions.push_back(controller.spare_fraction);
         }
         controller.spare_fraction
@@ -86,9 +92,9 @@ mod tests {
     fn waiting_load_settles_at_the_margin_and_stays_there() {
         let mut controller = CongestionController::default();
         assert_eq!(run_blocks(&mut controller, 100, 144.0, 0.0), 1.0);
-        // The margin is 30 ms.
+        // The margin is 24 ms.
         for count in [200, 20_000] {
-            assert!((0.28..0.32).contains(&run_blocks(&mut controller, count, 144.0, 100.0)));
+            assert!((0.22..0.26).contains(&run_blocks(&mut controller, count, 144.0, 100.0)));
         }
         assert_eq!(run_blocks(&mut controller, 100, 144.0, 10.0), 1.0);
     }
@@ -98,7 +104,7 @@ mod tests {
         let mut controller = CongestionController::default();
         run_blocks(&mut controller, 100, 144.0, 0.0);
         assert_eq!(run_blocks(&mut controller, 50, 250.0, 1.0), MIN_FRACTION);
-        assert_eq!(run_blocks(&mut controller, 600, 250.0, 1.0), 1.0);
+        assert_eq!(run_blocks(&mut controller, 800, 250.0, 1.0), 1.0);
     }
 
     #[test]
@@ -106,7 +112,7 @@ mod tests {
         let mut controller = CongestionController::default();
         run_blocks(&mut controller, 100, 144.0, 0.0);
         let get_fraction = |age_ms| controller.get_spare_fraction(Duration::from_millis(age_ms));
-        assert_eq!([200, 210].map(get_fraction), [1.0, MIN_FRACTION]);
+        assert_eq!([190, 200].map(get_fraction), [1.0, MIN_FRACTION]);
         for (is_limiting, expected) in [(false, 1.0), (true, MIN_FRACTION)] {
             controller.start_view(is_limiting);
             assert_eq!(controller.get_spare_fraction(Duration::from_secs(1)), expected);

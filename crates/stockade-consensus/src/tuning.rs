@@ -38,7 +38,7 @@ pub(crate) const BUDGET_FACTOR: u64 = 3;
 pub(crate) const DEMAND_BLOCKS: u64 = 16;
 pub(crate) const RATE_DURATION: Duration = from_ms(4_000);
 /// New load at a minority may add this fraction of the commit time, which with its variation stays within 20% of p99.
-pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 8;
+pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 12;
 /// The logarithm of the spare rate changes by at most this much per commit time. At 1 it oscillates.
 pub(crate) const SPARE_GAIN: f64 = 0.5;
 /// However slow commits are, new load gets this fraction of the budget.

@@ -77,7 +77,13 @@ impl Orderer {
         }
         let commit_time = (block.proposal.header.view == self.get_view()).then(|| now - block.added_at);
         let ordered = block.ranges.iter().map(|range| (range.tip.lane, range.stated_bytes));
-        self.budget.record_final_block(now, ordered, commit_time, context.get_block_interval());
+        self.budget.record_final_block(
+            now,
+            ordered,
+            commit_time,
+            context.get_block_interval(),
+            context.membership.members,
+        );
     }
 
     /// Proposes a block if one is due. `get_chain` returns the gap-free batches above a lane's tip, and
