@@ -2,8 +2,8 @@
 //!
 //! Invariants:
 //! - `f` members cannot raise the budget above its floor, because it follows the demand of the median member.
-//! - A lane's *established* load is served first. A lane establishes only load that never waits, so filler, which
-//!   takes whatever it gets, stays in the spare part that the [`CongestionController`] sizes.
+//! - A lane's *established* load is served first. A lane establishes only load that neither waits nor overloads the
+//!   group, so filler, which takes whatever it gets, stays in the spare part that the [`CongestionController`] sizes.
 //!
 //! Memory: one value per member and six per lane.
 
@@ -32,13 +32,14 @@ pub(crate) struct Allowance {
 #[derive(Clone, Copy, Debug, Default)]
 struct LaneLoad {
     mean_rate: f64,
-    /// The mean rate when the lane last had not waited for a while, times the growth of the median member's since then.
+    /// The mean rate when it last was not frozen, times the growth of the median member's since then.
     established_rate: f64,
     /// The lane's and the median member's mean rates at that time.
     unlimited_rates: (f64, u64),
     /// The lowest mean rate since no lane waited. Unlike the established rate, a voter knows it too.
     uncontested_rate: f64,
-    waiting_until: Instant,
+    /// The lane has waited, or the group was overloaded, shortly before this.
+    frozen_until: Instant,
 }
 
 /// When a block is proposed.
@@ -120,18 +121,25 @@ impl Budget {
                 .clamp(to_bytes(get_min_budget_rate(parameters) as f64), capacity_bytes)
                 .min(get_max_payload_bytes(parameters));
 
+        let is_overloaded = timing.interval > timing.base_interval;
+        if is_overloaded {
+            self.lanes.iter_mut().for_each(|load| load.frozen_until = timing.now + PEAK_LIFETIME);
+        }
         // Established lanes leave a third of the budget, so that lanes which came first cannot shut out the others.
         let (mut light_bytes, mut steady_bytes) = (vec![0; demands.len()], 0);
         let mut smallest_first: Vec<_> = demands.iter().enumerate().collect();
         smallest_first.sort_by_key(|(_, demand)| demand.1);
         for (index, &(lane, bytes)) in smallest_first {
-            // A lane clears a backlog at a multiple of its rate, but cannot keep that up.
+            // A lane gets a multiple of its rate for a burst or a backlog, but one that has waited cannot keep that up.
             let LaneLoad { mean_rate, established_rate, .. } = self.lanes[lane.to_index()];
             let sustained_bytes = to_bytes(established_rate) * BUDGET_FACTOR / 2;
-            let is_spent = to_bytes(mean_rate) > sustained_bytes;
+            let max_bytes = match (to_bytes(mean_rate) > sustained_bytes, is_overloaded) {
+                (true, _) => sustained_bytes,
+                (false, true) => 2 * sustained_bytes,
+                (false, false) => to_bytes(established_rate) * BURST_FACTOR,
+            };
             let room_bytes = budget_bytes - budget_bytes / BUDGET_FACTOR - steady_bytes;
-            light_bytes[index] =
-                bytes.min(if is_spent { sustained_bytes } else { 2 * sustained_bytes }).min(room_bytes);
+            light_bytes[index] = bytes.min(max_bytes).min(room_bytes);
             steady_bytes += light_bytes[index];
         }
         let remainders: Vec<_> =
@@ -169,7 +177,7 @@ impl Budget {
     /// Records that a block left batches of `lane` waiting. A voter learns only that some lane waits.
     pub fn record_waiting(&mut self, now: Instant, lane: Option<LaneId>) {
         self.limiting_until = now + PEAK_LIFETIME;
-        lane.into_iter().for_each(|lane| self.lanes[lane.to_index()].waiting_until = self.limiting_until);
+        lane.into_iter().for_each(|lane| self.lanes[lane.to_index()].frozen_until = self.limiting_until);
     }
 
     /// Returns whether a recent block left batches waiting.
@@ -212,7 +220,7 @@ impl Budget {
         let median_rate =
             select_largest(members.iter().map(get_member_rate), members.len().div_ceil(2)).unwrap_or(0);
         for load in &mut self.lanes {
-            if now >= load.waiting_until {
+            if now >= load.frozen_until {
                 load.unlimited_rates = (load.mean_rate, median_rate);
             }
             let (rate, earlier_median_rate) = load.unlimited_rates;

@@ -37,6 +37,8 @@ pub(crate) const BUDGET_FACTOR: u64 = 3;
 /// The blocks over which a member's demand is averaged, and the time over which a lane's rate and the commit time are.
 pub(crate) const DEMAND_BLOCKS: u64 = 16;
 pub(crate) const RATE_DURATION: Duration = from_ms(4_000);
+/// Clients send up to ten times their load in bursts, and a block may get the batches of two intervals.
+pub(crate) const BURST_FACTOR: u64 = 20;
 /// New load at a minority may add this fraction of the commit time, which with its variation stays within 20% of p99.
 pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 12;
 /// The logarithm of the spare rate changes by at most this much per commit time. At 1 it oscillates.
