@@ -12,7 +12,7 @@ const MIN_FRACTION: f64 = 1.0 / MIN_SPARE_DIVISOR as f64;
 
 /// Returns the commit time that new load may add to `base`.
 fn get_margin(base: Duration) -> Duration {
-    base / COMMIT_TIME_PER_MARGIN + ARRIVAL_MARGIN
+    (base / COMMIT_TIME_PER_MARGIN).max(ARRIVAL_MARGIN)
 }
 
 #[derive(Debug)]
@@ -61,7 +61,7 @@ impl CongestionController {
     /// Returns the fraction of the budget that is open to new load while the oldest block that is not final has `age`.
     /// A late block closes it at once, so an onset adds at most one commit time of the full budget.
     pub fn get_spare_fraction(&self, age: Duration) -> f64 {
-        let is_late = self.base.is_some_and(|base| age > base + 2 * get_margin(base));
+        let is_late = self.base.is_some_and(|base| age > base + LATE_MARGINS * get_margin(base));
         if is_late { MIN_FRACTION } else { self.spare_fraction }
     }
 }
@@ -92,11 +92,11 @@ mod tests {
     fn waiting_load_settles_at_the_margin_and_stays_there() {
         let mut controller = CongestionController::default();
         assert_eq!(run_blocks(&mut controller, 100, 144.0, 0.0), 1.0);
-        // The margin is 24 ms.
+        // The margin is 12 ms.
         for count in [200, 20_000] {
-            assert!((0.22..0.26).contains(&run_blocks(&mut controller, count, 144.0, 100.0)));
+            assert!((0.11..0.13).contains(&run_blocks(&mut controller, count, 144.0, 100.0)));
         }
-        assert_eq!(run_blocks(&mut controller, 100, 144.0, 10.0), 1.0);
+        assert_eq!(run_blocks(&mut controller, 100, 144.0, 5.0), 1.0);
     }
 
     #[test]
@@ -104,7 +104,7 @@ mod tests {
         let mut controller = CongestionController::default();
         run_blocks(&mut controller, 100, 144.0, 0.0);
         assert_eq!(run_blocks(&mut controller, 50, 250.0, 1.0), MIN_FRACTION);
-        assert_eq!(run_blocks(&mut controller, 800, 250.0, 1.0), 1.0);
+        assert_eq!(run_blocks(&mut controller, 1_500, 250.0, 1.0), 1.0);
     }
 
     #[test]
@@ -112,7 +112,7 @@ mod tests {
         let mut controller = CongestionController::default();
         run_blocks(&mut controller, 100, 144.0, 0.0);
         let get_fraction = |age_ms| controller.get_spare_fraction(Duration::from_millis(age_ms));
-        assert_eq!([190, 200].map(get_fraction), [1.0, MIN_FRACTION]);
+        assert_eq!([175, 185].map(get_fraction), [1.0, MIN_FRACTION]);
         for (is_limiting, expected) in [(false, 1.0), (true, MIN_FRACTION)] {
             controller.start_view(is_limiting);
             assert_eq!(controller.get_spare_fraction(Duration::from_secs(1)), expected);

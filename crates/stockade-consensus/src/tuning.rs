@@ -39,8 +39,11 @@ pub(crate) const DEMAND_BLOCKS: u64 = 16;
 pub(crate) const RATE_DURATION: Duration = from_ms(4_000);
 /// Clients send up to ten times their load in bursts, and a block may get the batches of two intervals.
 pub(crate) const BURST_FACTOR: u64 = 20;
-/// New load at a minority may add this fraction of the commit time, which with its variation stays within 20% of p99.
+/// New load at a minority may add this fraction of the commit time. It adds about three times as much to p99, since
+/// batches then leave earlier and miss more blocks.
 pub(crate) const COMMIT_TIME_PER_MARGIN: u32 = 12;
+/// A block that is late by this many of those margins closes the spare part.
+pub(crate) const LATE_MARGINS: u32 = 3;
 /// The logarithm of the spare rate changes by at most this much per commit time. At 1 it oscillates.
 pub(crate) const SPARE_GAIN: f64 = 0.5;
 /// However slow commits are, new load gets this fraction of the budget.
