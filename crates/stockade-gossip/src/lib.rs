@@ -2,24 +2,41 @@
 //!
 //! # Rules
 //!
+//! A group has `n` members, of which `f` may be hostile and `q` are a quorum. `tuning.rs` has every tuning constant, and
+//! `stockade-simulator/mutations/dissemination.sh` disables each rule in turn to show that a test then fails.
+//!
 //! 1. **No byte is delivered without a request.** Control frames, batches and symbols have *standing requests*:
 //!    cumulative credit per link, granted in advance. Everything else answers an explicit request. Exceeding either is
 //!    blamable.
 //! 2. **A body travels in two hops.** Its source codes it into one slice per other member ([`Layout`]), and each of
 //!    those forwards its slice to all. Any `n - 1 - f` slices restore it, so the sends and bytes of a body do not
-//!    depend on what `f` members do.
-//! 3. **Batches go to the leader only** ([`LaneSender`], [`LaneCollector`]), with parity, until it acknowledges them.
-//! 4. **What is still missing is requested** from the members that advertise it, ranked by what they have delivered.
-//!    Two are asked at once if a vote waits, and otherwise a second after one round trip ([`Fetcher`]).
-//! 5. **Every buffer and quota belongs to one member** ([`Limits`]), so no member can evict another's state.
+//!    depend on what `f` members do. For a member that the source skips, the others code the body again, and any
+//!    `q - f` of their slices restore it.
+//! 3. **`f` members cannot start any work.** Only the leader's slices are forwarded. A body is verified and decoded
+//!    once, at a bounded rate, after a slice from the leader or from `f + 1` members.
+//! 4. **Batches go to the leader only** ([`LaneSender`], [`LaneCollector`]): with parity, once more after a timeout, and
+//!    then on a stream, until it acknowledges them.
+//! 5. **What is still missing is requested** ([`Fetcher`]):
+//!    - *From whom:* advertisers before other members, holders that have delivered before untested and failed ones,
+//!      then by the measured response time and the bytes already requested.
+//!    - *Hedging:* two holders at once if a vote waits and the duplicates stay within 200 kB. Another is asked after
+//!      a round trip and 20 ms, or two round trips beyond those 200 kB, and about one more in each further round.
+//!      Hedging stops while most peers are overdue.
+//!    - *Failure:* a stall, an invalid response, a refusal of what was advertised, or a link that ends with open requests
+//!      starts a backoff of 1 s, which doubles up to 20 s. The holder then returns through a request on which no need waits.
+//!    - *Transfers:* background chunks are spread over all holders, under a window that keeps queueing near 150 ms.
+//!      Their timers are twice the median response time, and double while nothing arrives.
+//! 6. **Every credit and quota belongs to one member** ([`Limits`]), and its symbols evict only its own. Responses also
+//!    have a shared quota, and the leader's lanes a shared limit, but each member has an assured part of both.
 //!
 //! # The worst delay that `f` members can cause
 //!
 //! | Path | Delay |
 //! |---|---|
 //! | A body from an honest source | None beyond the two hops through the slowest honest relay |
-//! | A batch to an honest leader | None, apart from their use of the leader's link within their credit |
-//! | A requested artifact | One round trip for each hedge that reaches only withholders. A withholder then ranks last |
+//! | A batch to an honest leader | None, apart from their use of the leader's link within their credit. While their lanes fill the shared limit, a large message or a burst beyond 512 kB may be sent again a second later |
+//! | An urgent artifact with an honest advertiser | One hedge delay per round that reaches only withholders: at most `sqrt(2 f) + 2` rounds, 5 for a vote at `f = 13`. A withholder then ranks last until it has delivered again |
+//! | A background chunk | One timer per withholder that is asked for it. A withholder that has not delivered holds one chunk at a time |
 //!
 //! `examples/withholders.rs` disseminates bodies among 13 members, four of which withhold everything.
 //!

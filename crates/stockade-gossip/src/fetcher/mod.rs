@@ -10,7 +10,7 @@
 //! replica-wide budget, so another holder is asked, but it keeps its holder's slot until [`REQUEST_TIMEOUT`].
 //!
 //! Memory: [`MAX_NEEDS_PER_URGENCY`] needs per urgency, and a constant number of requests per member.
-//! `journal/fetching.md` has the measurements.
+//! `journal/fetching.md` and `journal/tuning-constants.md` have the measurements.
 
 mod holder;
 mod latency;
