@@ -90,8 +90,8 @@ pub(crate) struct Assembler {
     decoded: VecDeque<BodyId>,
     /// The relays whose symbols restored the leader's bodies, until the caller takes them.
     pub needed_relays: MemberSet,
-    /// By source.
-    decoding_budgets: BTreeMap<ReplicaId, TokenBucket>,
+    /// By source, and by whether the body is recoded. The source alone cannot spend the budget of recoded bodies.
+    decoding_budgets: BTreeMap<(ReplicaId, bool), TokenBucket>,
 }
 
 impl Assembler {
@@ -159,9 +159,9 @@ impl Assembler {
         while let Some(id) = self.candidates.pop_first() {
             let Some(assembly) = self.assemblies.get_mut(&id) else { continue };
             let is_credible = assembly.slices.len() >= one_honest
-                || (id.source == leader && assembly.slices.contains_key(&leader));
+                || (id.source == leader && !id.is_recoded && assembly.slices.contains_key(&leader));
             let Some(symbols) = is_credible.then(|| assembly.select_symbols()).flatten() else { continue };
-            let budget = (self.decoding_budgets.entry(id.source))
+            let budget = (self.decoding_budgets.entry((id.source, id.is_recoded)))
                 .or_insert_with(|| TokenBucket::new(limits.bodies_per_s, limits.bodies_per_s));
             let body = budget.try_consume(now, 1).then(|| decode_body(&symbols)).flatten();
             let needed =
@@ -190,6 +190,6 @@ impl Assembler {
         while let Some(&id) = self.contributions[member.to_index()].bodies.front() {
             self.remove_slice(id, member);
         }
-        self.decoding_budgets.remove(&member);
+        self.decoding_budgets.retain(|&(source, _), _| source != member);
     }
 }

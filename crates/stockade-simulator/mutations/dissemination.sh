@@ -69,6 +69,9 @@ disable_rule bodies-per-member assembly 'bodies.len() as u64 > limits.bodies_per
 disable_rule bytes-per-member assembly '|| *charged_bytes > limits.symbol_buffer_bytes' ''
 disable_rule decode-once assembly 'self.decoded.push_back(id);' ''
 disable_rule decoding-rate assembly 'budget.try_consume(now, 1)' 'budget.try_consume(now, 0)'
+disable_rule recoded-budget assembly '.entry((id.source, id.is_recoded))' '.entry((id.source, false))'
+disable_rule recoded-needs-honest-relay assembly '&& !id.is_recoded &&' '&&'
+disable_rule needed-relays assembly 'self.needed_relays =' 'let _ ='
 disable_rule successor-inherits-no-symbols gossip 'self.assembler.reset_member(member);' ''
 
 # Lanes

@@ -172,3 +172,12 @@ fn sends_no_recoded_slice_to_a_lagging_member_or_beyond_the_quota() {
     let recipients: MemberSet = drain_transmits(&mut holder).iter().map(|transmit| transmit.peer).collect();
     assert_eq!(recipients, create_set(4..5));
 }
+
+#[test]
+fn names_the_relays_whose_symbols_restored_a_body() {
+    let (mut relay, body) = (create_member(RELAY_INDEX), encode_body(100, 0));
+    receive_frame(&mut relay, 1, corrupt_frame(&body.symbols[0].frame));
+    receive_slices(&mut relay, &body, 2..6);
+    assert_eq!(count_bodies(&mut relay), 1);
+    assert_eq!(relay.take_needed_relays(), create_set(2..6));
+}

@@ -116,3 +116,16 @@ fn window_halves_when_nothing_arrives() {
     assert_eq!(request_keys(&mut fetcher, time_ms, 0..100, spec).len(), 30);
     assert_eq!(drain_requests(&mut fetcher, time_ms + 1_500).len(), 15);
 }
+
+#[test]
+fn holder_gets_a_burst_of_32_requests_and_then_one_per_10_ms() {
+    let (mut fetcher, spec) = (create_fetcher(1, 1), create_spec(create_set(0..1), Urgency::Blocking));
+    let counts = [0, 0, 0, 50].map(|time_ms| {
+        let requests = request_keys(&mut fetcher, time_ms, 0..16, spec);
+        requests
+            .iter()
+            .for_each(|request| answer_request(&mut fetcher, time_ms, *request, Outcome::Delivered));
+        requests.len()
+    });
+    assert_eq!(counts, [16, 16, 0, 5]);
+}

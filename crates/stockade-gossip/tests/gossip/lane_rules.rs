@@ -147,3 +147,13 @@ fn batch_that_fills_a_gap_evicts_the_highest_of_a_full_window() {
     leader.collect_batches(&chain[..1]).unwrap();
     assert_eq!(leader.count_chain(BASE), WINDOW_BATCH_COUNT);
 }
+
+#[test]
+fn ordered_bytes_renew_the_allowance_for_batches_after_a_gap() {
+    let mut leader = Leader::new();
+    let chain = seal_chain(&leader.group, BASE, WINDOW_BATCH_COUNT + 3, 0);
+    leader.collect_batches(&chain[1..=WINDOW_BATCH_COUNT]).unwrap();
+    leader.base = chain[WINDOW_BATCH_COUNT].to_tip();
+    leader.collect_batches(&chain[WINDOW_BATCH_COUNT + 2..]).unwrap();
+    assert_eq!(leader.count_chain(chain[WINDOW_BATCH_COUNT + 1].to_tip()), 1);
+}

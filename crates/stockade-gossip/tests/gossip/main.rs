@@ -11,6 +11,7 @@ mod lane_rules;
 mod lanes;
 mod links;
 mod network;
+mod recoded_bodies;
 mod slices;
 mod token_bucket;
 mod withholding;
