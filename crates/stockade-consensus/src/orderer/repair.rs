@@ -101,7 +101,7 @@ impl Orderer {
             if block.requested_at.is_some() || is_inherited || context.poll_deadline(due_at) {
                 block.requested_at.get_or_insert(now);
                 if !is_inherited {
-                    self.starvation.count_block(context, height);
+                    self.starvation.count_request(context, height);
                 }
                 // The leader's link carries every new body, so it is asked last.
                 needs.extend(Need::for_body(
@@ -139,7 +139,7 @@ impl Orderer {
         context.poll_deadline(since + timeout).then(|| {
             // The leader alone could name any height.
             let endorsed = unknown_blocks.iter().filter(|(_, preparers)| preparers.len() >= one_honest);
-            endorsed.for_each(|(block, _)| self.starvation.count_block(context, block.height));
+            endorsed.for_each(|(block, _)| self.starvation.count_request(context, block.height));
             self.create_proposal_need(
                 context,
                 block,

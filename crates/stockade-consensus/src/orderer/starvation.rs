@@ -19,6 +19,12 @@ pub(super) struct Starvation {
     level: u64,
     /// The highest block that was decoded, that could not have been, or that has raised the level.
     counted_height: u64,
+    /// The highest block that had to be requested.
+    requested_height: Option<u64>,
+}
+
+fn get_max_level(context: &Context) -> u64 {
+    FAILURE_MEMORY.div_duration_f64(context.get_block_interval()) as u64
 }
 
 impl Starvation {
@@ -26,18 +32,33 @@ impl Starvation {
         self.counted_height = self.counted_height.max(height);
     }
 
-    /// Counts the block at `height` unless it was decoded. Call it when its body is requested, and when it is final.
-    pub fn count_block(&mut self, context: &Context, height: u64) {
-        if height > self.counted_height {
-            let max_level = FAILURE_MEMORY.div_duration_f64(context.get_block_interval()) as u64;
-            self.level = (self.level + STARVATION_PER_BLOCK).min(max_level);
-            self.counted_height = height;
+    /// Counts a block whose proposal or body has to be requested, whatever the leader has let the replica decode.
+    ///
+    /// One request delays several blocks, so a second episode of them starves the replica for [`FAILURE_MEMORY`]. That
+    /// does not apply to a host that reads its input late: it loses symbols itself, and further ones would add to its load.
+    pub fn count_request(&mut self, context: &Context, height: u64) {
+        if Some(height) <= self.requested_height {
+            return;
         }
+        let (max_level, gap) =
+            (get_max_level(context), self.requested_height.replace(height).map(|previous| height - previous));
+        let is_new_episode = gap.is_some_and(|gap| (STARVATION_PER_BLOCK..max_level / 2).contains(&gap));
+        if is_new_episode && context.timing.processing_delay < 2 * ARRIVAL_MARGIN {
+            self.level = max_level;
+        }
+        self.raise_level(context, height);
+    }
+
+    fn raise_level(&mut self, context: &Context, height: u64) {
+        self.level = (self.level + STARVATION_PER_BLOCK).min(get_max_level(context));
+        self.excuse_blocks(height);
     }
 
     pub fn record_final_block(&mut self, context: &Context, height: u64) {
         self.level = self.level.saturating_sub(1);
-        self.count_block(context, height);
+        if height > self.counted_height {
+            self.raise_level(context, height);
+        }
     }
 }
 
