@@ -162,14 +162,14 @@ impl Budget {
     }
 
     /// Returns the part of the `new_demands` that is a burst of the clients. That reaches most members, which `f` members
-    /// cannot imitate, and has the skew of the established load, so filler gets no more of it than the median member.
+    /// cannot imitate, and has the skew of the established load, so filler gets only a small multiple of the median.
     fn compute_burst_bytes(&self, new_demands: &[(LaneId, u64)], member_count: usize) -> u64 {
         let median_bytes = select_median(sum_by_member(new_demands), member_count);
         let group_bytes = (BUDGET_FACTOR * member_count as u64 * median_bytes) as f64;
         let group_rate = self.lanes.iter().map(|load| load.established_rate).sum::<f64>().max(1.0);
         let get_burst_bytes = |&(lane, bytes): &(LaneId, u64)| {
             let skewed_bytes = group_bytes * self.lanes[lane.to_index()].established_rate / group_rate;
-            bytes.min(median_bytes.max(skewed_bytes as u64))
+            bytes.min((BUDGET_FACTOR * median_bytes).max(skewed_bytes as u64))
         };
         new_demands.iter().map(get_burst_bytes).sum()
     }
@@ -186,7 +186,9 @@ impl Budget {
     }
 
     pub fn get_assured_rate(&self, lane: LaneId) -> u64 {
-        self.lanes[lane.to_index()].uncontested_rate as u64 * BUDGET_FACTOR / 2
+        let LaneLoad { mean_rate, uncontested_rate, .. } = self.lanes[lane.to_index()];
+        let sustained_rate = uncontested_rate as u64 * BUDGET_FACTOR / 2;
+        if mean_rate as u64 > sustained_rate { sustained_rate } else { 2 * sustained_rate }
     }
 
     pub fn start_view(&mut self) {
@@ -338,6 +340,18 @@ mod tests {
         leader.run_blocks(500, &get_sizes(1), 13, 150);
         leader.run_blocks(100, &get_sizes(7), 12, 250);
         assert_eq!(leader.plan_block(get_sizes(7), INTERVAL).light_bytes, get_sizes(7));
+    }
+
+    #[test]
+    fn established_lane_bursts_alone_unless_the_group_is_overloaded() {
+        let mut leader = Leader::new();
+        leader.run_blocks(500, &[20_000], 1, 150);
+        leader.run_blocks(50, &[20_000], 1, 250);
+        assert_eq!(leader.plan_block([200_000], INTERVAL).light_bytes, [200_000]);
+        assert!(leader.plan_block([200_000], 2 * INTERVAL).light_bytes[0] <= 120_000);
+        // What it is served meanwhile establishes nothing.
+        leader.run_blocks(20, &[100_000], 1, 250);
+        assert!(leader.plan_block([200_000], INTERVAL).light_bytes[0] <= 30_000);
     }
 
     #[test]

@@ -30,10 +30,10 @@ impl Pace {
     }
 
     pub(crate) fn update_agreement(&mut self, now: Instant, peers: &Peers, thresholds: Thresholds) {
-        let newest_height = peers.iter().map(|peer| peer.commit_height).max().unwrap_or(0);
+        let newest_height = peers.iter().map(|peer| peer.get_voted_height()).max().unwrap_or(0);
         let voters = peers.iter().filter(|peer| {
             peer.is_heard_within(now, PEAK_LIFETIME)
-                && newest_height - peer.commit_height <= MAX_PIPELINE_DEPTH as u64
+                && newest_height - peer.get_voted_height() <= MAX_PIPELINE_DEPTH as u64
         });
         let requests = voters.map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
         let pace = select_largest(requests.chain([self.requested]).map(Reverse), thresholds.quorum);

@@ -84,3 +84,18 @@ fn keeps_a_leader_whose_quorum_needs_a_distant_member() -> TestResult {
     assert_eq!(get_highest_view(&simulation), 0);
     Ok(())
 }
+
+/// Host 1 casts no commit votes, as above. If it did not count as a voter, the colluders' request would complete the quorum.
+#[test]
+fn keeps_the_block_interval_when_colluders_prevent_a_members_commit_votes() -> TestResult {
+    let mut config = create_idle_config(7);
+    let request_slow_pace = create_status_editor(|peer, status| {
+        status.position.requested_pace_ms = u8::MAX;
+        status.votes.retain(|vote| peer != 1 || vote.phase == Phase::Commit)
+    });
+    config.adversaries.extend([5, 6].map(|host| (host, request_slow_pace.clone())));
+    let mut simulation = start_group_with_distant_member(config)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(simulation.get_status(0).unwrap().block_interval_ms, 20);
+    Ok(())
+}
