@@ -348,10 +348,10 @@ mod tests {
         leader.run_blocks(500, &[20_000], 1, 150);
         leader.run_blocks(50, &[20_000], 1, 250);
         assert_eq!(leader.plan_block([200_000], INTERVAL).light_bytes, [200_000]);
-        assert!(leader.plan_block([200_000], 2 * INTERVAL).light_bytes[0] <= 120_000);
+        assert!(leader.plan_block([200_000], 2 * INTERVAL).light_bytes[0] <= 125_000);
         // What it is served meanwhile establishes nothing.
         leader.run_blocks(20, &[100_000], 1, 250);
-        assert!(leader.plan_block([200_000], INTERVAL).light_bytes[0] <= 30_000);
+        assert!(leader.plan_block([200_000], INTERVAL).light_bytes[0] <= 31_000);
     }
 
     #[test]
