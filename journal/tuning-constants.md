@@ -2,7 +2,8 @@
 
 **Problem.** The goal is at most 60 tuning constants for dissemination and leader monitoring together. `171778e` had 179 named
 ones. At `9bb82fc` the estimate was 120, from the lines of the tuning modules. A script that also counts unnamed numbers
-(`crates/stockade-gossip/count_tuning_constants.py`) found 159: 88 in the gossip crate, and 66 of those in the fetcher. The fetcher had
+(`crates/stockade-gossip/count_tuning_constants.py`) found 159: 88 in the gossip crate, and 66 of those in the fetcher, where about seven
+were array lengths and ranks. The fetcher had
 been tuned for lane dissemination, where every batch of a hostile lane was a fetch. On the coded path an honest leader causes none.
 
 **Counting.** The script's header has the rules. It does not count a factor of 2, since most are hops, lanes or ends of a link, but some are

@@ -145,9 +145,11 @@ fn keeps_its_limits_and_then_completes_from_one_correct_holder() {
         let (end_ms, mut answered_count) = (model.time_ms + 30_000, model.requests.len());
         model.needs.values_mut().for_each(|spec| spec.fallback = spec.fallback.with(correct_peer));
         model.fetcher.set_needs(at_ms(model.time_ms), model.needs.clone());
+        let mut step_count = 0;
         while !model.needs.is_empty() {
+            step_count += 1;
             model.time_ms = model.time_ms.max(model.fetcher.get_deadline().unwrap().0.div_ceil(1000));
-            assert!(model.time_ms < end_ms, "unserved needs: {:?}", model.needs);
+            assert!(model.time_ms < end_ms && step_count < 100_000, "unserved needs: {:?}", model.needs);
             model.poll_requests();
             for index in std::mem::replace(&mut answered_count, model.requests.len())..model.requests.len() {
                 if model.requests[index].peer == correct_peer {

@@ -80,7 +80,7 @@ fn symbols_of_one_member_evict_only_its_own_and_end_at_its_credit() {
             .iter()
             .for_each(|symbol| _ = receiver.handle_frame::<()>(now, sender, symbol.frame.clone()).unwrap());
     }
-    let flood = (0..)
+    let flood = (0..2_000)
         .map(|seed| CodedBody::encode(SOURCE, 12, create_body(64, seed)).unwrap().symbols[0].frame.clone());
     let mut results = flood
         .map(|frame| receiver.handle_frame::<()>(now, ReplicaId::from_index(12), frame).err())
