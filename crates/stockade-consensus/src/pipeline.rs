@@ -11,6 +11,7 @@ use stockade_types::{Batch, Instant, Membership, Proposal};
 use crate::{
     BatchRange, BlockId, ChainEnd, Ledger,
     body_store::{BodyError, BodyStore},
+    get_voter_pipeline_limit,
 };
 
 #[derive(Debug)]
@@ -108,10 +109,22 @@ impl Pipeline {
     }
 
     /// Looks up and validates the lacking bodies. An honest member has accepted the first `accepted_count` blocks.
+    ///
+    /// A resolved body is never evicted, and certificates extend the pipeline without a limit on its bytes. Behind a
+    /// lacking body, only a voter's limit is therefore resolved.
     pub fn resolve_bodies(&mut self, bodies: &mut BodyStore, membership: &Membership, accepted_count: usize) {
-        for (index, block) in self.blocks.iter_mut().enumerate().filter(|(_, block)| block.body.is_err()) {
-            block.body =
-                bodies.resolve_body(block.get_id(), &block.ranges, membership, index < accepted_count);
+        let (limit_bytes, mut blocked_bytes) = (get_voter_pipeline_limit(&membership.epoch.parameters), 0);
+        for (index, block) in self.blocks.iter_mut().enumerate() {
+            if blocked_bytes >= limit_bytes {
+                return;
+            }
+            if block.body.is_err() {
+                block.body =
+                    bodies.resolve_body(block.get_id(), &block.ranges, membership, index < accepted_count);
+            }
+            if blocked_bytes > 0 || block.body.is_err() {
+                blocked_bytes += block.stated_bytes;
+            }
         }
     }
 
@@ -131,5 +144,62 @@ impl Pipeline {
                 &membership.epoch.parameters,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{testing::TestGroup, *};
+
+    use super::*;
+    use crate::{LedgerState, get_max_held_bytes};
+
+    #[test]
+    fn bodies_behind_a_lacking_one_stay_within_the_memory_bound_and_resolve_once_it_arrives() {
+        const BLOCK_COUNT: usize = 90;
+        let group = TestGroup::new(4);
+        let (membership, parameters) = (&group.membership, &group.membership.epoch.parameters);
+        let mut pipeline = Pipeline::new(&Ledger::new(LedgerState::from_group_id(membership.group_id)));
+        let (mut tip, mut batches) = (LaneTip::empty(LaneId::main_of(ReplicaId::from_index(0))), Vec::new());
+        for height in 1..=BLOCK_COUNT as u64 {
+            // The batch stands for 1 MiB, which its block states.
+            let parent = LaneTip { offset: height << 20, ..tip };
+            let batch = Batch::seal(
+                membership.group_id,
+                &group.keys[0],
+                0,
+                parent,
+                BatchContent::Messages(Vec::new()),
+            );
+            let header = BlockHeader {
+                format_version: FORMAT_VERSION,
+                group_id: membership.group_id,
+                epoch: 0,
+                view: 0,
+                height,
+                parent: pipeline.end.digest,
+                timestamp_ms: 1_000 * height,
+                backlog_bytes: batch.header.offset - tip.offset,
+                cut: vec![batch.to_tip()],
+                next_epoch: None,
+            };
+            let proposal =
+                Proposal { view: 0, digest: header.compute_digest(), header, signature: batch.signature };
+            assert!(pipeline.append_block(Instant(0), proposal.into(), membership));
+            tip = batch.to_tip();
+            batches.push(Arc::new(batch));
+        }
+        let mut bodies = BodyStore::default();
+        batches[1..].iter().for_each(|batch| bodies.restore_batch(batch.clone()));
+        pipeline.resolve_bodies(&mut bodies, membership, 0);
+        let resolved = pipeline.blocks.iter().filter(|block| block.body.is_ok());
+        let resolved_bytes: u64 = resolved.map(|block| block.stated_bytes).sum();
+        assert!(
+            (1..get_max_held_bytes(parameters) / 2).contains(&resolved_bytes),
+            "resolved_bytes={resolved_bytes}"
+        );
+        bodies.restore_batch(batches[0].clone());
+        pipeline.resolve_bodies(&mut bodies, membership, 0);
+        assert_eq!(pipeline.count_held_blocks(), BLOCK_COUNT);
     }
 }

@@ -79,13 +79,13 @@ pub struct LaneCollector {
 }
 
 impl LaneCollector {
-    /// Returns the limit on the memory of the other members' batches. Ordering that much takes longer than an evicted
+    /// Returns the limit on the memory of the other members' batches. Ordering that much takes as long as an evicted
     /// batch needs to arrive again, so an eviction leaves no capacity unused.
     pub fn get_max_bytes(membership: &Membership) -> u64 {
         let (thresholds, parameters) = (membership.thresholds, &membership.epoch.parameters);
         let bulk_bytes = thresholds.one_honest as u64 * BULK_WINDOW_BYTES;
         (bulk_bytes + thresholds.member_count as u64 * MAX_UNPACED_BATCH_BYTES)
-            .max(2 * STREAM_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
+            .max(STREAM_TIMEOUT.as_secs() * parameters.capacity_bytes_per_s)
     }
 
     /// Stores a batch from its owner's link. A batch that is useless or has no room is dropped before it is hashed.

@@ -14,7 +14,7 @@ const WINDOW_BATCH_COUNT: u64 = 67;
 fn create_group() -> TestGroup {
     TestGroup::with_parameters(
         13,
-        Parameters { capacity_bytes_per_s: 14_000_000, ..Parameters::for_new_group() },
+        Parameters { capacity_bytes_per_s: 28_000_000, ..Parameters::for_new_group() },
     )
 }
 
