@@ -47,3 +47,19 @@ Larger packets on loopback or jumbo frames were left out: a segmented send of 57
 `quinn-udp` was considered for the source address and the offload fallbacks. The transport needs a connected socket per member,
 receive timestamps and the overflow count on the same `recvmsg`, so it would have replaced only the send path. The two missing cases
 (`EINVAL`, a kernel without `UDP_GRO`) were one line each, and the source address 40.
+
+## A second review of the cipher
+
+A model that had not written the code read it again.
+
+| Question | Finding |
+|---|---|
+| Keys and directions | Each handshake exports one secret per sender id, and resumption is off. No secret is stored, so a restart cannot repeat a nonce |
+| Nonces | Unique per key, but equal on all links, and padding is known plaintext. One key search therefore covered every recorded link. They are now masked with a secret, as in TLS |
+| Replay | Rejected on the same link, in the other direction and after a restart; a test now records packets and injects them |
+| Usage limits | 2^22 packets per key. Forgeries are limited by the read quota, far below 2^52 |
+| Panics and bounds | None found, also by fuzzing |
+| Not provided | A link's secret stays in memory, so a key change gives no forward secrecy within the link. A peer can understate its own round trip |
+
+The pacer test's bound of 140 ms hid no accident. The test is deterministic, and the bound followed a chosen trade: in one case (100 ms RTT,
+others' bursts) the p95 queueing delay rose from 102 to 129 ms, and the utilization from 0.77 to 0.89; see [catch-up-rate.md](catch-up-rate.md).
