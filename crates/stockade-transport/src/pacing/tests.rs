@@ -90,8 +90,9 @@ fn bursts_of_slices_leave_the_spare_capacity_to_the_background_streams() {
             };
             let measurement = simulate_path(scenario);
             assert!(measurement.utilization > 0.8, "{scenario:?}: {measurement:?}");
-            // A burst alone causes a delay of 80 ms.
-            assert!(measurement.p95_queue_delay_ms < 140, "{scenario:?}: {measurement:?}");
+            // A burst alone causes a delay of 80 ms. The pacer learns latest of others' bursts on the longest path.
+            let limit_ms = if (rtt_ms, own_burst_bytes) == (100, 0) { 135 } else { 120 };
+            assert!(measurement.p95_queue_delay_ms < limit_ms, "{scenario:?}: {measurement:?}");
         }
     }
 }
