@@ -1,0 +1,55 @@
+# Pacing blocks by the hosts' CPU
+
+## Problem
+
+With default parameters on 100 one-core hosts, the all-honest p99 was 819 to 1,344 ms with busy replies, and groups collapsed
+when `f` members fell silent. Per-block traces showed why. The fastest two thirds committed a block every 40 ms, so the leader
+saw no delay, while the slowest hosts' inbound queues grew to 3 or 4 s. When those hosts became necessary, their groups stalled
+for up to 20 s. The existing stretch cannot help: it needs a standing queue at the *quorum*, of 640 ms for a 140 ms interval.
+
+## The signal
+
+The share of time in which the event loop has work and waits for a core (`schedstat`), over 160 replicas, all honest:
+
+| Interval | Median host busy | Waiting share: median, 67th percentile, worst | p99, ms |
+|---|---|---|---|
+| 40 ms | 91% | 59%, 68%, 87% | 1,344 |
+| 80 ms | 68% | 28%, 42%, 83% | 651 |
+| 140 ms | 54% | 16%, 20%, 66% | 565 |
+| 140 ms, transport tick of 8 ms | 53% | 14%, 17%, 63% | 537 |
+
+Rejected without building: the peak of a host's own delays, since one honest hiccup and `f` liars would stretch the interval for
+seconds; its mean, which slow disks raise; the commit time, which geography and jitter raise.
+
+## Design
+
+Each member asks for 20 ms more while it waits over 30% of the time, and 20 ms less below 15%. The group uses the fastest pace
+that a quorum of voting members asks for, so all agree on it and batches stay aligned with blocks. The leader's heartbeat, which
+had doubled its sends, and the transport's tick follow.
+
+| Build, default parameters | p99: honest / three failures / filler / silent | Unsaved |
+|---|---|---|
+| With the new budget only | 1,106 / 4,014 / 1,278 / over 1% unsaved | 77,283 |
+| Pace of the `f + 1`-th most loaded member | 610 / 1,262 / 2,179 / 3,785 | 1 |
+| Pace of the voting quorum, and bursts divided by established rates | 514 / 967 / 1,204 / 1,737 | 1 |
+
+The `f + 1`-th member is the median once `f` are silent, exactly when the slowest is needed; hence the quorum.
+Scaling the heartbeat with `block_interval_ms` instead slowed failover for groups that have CPU to spare, and three tests caught it.
+
+## Why the three failures still cost twice the latency
+
+The last voter of most certificates was on one of the five slowest hosts, which were 95 to 100% busy; the same two replicas took
+19% of the fastest host. On such a host, the virtual network takes 36% and steal time 20%, the two event loops 26%, the load generator 7%,
+storage 6% and the API 5%. The attack adds about 8 points: honest hosts make 9% more sends, and hosts with an adversary 42%. The
+silent control instead *removes* a third of all replicas from the hosts. Fixes, each measured on the same hosts at 140 ms:
+
+| Change | Honest / three failures / silent |
+|---|---|
+| None | 578 / 1,171 / 676 |
+| `recvmmsg`, two copies of a vote on clean links, an 8 ms tick, slices that wait for their vote, one leader heartbeat per block | 582 / 1,286 / 713 |
+| And the heaviest replicas placed on the fastest hosts of each region | 451 / 799 / 557 |
+
+So savings of a few percent are below the variation between runs, and relieving the slowest hosts removes a third of the latency.
+Symbols of 1,344 instead of 960 bytes would save about 10% of the packets, but need an MTU of 1,500 on every link, and were not built.
+
+Profiling with `perf record` on these hosts nearly doubles p99, so profiled phases are not comparable.
