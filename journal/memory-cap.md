@@ -22,7 +22,7 @@ Still outside the sum: frames on their way to correct members, which drain; serv
 | Lanes | 380 | 213 | The leader's lanes share one limit | A batch that is evicted waits for its resend |
 | Deduplication | 91 | 64 | Entries in a vector, with 4-byte slots in the hash table | Not measured; a hit reads one more cache line |
 | Transport | 291 | 229 | A link queues one largest frame, not two. Incomplete frames and unread data share a limit | One copy of frames above 640 KiB |
-| Queues | 120 | 64 | 4 MiB of events, an eighth of `max_in_flight_bytes`. No service, no service buffers | None seen: at 90,000 messages/s on a starved machine, all 23 pauses were for storage |
+| Queues | 120 | 64 | 4 MiB of events, more at a higher capacity. No service, no service buffers | None seen: at 90,000 messages/s on a starved machine, all 23 pauses were for storage |
 | API | 218 | 120 | An HTTP/2 connection pays for its window from the budget of its streams. 16 MiB of unsent responses | About 240 gRPC connections per client instead of 512 |
 | Total, with a base of 64 | 1,165 | 756 | | 788 with a service |
 

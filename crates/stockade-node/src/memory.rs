@@ -8,7 +8,7 @@ use stockade_consensus::DEDUPLICATION_ENTRY_BYTES;
 use stockade_replica::get_max_data_path_bytes;
 use stockade_storage::BACK_PRESSURE_BYTES;
 use stockade_transport::MemoryBound;
-use stockade_types::{Membership, Thresholds};
+use stockade_types::{Membership, Parameters, Thresholds};
 
 use crate::{ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
 
@@ -18,6 +18,12 @@ const BASE_BYTES: u64 = 64 << 20;
 const CATCH_UP_BYTES: u64 = 32 << 20;
 /// Results and queued queries of a service.
 const SERVICE_BYTES: u64 = 32 << 20;
+
+/// Returns the size of the events for the API beyond which the event loop waits. It is about a quarter of a second of
+/// the smallest messages at the capacity.
+pub(crate) fn get_max_event_bytes(parameters: &Parameters) -> usize {
+    (parameters.capacity_bytes_per_s / 8).clamp(4 << 20, 32 << 20) as usize
+}
 
 /// Worst-case memory by component, with `f` hostile members and hostile clients.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -45,7 +51,7 @@ impl MemoryBudget {
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
         let send_bytes = max_faulty * MemoryBound::from_limits(&limits).send_bytes_per_peer;
         let queue_bytes =
-            MAX_QUEUED_SUBMISSION_BYTES + 2 * config.api.get_max_event_bytes() + BACK_PRESSURE_BYTES;
+            MAX_QUEUED_SUBMISSION_BYTES + 2 * get_max_event_bytes(parameters) + BACK_PRESSURE_BYTES;
         Self {
             base_bytes: BASE_BYTES,
             lane_bytes: get_max_data_path_bytes(membership),
@@ -72,7 +78,7 @@ impl MemoryBudget {
 
 #[cfg(test)]
 mod tests {
-    use stockade_types::{Parameters, ReplicaId, testing::TestGroup};
+    use stockade_types::{ReplicaId, testing::TestGroup};
 
     use super::*;
 

@@ -30,6 +30,7 @@ use crate::{
     history_server::HistoryServer,
     identity::{check_member_key, read_key_and_group},
     latency::StageLatencies,
+    memory::get_max_event_bytes,
     service::{Application, ServiceHandle, ServiceHost, ServiceSetupError},
 };
 
@@ -162,7 +163,8 @@ pub fn run_wrapped_service<P: Protocol>(
     let status = protocol.get_status(clock.get_now());
     let snapshot = NodeSnapshot::new(status, epochs.clone(), protocol.get_governance().clone());
     let height = snapshot.status.height;
-    let (node, events, api) = create_handles(snapshot, Some(waker), config.api.get_max_event_bytes());
+    let (node, events, api) =
+        create_handles(snapshot, Some(waker), get_max_event_bytes(&epochs.get_newest().epoch.parameters));
     started_node.get_or_init(|| node.clone());
     admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
     let server = runtime.spawn(serve_api(

@@ -125,12 +125,6 @@ impl ApiConfig {
         }
     }
 
-    /// Returns the size of the events for the API beyond which the event loop waits. A higher message rate needs both
-    /// this and `max_in_flight_bytes` to be higher.
-    pub(crate) fn get_max_event_bytes(&self) -> usize {
-        self.max_in_flight_bytes.max(Self::default().max_in_flight_bytes) / 8
-    }
-
     /// Returns the memory that clients can make the API hold under a valid configuration.
     pub fn get_memory_bound_bytes(&self) -> u64 {
         let connection_bytes = self.max_connections * super::connection::CONNECTION_BYTES;
