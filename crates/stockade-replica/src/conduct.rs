@@ -17,7 +17,7 @@ use stockade_types::{
 
 use crate::{
     group::Group,
-    readiness::select_lagging_members,
+    lag::select_lagging_members,
     tuning::*,
     wire::{Control, Gossip},
 };

@@ -10,7 +10,7 @@ use std::{collections::VecDeque, time::Duration};
 
 use stockade_types::{BATCH_CHARGE_BYTES, Instant, LaneId};
 
-use super::LaneFacts;
+use super::{LaneFacts, service::ServiceMeter};
 use crate::{
     Context, Orderer,
     budget::get_min_budget_rate,
@@ -80,6 +80,7 @@ pub(super) struct AllowedDelays {
 pub(super) struct LeaderDelays {
     turnaround: ExcessMeter,
     delivery: ExcessMeter,
+    service: ServiceMeter,
     pub allowed: AllowedDelays,
     sampled_height: u64,
     /// The size of the largest block within about [`PEAK_LIFETIME`], and its time.
@@ -94,6 +95,7 @@ impl Default for LeaderDelays {
             turnaround: ExcessMeter::new(TURNAROUND_LIMIT),
             delivery: ExcessMeter::new(DELIVERY_LIMIT),
             allowed: AllowedDelays::default(),
+            service: ServiceMeter::default(),
             sampled_height: 0,
             largest_block: (0, Instant::default()),
             is_limiting: false,
@@ -104,6 +106,7 @@ impl Default for LeaderDelays {
 impl LeaderDelays {
     pub fn start_sample(&mut self, now: Instant, sequence: u64) {
         self.turnaround.samples.push_back((sequence, now));
+        self.service.record_batch(now, sequence);
     }
 
     pub fn record_body(&mut self, block_age: Duration) {
@@ -123,6 +126,7 @@ impl LeaderDelays {
         self.observe_load(context, orderer);
         self.allowed = self.compute_allowed_delays(context, orderer, slack);
         let round_trip = context.get_round_trip(orderer.get_leader(context.membership));
+        self.service.update_backlog(context, orderer, round_trip + self.allowed.proposal);
         if self.may_own_lane_wait(context, orderer, facts) {
             self.turnaround.samples.iter_mut().for_each(|sample| sample.1 = now);
         }
@@ -211,7 +215,8 @@ impl LeaderDelays {
         let allowed = context.get_round_trip(orderer.get_leader(context.membership)) + self.allowed.proposal;
         let body_excesses =
             orderer.list_unready_block_ages(now).map(|age| age.saturating_sub(self.allowed.body));
-        self.turnaround.get_excess(now, allowed) + body_excesses.sum() > TURNAROUND_LIMIT
+        self.service.is_underserved
+            || self.turnaround.get_excess(now, allowed) + body_excesses.sum() > TURNAROUND_LIMIT
     }
 
     pub fn is_delivery_slow(&self, now: Instant) -> bool {

@@ -8,6 +8,7 @@
 //! Memory: one entry per member, and the samples of [`delays`].
 
 mod delays;
+mod service;
 mod succession;
 
 use std::{fmt, time::Duration};
