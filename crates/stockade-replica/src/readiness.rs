@@ -11,7 +11,6 @@ use std::time::Duration;
 use stockade_consensus::select_largest;
 use stockade_types::{Instant, MAX_MEMBERS, ReplicaId};
 
-pub(crate) use crate::lag::select_lagging_members;
 use crate::{
     Role, UnreadyCause,
     group::Group,
