@@ -43,7 +43,7 @@ impl ServiceMeter {
         // Established lanes have all of the budget but one part in `BUDGET_FACTOR`, and any of them may be as large.
         let established_rate =
             get_min_budget_rate(context.get_parameters()) / BUDGET_FACTOR * (BUDGET_FACTOR - 1);
-        let owed_rate = (orderer.get_assured_rate(tip.lane) * 2 / BUDGET_FACTOR)
+        let owed_rate = (orderer.get_assured_rate(tip.lane) / BUDGET_FACTOR)
             .min(established_rate / context.membership.thresholds.member_count as u64);
         self.backlog = (is_late && !orderer.is_pipeline_full(context))
             .then(|| self.backlog.unwrap_or(Backlog { started_at: now, offset: tip.offset, owed_rate }));
