@@ -1,11 +1,11 @@
 """Concurrent blocking calls to replicas. An abandoned call ends at its own timeout."""
 
-import threading
 from collections.abc import Callable
 from queue import Empty, SimpleQueue
 from typing import Generic, TypeVar
 
 from .failures import REPLICA_ERRORS, ReplicaError, convert_error
+from .workers import start_job
 
 T = TypeVar("T")
 
@@ -18,7 +18,7 @@ class CallSet(Generic[T]):
 
     def start_call(self, replica: int) -> None:
         self.open_count += 1
-        threading.Thread(target=self._run_call, args=(replica,), name="stockade-call", daemon=True).start()
+        start_job(lambda: self._run_call(replica))
 
     def _run_call(self, replica: int) -> None:
         try:
