@@ -72,11 +72,14 @@ impl LatencyModel {
         self.bulk_median = compute_median(self.bulk_samples.map(|(response_time, _)| response_time));
         self.median_queued_bytes = compute_median(self.bulk_samples.map(|(_, queued_bytes)| queued_bytes));
         // One round of responses scales the window by the ratio of the target to their time, and at most doubles it.
-        let response_time = self.get_bulk_time();
-        let ratio = (self.round_trip_cap + TARGET_QUEUE_DELAY).div_duration_f64(response_time).min(2.0);
+        // A queue on the downlink delays even the fastest one, whereas slow holders call for more requests at once.
+        let least_time = self.bulk_samples.iter().map(|sample| sample.0).fold(MAX_BACKOFF, Duration::min);
+        let ratio = (self.round_trip_cap + TARGET_QUEUE_DELAY)
+            .div_duration_f64(least_time.max(self.idle_backoff))
+            .min(2.0);
         let change_bytes = (ratio - 1.0) * size_bytes as f64;
         self.set_window(self.background_window_bytes.saturating_add_signed(change_bytes as i64));
-        now + response_time / 2
+        now + self.get_bulk_time() / 2
     }
 
     fn get_bulk_time(&self) -> Duration {

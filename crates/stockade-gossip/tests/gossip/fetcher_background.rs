@@ -70,3 +70,20 @@ fn delivery_shortens_the_timers_that_were_set_while_nothing_arrived() {
     deliver_response(&mut fetcher, time_ms + 120, request);
     assert!(matches!(drain_requests(&mut fetcher, time_ms + 1_000)[..], [(peer, _, 0)] if peer == honest));
 }
+
+/// Most holders pace their responses, and one shows that the downlink has no queue.
+#[test]
+fn slow_holders_do_not_shrink_the_window() {
+    let (mut fetcher, mut request_count) = (create_fetcher(1, 39), 0);
+    for round in 0..10 {
+        let time_ms = 500 * u64::from(round);
+        let keys = 100 * round..100 * (round + 1);
+        fetcher.set_needs(at_ms(time_ms), keys.map(|key| (key, create_chunk_spec(create_set(0..39)))));
+        let requests = drain_requests(&mut fetcher, time_ms);
+        request_count = requests.len() as u64;
+        for (index, request) in requests.into_iter().enumerate() {
+            deliver_response(&mut fetcher, time_ms + if index == 0 { 120 } else { 500 }, request);
+        }
+    }
+    assert!(request_count * CHUNK_BYTES >= 10_000_000, "request_count is {request_count}");
+}
