@@ -134,7 +134,8 @@ fn run_attack((name, window_bytes, encode_round): Attack, connection_count: usiz
     let mut connections: Vec<_> = (0..connection_count).map(|_| connect()).collect();
     let mut rounds = Vec::new();
     let deadline = Instant::now() + Duration::from_secs(duration_s);
-    for round in (0..).take_while(|_| Instant::now() < deadline) {
+    // A busy machine would otherwise run too few rounds to show any growth.
+    for round in (0..).take_while(|&round| round < 10 || Instant::now() < deadline) {
         rounds.push(encode_round(round));
         for connection in &mut connections {
             let (stream, unsent, next_round) = connection;
