@@ -205,6 +205,7 @@ impl Scenario {
     /// Adds up to three operator changes, of which at most one changes the number of members.
     fn add_membership_changes(&mut self, rng: &mut Rng) {
         let member_count = self.config.member_count;
+        let mut max_faulty = Thresholds::from_member_count(member_count).max_faulty;
         for change_index in 0..choose_value(rng, &[1, 1, 2, 3]) {
             // The minimum of two draws favors the first members, which are often the faulty ones.
             let replica = ReplicaId::from_index(rng.usize(..member_count).min(rng.usize(..member_count)));
@@ -214,8 +215,7 @@ impl Scenario {
                     || Thresholds::from_member_count(member_count - 1).max_faulty
                         >= self.faulty_members.len());
             // The member does not vote between the change and its rejoin, which the others must order without it.
-            let can_rejoin = is_faulty
-                || self.faulty_members.len() < Thresholds::from_member_count(member_count).max_faulty;
+            let can_rejoin = is_faulty || self.faulty_members.len() < max_faulty;
             let change = match rng.u8(..7) {
                 0 | 1 if change_index == 0 && is_removable => MembershipChange::Remove(vec![replica]),
                 0 | 1 if change_index == 0 => MembershipChange::Add(ReplicaId::from_index(member_count)),
@@ -224,6 +224,9 @@ impl Scenario {
                 4 if can_rejoin => MembershipChange::Reinstate(replica),
                 _ => MembershipChange::SetParameters(generate_parameters(rng)),
             };
+            if matches!(change, MembershipChange::Remove(_)) && !is_faulty {
+                max_faulty = Thresholds::from_member_count(member_count - 1).max_faulty;
+            }
             self.faults.push((self.draw_time(rng), Fault::ChangeMembership(change)));
         }
     }
