@@ -58,12 +58,20 @@ pub(super) struct ChunkWindow {
     open_chunk: Option<(u64, u64)>,
 }
 
-/// Returns whether `header` starts an epoch that is unknown, or whose frames may be larger than those of its own.
-fn raises_frame_limit(position: &HistoryPosition, header: &BlockHeader) -> bool {
-    let get_limit =
-        |epoch| Some(position.epochs.get_membership(epoch)?.epoch.parameters.get_max_frame_bytes());
-    header.next_epoch.is_some()
-        && get_limit(header.epoch + 1).is_none_or(|limit| Some(limit) > get_limit(header.epoch))
+/// Returns whether every entry of `header` fits a frame before the epoch after `current_epoch` has raised the limit.
+fn fits_frame_limit(
+    position: &HistoryPosition,
+    current_epoch: u64,
+    header: &BlockHeader,
+    previous_tips: &[LaneTip],
+) -> bool {
+    let fits_window = |tip: &LaneTip| {
+        let stated_bytes = tip.offset.saturating_sub(previous_tips[tip.lane.to_index()].offset);
+        let membership = position.epochs.get_membership(current_epoch);
+        membership
+            .is_some_and(|membership| stated_bytes <= membership.epoch.parameters.get_window_bytes(tip.lane))
+    };
+    header.epoch == current_epoch || header.cut.iter().all(fits_window)
 }
 
 impl ChunkWindow {
@@ -75,7 +83,7 @@ impl ChunkWindow {
 
     /// Adds the entries of consecutive headers. It plans one chunk beyond the window, so chunks are full.
     ///
-    /// It stops before an epoch with a higher frame limit, which applies only once the closing block is delivered.
+    /// It stops at an entry that needs the frame limit of a later epoch, which applies only once that epoch has begun.
     pub fn plan_entries(&mut self, position: &HistoryPosition, headers: &HeaderWindow) {
         if self.planned_height <= position.height {
             self.planned_height = position.height;
@@ -83,13 +91,15 @@ impl ChunkWindow {
             self.open_chunk = None;
         }
         while self.planned_bytes < WINDOW_BYTES + 2 * MAX_CHUNK_BYTES
-            && headers
-                .get_header(self.planned_height)
-                .is_none_or(|header| !raises_frame_limit(position, header))
             && let Some(header) = headers.get_header(self.planned_height + 1)
         {
             if self.planned_tips.is_empty() {
                 self.planned_tips.extend_from_slice(position.lane_tips);
+            }
+            let current_epoch =
+                headers.get_header(position.height + 1).map_or(header.epoch, |next| next.epoch);
+            if !fits_frame_limit(position, current_epoch, header, &self.planned_tips) {
+                break;
             }
             self.planned_height = header.height;
             for (entry_index, &tip) in header.cut.iter().enumerate() {

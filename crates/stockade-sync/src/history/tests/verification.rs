@@ -213,19 +213,20 @@ fn serving_is_bounded_for_any_request() {
 
 /// The frame limit follows `lane_window_bytes` of the delivered epochs, and a later epoch may have raised it.
 #[test]
-fn requests_batches_of_an_undelivered_epoch_only_if_it_keeps_the_frame_limit() {
-    for window_factor in [1, 2] {
+fn requests_batches_of_an_undelivered_epoch_only_if_they_fit_the_current_frame_limit() {
+    for (batch_count, is_oversized) in [(1, false), (100, true)] {
         let mut history = History::new(4);
         let mut parameters = history.group.membership.epoch.parameters.clone();
-        parameters.lane_window_bytes *= window_factor;
+        parameters.lane_window_bytes *= 2;
         history.change_parameters(parameters);
-        history.append_blocks(3, 2, 100, 1);
+        let chain = history.seal_chain(history.lane_tips[0], batch_count, 30_000);
+        history.append_block(vec![chain], true, None);
         let mut follower = Follower::new(&history);
         follower.epochs = history.group.epochs.clone();
         for first_height in [1, 2] {
             follower.fetch_request(HistoryRequest::Headers { first_height });
         }
-        assert_eq!(follower.get_requests().is_empty(), window_factor == 2);
+        assert_eq!(follower.get_requests().is_empty(), is_oversized);
         follower.deliver_blocks();
         assert!(matches!(follower.get_requests()[..], [HistoryRequest::Batches { height: 2, .. }]));
     }
