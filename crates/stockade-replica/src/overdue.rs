@@ -19,10 +19,11 @@ use stockade_types::{
     ReplicaId, encode,
 };
 
-use crate::{tuning::OVERDUE_INTERVAL, wire::Gossip};
+use crate::{
+    tuning::{CHECKS_PER_CHAIN, OVERDUE_INTERVAL},
+    wire::Gossip,
+};
 
-/// Hashing the chain costs about as much as this many signature checks.
-const CHECKS_PER_CHAIN: usize = 4;
 /// The charge of a correct owner's largest batch, which fits every lane window.
 const MAX_CHAIN_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
 

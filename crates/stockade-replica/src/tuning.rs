@@ -44,6 +44,8 @@ pub(crate) const OVERDUE_MARGIN: Duration = from_ms(50);
 /// An owner does that at most once in this time. The members spread their relays of a full batch over the same time,
 /// and of a smaller one in proportion, so that an honest leader gets only the first few copies of a large batch.
 pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);
+/// Hashing an overdue chain costs about as much as this many signature checks.
+pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 
 /// A large message counts as omitted once it has waited this long while blocks had room.
 pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
