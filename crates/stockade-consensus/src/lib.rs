@@ -35,6 +35,8 @@ mod id_map;
 mod lane_limit;
 mod lane_writer;
 mod ledger;
+#[cfg(test)]
+mod load_control_tests;
 mod monitor;
 mod orderer;
 mod pace;

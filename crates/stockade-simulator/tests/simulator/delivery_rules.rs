@@ -1,7 +1,7 @@
 //! When and from whom a replica requests a body, which votes a status repeats, and which overdue batches are relayed.
 //! Host 0 leads seven members with round trips of 100 ms. All times are simulated.
 
-use std::{cell::RefCell, rc::Rc, time::Duration};
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
 
 use stockade_consensus::{BlockArtifact, Phase, Vote};
 use stockade_replica::wire::{Artifact, Control, Frame, Status};
@@ -252,5 +252,49 @@ fn relays_no_second_chain_of_an_owner_within_600_ms() -> TestResult {
         assert_eq!(get_main_tip(&simulation, OWNER), chain[0].to_tip());
     }
     assert_eq!(list_relays(&frames).len(), 1);
+    Ok(())
+}
+
+/// Returns the longest time in ms from a batch of host 1 to the proposal that names it, after four seconds of load. The
+/// batches take `extra_delay_ms` longer than half the round trip.
+fn measure_batch_wait_ms(extra_delay_ms: u64) -> Result<u64, Violation> {
+    let is_own_batch = |sent: &SentFrame| sent.sender == 1 && matches!(sent.frame, Frame::Batch(_));
+    let (mut simulation, frames) = start_recorded_group(move |sent| !is_own_batch(sent))?;
+    let (mut delayed, mut unproposed, mut longest_ms) = (VecDeque::new(), VecDeque::new(), 0);
+    for time_ms in 0..5_000 {
+        for (entry, period_ms) in [(2, 20), (1, 87)] {
+            if time_ms % period_ms == 0 {
+                submit_payload(&mut simulation, entry, 16);
+            }
+        }
+        simulation.run_for(Duration::from_millis(1))?;
+        for sent in frames.take() {
+            if let Frame::Batch(encoding) = &sent.frame
+                && is_own_batch(&sent)
+            {
+                unproposed.push_back((Batch::decode_header(encoding).unwrap().sequence, time_ms));
+                delayed.push_back((time_ms + 50 + extra_delay_ms, sent.frame.encode()));
+            }
+            let tips = get_proposal(&sent.frame).into_iter().flat_map(|proposal| &proposal.header.cut);
+            for tip in tips.filter(|tip| tip.lane.get_owner() == to_replica(1)) {
+                while let Some((_, sent_ms)) = unproposed.pop_front_if(|batch| batch.0 <= tip.sequence) {
+                    longest_ms = longest_ms.max(if sent_ms >= 4_000 { time_ms - sent_ms } else { 0 });
+                }
+            }
+        }
+        while let Some((_, frame)) = delayed.pop_front_if(|(due_ms, _)| *due_ms <= time_ms) {
+            simulation.inject_frame(1, 0, frame);
+        }
+    }
+    Ok(longest_ms)
+}
+
+/// A batch that misses its block waits 40 ms longer.
+#[test]
+fn seals_batches_just_in_time_for_a_block_even_on_a_slower_path() -> TestResult {
+    for extra_delay_ms in [0, 15] {
+        let wait_ms = measure_batch_wait_ms(extra_delay_ms)?;
+        assert!((50..80).contains(&wait_ms), "extra_delay_ms={extra_delay_ms} wait_ms={wait_ms}");
+    }
     Ok(())
 }
