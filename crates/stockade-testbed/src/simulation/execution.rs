@@ -49,6 +49,7 @@ pub struct Outcome {
     pub sent_frame_count: u64,
     /// Their requests for proposals and batches of recent blocks.
     pub repair_request_count: u64,
+    pub block_count: u64,
     pub view: u64,
     /// The number of hostile members in each state at the end.
     pub hostile_states: BTreeMap<MemberState, usize>,
@@ -332,6 +333,7 @@ pub fn simulate_run(scenario: &Scenario, kind: RunKind) -> anyhow::Result<Outcom
     outcome.repair_request_count = honest_traffic().map(|sent| sent.repair_request_count).sum();
     let max_sent_bytes = honest_traffic().map(|sent| sent.frame_bytes).max();
     outcome.max_sent_bytes_per_s = max_sent_bytes.unwrap_or(0) as f64 / scenario.duration_s;
+    outcome.block_count = simulation.get_blocks().len() as u64;
     outcome.view = outcome.seconds.last().map_or(0, |second| second.view);
     let observer = honest_hosts.iter().find_map(|&host| simulation.get_protocol(host));
     for member in observer.iter().flat_map(|observer| observer.get_governance().get_member_states()) {

@@ -156,7 +156,13 @@ fn hostile_slices_cause_no_repair_and_no_extra_send() {
         );
         let outcome = simulate_attack("duration_s = 2", &strategy);
         assert_eq!((outcome.repair_request_count, count_slow_seconds(&outcome)), (0, 0), "{strategy}");
-        assert!(outcome.sent_frame_count <= baseline.sent_frame_count * 101 / 100, "{strategy}: {outcome:?}");
+        // The phase of the last message decides whether a run has one more block, which is 1.6% of its frames.
+        let get_frames_per_block = |run: &Outcome| run.sent_frame_count as f64 / run.block_count as f64;
+        assert!(
+            outcome.block_count <= baseline.block_count + 1
+                && get_frames_per_block(&outcome) <= 1.005 * get_frames_per_block(&baseline),
+            "{strategy}: {outcome:?}, baseline {baseline:?}"
+        );
     }
 }
 
