@@ -130,13 +130,14 @@ pub fn run_scenario(arguments: &RunArguments) -> anyhow::Result<ExitCode> {
     let scenario = arguments.scenario.read_scenario()?;
     arguments.report.check_path()?;
     let mut kinds = vec![RunKind::Baseline, RunKind::Attack, RunKind::Control];
-    kinds.retain(|kind| {
-        arguments.runs.contains(kind) && (*kind == RunKind::Baseline || scenario.hostile.is_some())
+    kinds.retain(|kind| match kind {
+        RunKind::Baseline => true,
+        RunKind::Attack => scenario.hostile.is_some(),
+        RunKind::Control => scenario.hostile.as_ref().is_some_and(|hostile| hostile.has_control),
     });
-    ensure!(
-        !kinds.is_empty(),
-        "--runs omits baseline, which is the only run of a scenario without hostile members"
-    );
+    let available_names: Vec<_> = kinds.iter().map(ToString::to_string).collect();
+    kinds.retain(|kind| arguments.runs.contains(kind));
+    ensure!(!kinds.is_empty(), "--runs selects none of the scenario's runs: {}", available_names.join(", "));
     let testbed_binary = std::env::current_exe()?;
     let stockade_binary =
         arguments.stockade_binary.clone().unwrap_or_else(|| testbed_binary.with_file_name("stockade"));

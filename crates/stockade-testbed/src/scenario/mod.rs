@@ -109,6 +109,9 @@ pub struct Hostile {
     /// Puts the hostile members first in the leader order, in all runs. Otherwise the order is that of the ids.
     #[serde(default)]
     pub leads: bool,
+    /// False omits the control run, for a scenario whose faults leave no quorum without the hostile members' votes.
+    #[serde(default = "get_true")]
+    pub has_control: bool,
     /// A stage is the strategies that share a `start_s`. If set, only this one runs, from the first `start_s` on.
     pub stage: Option<usize>,
     pub strategies: Vec<Strategy>,
