@@ -1,0 +1,252 @@
+//! Which delays count against a leader, and which are excused. All times are simulated.
+
+use std::{collections::VecDeque, rc::Rc, time::Duration};
+
+use stockade_replica::wire::{Frame, SuspicionKind};
+use stockade_simulator::{
+    Config, Fault, HostId, Simulation, Violation,
+    adversaries::{Context, Outgoing, Strategy, StrategyFactory},
+};
+use stockade_types::{BatchContent, Instant};
+
+use crate::script::*;
+
+/// After [`start_steady_group`] has returned.
+const ONSET: Instant = Instant(5_000_000);
+
+struct DelayFrames {
+    get_delay: Rc<dyn Fn(Instant, &Frame) -> Duration>,
+    delayed: VecDeque<(Instant, Outgoing)>,
+}
+
+impl Strategy for DelayFrames {
+    fn rewrite_frame(&mut self, context: &mut Context, outgoing: Outgoing) {
+        let now = context.now.instant;
+        match (self.get_delay)(now, &Frame::decode(outgoing.frame.clone()).unwrap()) {
+            delay if now < ONSET || delay.is_zero() => context.send_frame(outgoing),
+            delay => self.delayed.push_back((now + delay, outgoing)),
+        }
+    }
+
+    fn make_progress(&mut self, context: &mut Context) {
+        while let Some((_, outgoing)) =
+            self.delayed.pop_front_if(|(due_at, _)| *due_at <= context.now.instant)
+        {
+            context.send_frame(outgoing);
+        }
+    }
+}
+
+/// From [`ONSET`] on, delays each frame by the result of `get_delay`.
+fn create_delayer(get_delay: impl Fn(Instant, &Frame) -> Duration + 'static) -> StrategyFactory {
+    let get_delay: Rc<dyn Fn(Instant, &Frame) -> Duration> = Rc::new(get_delay);
+    Rc::new(move || Box::new(DelayFrames { get_delay: get_delay.clone(), delayed: VecDeque::new() }))
+}
+
+fn create_slice_delayer(delay: Duration) -> StrategyFactory {
+    create_delayer(move |_, frame| {
+        delay * u32::from(matches!(frame, Frame::Symbol(_) | Frame::Response { .. }))
+    })
+}
+
+fn start_loaded_group(mut config: Config) -> Result<Simulation, Violation> {
+    config.load.messages_per_s = 50.0;
+    let mut simulation = start_steady_group(config)?;
+    simulation.run_for(Duration::from_micros(ONSET.0) - simulation.get_elapsed())?;
+    Ok(simulation)
+}
+
+fn get_view(simulation: &Simulation) -> u64 {
+    simulation.get_status(1).unwrap().view
+}
+
+fn has_accusation(frames: &FrameLog, host: HostId) -> bool {
+    frames.has_status(|sender, status| {
+        sender == host && status.position.suspicion_kind == SuspicionKind::Accusation
+    })
+}
+
+#[test]
+fn leaves_the_view_within_half_a_second_of_the_first_body_that_does_not_arrive() -> TestResult {
+    let mut simulation = start_loaded_group(create_wide_area_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender != 0 || !matches!(frame, Frame::Symbol(_) | Frame::Response { .. })
+    });
+    simulation.mark_hostile(0);
+    simulation.run_until(Duration::from_millis(550), |simulation| get_view(simulation) > 0)?;
+    assert!((1..4).all(|host| has_accusation(&frames, host)));
+    Ok(())
+}
+
+/// Only an accusation is joined, so without it a leader that serves one honest member in time would stay.
+#[test]
+fn accuses_a_leader_whose_bodies_are_steadily_late() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.adversaries.insert(0, create_slice_delayer(Duration::from_millis(170)));
+    let mut simulation = start_loaded_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.run_until(Duration::from_secs(2), |simulation| get_view(simulation) > 0)?;
+    assert!(has_accusation(&frames, 1));
+    Ok(())
+}
+
+/// The members hold every body, but the tip of the first block has a forged signature.
+#[test]
+fn accuses_a_leader_whose_blocks_cannot_be_prepared_before_the_progress_timeout() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let height = get_final_header(&simulation).height;
+    wait_for_honest_members(&mut simulation, |status| status.height > height)?;
+    simulation.mark_hostile(0);
+    let frames =
+        FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
+    let mut header = get_final_header(&simulation);
+    let (tip, content) = (get_main_tip(&simulation, 1), BatchContent::Messages(Vec::new()));
+    let forged = stockade_types::Batch::seal(header.group_id, simulation.get_key(0), 0, tip, content);
+    header = create_child(&header, 0, &[(forged.to_tip(), forged.charge_bytes)]);
+    broadcast_block(&mut simulation, 0, &header, &[&forged]);
+    for _ in 0..4 {
+        header = create_child(&header, 0, &[]);
+        broadcast_block(&mut simulation, 0, &header, &[]);
+    }
+    simulation.run_for(Duration::from_millis(160))?;
+    let suspicion = simulation.get_status(2).unwrap().suspicion;
+    assert!(suspicion.is_some_and(|cause| cause.contains("late")) || get_view(&simulation) > 0);
+    assert!(has_accusation(&frames, 2));
+    Ok(())
+}
+
+/// Every certificate needs host 2, whose votes are 300 ms late, while host 3 withholds its votes and suspects the leader.
+#[test]
+fn keeps_a_leader_whose_certificates_wait_for_a_slow_voter() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    let delay_votes = |_, frame: &Frame| Duration::from_millis(300) * u32::from(has_vote(frame, |_, _| true));
+    config.adversaries.insert(2, create_delayer(delay_votes));
+    let mut simulation = start_loaded_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |sender, _, frame| {
+        get_status_mut(frame).filter(|_| sender == 3).into_iter().for_each(|status| status.votes.clear());
+        true
+    });
+    simulation.run_for(Duration::from_secs(4))?;
+    assert!(!frames.has_status(|_, status| status.position.suspicion_kind == SuspicionKind::SlowCommits));
+    assert_eq!(get_view(&simulation), 0);
+    Ok(())
+}
+
+/// Every 2 s the slices of one block are 160 ms late. The excess of 15 such blocks is above the limit.
+#[test]
+fn forgives_rare_short_delays() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.adversaries.insert(
+        0,
+        create_delayer(|now, frame| {
+            let is_delayed = now.0 % 2_000_000 < 40_000 && matches!(frame, Frame::Symbol(_));
+            Duration::from_millis(160) * u32::from(is_delayed)
+        }),
+    );
+    let mut simulation = start_loaded_group(config)?;
+    simulation.run_for(Duration::from_secs(30))?;
+    assert_eq!(get_view(&simulation), 0);
+    Ok(())
+}
+
+fn set_distance(simulation: &mut Simulation, host: HostId, member_count: usize, round_trip: Duration) {
+    (0..member_count)
+        .filter(|&peer| peer != host)
+        .for_each(|peer| simulation.set_round_trip(host, peer, round_trip));
+}
+
+#[test]
+fn keeps_a_distant_first_leader_but_not_one_that_becomes_distant() -> TestResult {
+    for is_distant_from_start in [true, false] {
+        let mut config = create_wide_area_config(7);
+        config.load.messages_per_s = 30.0;
+        config.network.round_trip = Duration::from_millis(20)..=Duration::from_millis(20);
+        let mut simulation = Simulation::start(config)?;
+        simulation.run_for(Duration::from_secs(if is_distant_from_start { 0 } else { 3 }))?;
+        // Steps below the silence timeout.
+        for step in (1..=5).skip(if is_distant_from_start { 4 } else { 0 }) {
+            set_distance(&mut simulation, 0, 7, Duration::from_millis(40) * step);
+            simulation.run_for(Duration::from_millis(200))?;
+        }
+        simulation.run_for(Duration::from_secs(6))?;
+        assert_eq!(get_view(&simulation) == 0, is_distant_from_start);
+    }
+    Ok(())
+}
+
+/// The nearby colluders vote but forward no slices, so each body needs a slice from 300 ms away.
+#[test]
+fn keeps_a_leader_whose_bodies_need_distant_relays() -> TestResult {
+    let mut config = create_idle_config(10);
+    config.parameters.block_interval_ms = 40;
+    let withhold_slices =
+        create_editor(|_, _, frame| if matches!(frame, Frame::Symbol(_)) { Vec::new() } else { vec![frame] });
+    config.adversaries.extend([7, 8, 9].map(|host| (host, withhold_slices.clone())));
+    let mut simulation = Simulation::start(config)?;
+    [5, 6].into_iter().for_each(|host| set_distance(&mut simulation, host, 10, Duration::from_millis(120)));
+    simulation.run_for(Duration::from_secs(3))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    run_load(&mut simulation, &[1], 20_000, 75)?;
+    assert!(!frames.has_status(|sender, status| sender < 5 && status.position.suspected_until > 0));
+    Ok(())
+}
+
+/// Submits a message of 2 MB to `entry` every 900 ms.
+fn run_large_messages(simulation: &mut Simulation, entry: HostId, message_count: usize) -> TestResult {
+    (0..message_count).try_for_each(|_| {
+        submit_payload(simulation, entry, 2_000_000);
+        simulation.run_for(Duration::from_millis(900))
+    })
+}
+
+#[test]
+fn keeps_a_leader_whose_large_messages_fill_the_links() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.network.uplink_bytes_per_s = Some(12_000_000);
+    let mut simulation = start_loaded_group(config)?;
+    run_large_messages(&mut simulation, 1, 5)?;
+    assert_eq!(get_view(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn replaces_a_slow_leader_whose_large_messages_fill_no_link() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.adversaries.insert(0, create_slice_delayer(Duration::from_millis(250)));
+    let mut simulation = start_steady_group(config)?;
+    simulation.set_message_rate(50.0);
+    run_large_messages(&mut simulation, 0, 5)?;
+    assert!(get_view(&simulation) > 0);
+    Ok(())
+}
+
+#[test]
+fn keeps_a_leader_while_every_disk_is_slow() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.disk.sync_latency = Duration::from_millis(50)..=Duration::from_millis(90);
+    let mut simulation = start_loaded_group(config)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    assert_eq!(get_view(&simulation), 0);
+    Ok(())
+}
+
+/// An owner can keep a chain overdue at every member, so a pause of the leader must not count as an omission.
+#[test]
+fn keeps_a_leader_that_pauses_while_it_is_handed_an_overdue_batch() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.block_interval_ms = 20;
+    let mut simulation = start_steady_group(config)?;
+    simulation.mark_hostile(3);
+    let frames =
+        FrameLog::install(&mut simulation, |sender, _, frame| sender != 3 || is_passive_frame(frame));
+    let tip = get_main_tip(&simulation, 3);
+    let chain = seal_chain(&mut simulation, 3, tip, [16]);
+    simulation.apply_fault(Fault::Pause(0))?;
+    let frame = stockade_simulator::adversaries::create_overdue_frame(&chain);
+    (1..3).for_each(|receiver| simulation.inject_frame(3, receiver, frame.encode()));
+    simulation.run_for(Duration::from_millis(110))?;
+    simulation.apply_fault(Fault::Resume(0))?;
+    simulation.run_for(Duration::from_millis(500))?;
+    assert!(get_main_tip(&simulation, 3) == chain[0].to_tip() && !has_accusation(&frames, 1));
+    Ok(())
+}
