@@ -153,7 +153,7 @@ fn replaces_a_leader_that_does_not_close_the_epoch() -> TestResult {
     let mut is_replaced = false;
     let frames = FrameLog::install(&mut simulation, move |sender, _, frame| {
         is_replaced |= is_closing(frame);
-        sender != 0 || !is_replaced || (is_passive_frame(frame) && get_status_mut(frame).is_some())
+        sender != 0 || !is_replaced || get_status_mut(frame).map(|status| status.votes.clear()).is_some()
     });
     simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Add(to_replica(4))))?;
     simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| is_closing(frame)))?;
