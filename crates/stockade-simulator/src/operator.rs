@@ -5,7 +5,7 @@ use std::{
     time::Duration,
 };
 
-use stockade_accountability::apply_changes;
+use stockade_accountability::{PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_replica::RecordRejection;
 use stockade_types::{Change, ChangeProposal, Digest, Parameters, Record, ReplicaId, SecretKey, encode};
 
@@ -35,6 +35,8 @@ pub(crate) struct Operators {
     /// The key that the change in progress introduces, if it does.
     new_key: Option<SecretKey>,
     is_retry_scheduled: bool,
+    /// The earliest `created_at_ms` with which the group lets a proposal replace the previous one.
+    next_created_at_ms: u64,
     /// The hosts that a reinstatement has made rejoin.
     pub rejoining_hosts: BTreeSet<HostId>,
 }
@@ -96,10 +98,12 @@ impl Simulation {
             }
             MembershipChange::SetParameters(parameters) => vec![Change::SetParameters { parameters }],
         };
+        let created_at_ms = self.get_unix_ms().max(self.operators.next_created_at_ms);
+        self.operators.next_created_at_ms = created_at_ms + PROPOSAL_INTERVAL_MS;
         self.operators.proposal = Some(ChangeProposal {
             base_epoch: self.get_epochs().get_newest().epoch.number,
             proposer: self.hosts[self.get_honest_members()[0]].replica,
-            created_at_ms: self.get_unix_ms(),
+            created_at_ms,
             changes,
         });
         Ok(())
