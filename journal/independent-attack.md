@@ -76,3 +76,14 @@ before that. No run found a failure.
 
 To test the `replica` target, the fix of finding 1 was removed: the seeded test then failed at its 35th input. At about
 20 executions per second, the target's search is shallow.
+
+The coded path was fuzzed at `b1a227b`, one core per target, from the corpus of a run half as long on a slightly earlier commit. `datagrams` now
+also covers sealed packets, their records and stream frames. Neither run found a failure.
+
+| Target | Seconds | Executions |
+|---|---|---|
+| `replica` | 480 | 10,471 |
+| `history` | 240 | 83,907 |
+| `governance` | 240 | 412,718 |
+| `decoders` | 240 | 21,330,620 |
+| `datagrams` | 240 | 58,989 |

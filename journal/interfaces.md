@@ -48,3 +48,26 @@ Shortening the 20 s was rejected without a run: a hostile lane would return to t
 Not built. No slow recovery that was reproduced was caused by a catch-up. The gain would be that a lagging replica does not count
 toward `f`, for about 1 s per 40 MB of lag. It would need a second pipeline on top of a certified header, without the ledger state
 that the block rules and the commit summary read, which is a change to the voting path for a narrow benefit.
+
+## The coded path, timed again
+
+Four replicas on loopback with 90,000 stored messages, on a 32-core VM at a load of 45. p50 in ms, one run.
+
+| Call | JSON | Rust, verified | Python, verified |
+|---|---|---|---|
+| Submit 512 B | 40 | 40 | 40 |
+| Submit 2 MiB | 225 | 203 | 292 |
+| Read 1 | 0.2 | 0.9 | 4.0 |
+| Read 1,000 | 2.2 | 3.8 | 10.8 |
+
+- **Python's 2 MiB submit, once 627 ms, is not slow in the client,** which spends 16 ms of CPU on it. The time follows the leader's budget, and the
+  benchmark measures it just after its own burst. Alternating three times at two messages per second, Python took 199, 188 and 196 ms, and Rust 167, 180 and 140.
+- **The largest gap was Python's small read,** which started a thread. With reused threads it took 0.93, 1.09 and 1.08 ms instead of 1.52, 1.56 and 1.61
+  (alternating, at a load of 34), and about half the CPU.
+
+| Overload, one run each | Rust | Python |
+|---|---|---|
+| p99 until `busy` at three times the capacity; 7 replicas on loopback | 19 ms | 80 ms |
+| The same for 13 replicas at 100 ms RTT | 106 ms | not run |
+| Another client saturates one entry replica: saved; busy replies | 2,100 of 2,100; 108 | 1,380 of 1,380; 24 |
+| Messages of 2 MiB from one client that are admitted together | 5 without a busy reply | 5 at one entry replica; of 8, three moved on |

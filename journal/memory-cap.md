@@ -19,12 +19,12 @@ Still outside the sum: frames on their way to correct members, which drain; serv
 
 | Term, MiB | Before | After | Change | Cost |
 |---|---|---|---|---|
-| Lanes | 380 | 213 | The leader's lanes share one limit | A batch that is evicted waits for its resend |
+| Lanes | 380 | 212 | The leader's lanes share one limit | A batch that is evicted waits for its resend |
 | Deduplication | 91 | 64 | Entries in a vector, with 4-byte slots in the hash table | Not measured; a hit reads one more cache line |
 | Transport | 291 | 229 | A link queues one largest frame, not two. Incomplete frames and unread data share a limit | One copy of frames above 640 KiB |
 | Queues | 120 | 64 | 4 MiB of events, more at a higher capacity. No service, no service buffers | None seen: at 90,000 messages/s on a starved machine, all 23 pauses were for storage |
 | API | 218 | 120 | An HTTP/2 connection pays for its window from the budget of its streams. 16 MiB of unsent responses | About 240 gRPC connections per client instead of 512 |
-| Total, with a base of 64 | 1,165 | 756 | | 788 with a service |
+| Total, with a base of 64 | 1,165 | 755 | | 787 with a service |
 
 **The leader's lanes.** Options, by reasoning alone:
 
@@ -55,6 +55,9 @@ showed live data instead. A replica that lacks one body still decodes the later 
 and a resolved body is never evicted. Behind a lacking body, only a voter's limit is now resolved.
 
 In the second run, replicas with a purge delay of 1 s instead of 60 peaked 25 MiB lower; disabling huge pages changed nothing.
+
+With 40 replicas and 13 fillers for 30 s, the leader had 224 MiB and most others 150 to 170. Two had 196 and 214, and one 254; that one was behind,
+and the disk had filled up. The margin to 256 MiB is thus thin. The deduplication table was under half full, and no run lasted 30 minutes.
 
 **Not solved.** Large messages skip the entry replica's delay rule, so each entry queues up to 18 MiB. In these runs admitted messages
 took 5 s at p99, 25 to 36 passed a timeout of 12 s, and `busy` took 2 to 3 s.
