@@ -49,7 +49,8 @@ Small hosts: p99 in ms of the phases honest / three failures / filler / silent, 
   first fix, letting a frozen rate grow with the median member's, was not enough by itself (the second row has it).
 - **The median as the detector of bursts is weak.** With `f` fillers above it, a few noisy honest lanes set it, and
   `3 × n` times that went to the fillers: blocks of 2 MB on small hosts. A burst is now divided in proportion to the
-  established rates. Giving each lane only the median held back a cold start at 200,000 messages/s; it gets three times that.
+  established rates. A lane without history gets three times the median. That factor was added for a saturation figure of 155,000/s, which
+  turned out to be the first run on a fresh machine, with any build.
 - **The base stopped one margin short** after members went silent, which left no margin. The least rate now lasts until
   the base has nearly followed.
 - **The commit time is a third of the harm.** With 450 kB blocks, commits took 25 ms longer, but batches left 25 ms earlier and
@@ -62,3 +63,6 @@ Small hosts: p99 in ms of the phases honest / three failures / filler / silent, 
 Filler that ramps up and never waits is indistinguishable from clients. It establishes its rate until the interval stretches or
 the budget is full, which is what the previous design allowed at once. `capacity_bytes_per_s` is the operator's bound on it.
 No strategy of the testbed ramps like that, so this is by reasoning.
+
+Filler that starts one second after the honest load, before that is established, got 2,876 honest messages refused in 4 s at 40
+members. The build with the wider margin refused none.
