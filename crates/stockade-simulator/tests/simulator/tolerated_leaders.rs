@@ -1,0 +1,119 @@
+//! Measures the latency that a hostile leader and its colluders can cause without a view change.
+//!
+//! These attacks exceed promise 2. See `journal/independent-attack-coded-path.md`.
+
+use std::{rc::Rc, time::Duration};
+
+use stockade_consensus::Phase;
+use stockade_replica::{
+    Protocol,
+    wire::{Control, Frame},
+};
+use stockade_simulator::{Config, Simulation, adversaries::*};
+use stockade_types::{Instant, Message, Parameters};
+
+use crate::script::TestResult;
+
+const MEMBER_COUNT: usize = 13;
+const LEADER: usize = 0;
+const HOSTILE_HOSTS: [usize; 4] = [LEADER, 10, 11, 12];
+const VICTIMS: [usize; 4] = [1, 2, 3, 4];
+const ATTACK_START: Instant = Instant(4_000_000);
+const LARGE_MESSAGE_INTERVAL: Duration = Duration::from_millis(900);
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Attack {
+    /// The victims get no proposals, symbols or responses from hostile members.
+    starves_victims: bool,
+    /// Every commit certificate then needs all honest members.
+    withholds_commit_votes: bool,
+    /// The payload that the leader submits every `LARGE_MESSAGE_INTERVAL`.
+    large_message_bytes: Option<usize>,
+    /// The round trip between the leader's colluders and the honest members.
+    colluder_round_trip_ms: Option<u64>,
+}
+
+struct Attacker {
+    attack: Attack,
+    next_large_message: Instant,
+}
+
+impl Strategy for Attacker {
+    fn rewrite_frame(&mut self, context: &mut Context, mut outgoing: Outgoing) {
+        let now = context.now.instant;
+        if now < ATTACK_START {
+            return context.send_frame(outgoing);
+        }
+        if self.attack.withholds_commit_votes {
+            outgoing.frame = edit_frame(outgoing.frame, |frame| {
+                if let Frame::Control { body: Control::Status(status), .. } = frame {
+                    status.votes.retain(|vote| vote.phase == Phase::Prepare);
+                }
+            });
+        }
+        let is_starved = self.attack.starves_victims && VICTIMS.contains(&outgoing.peer.to_index());
+        let carries_block = matches!(
+            Frame::decode(outgoing.frame.clone()).unwrap(),
+            Frame::Symbol(_) | Frame::Response { .. } | Frame::Control { body: Control::Proposal(_), .. }
+        );
+        if !(is_starved && carries_block) {
+            context.send_frame(outgoing);
+        }
+    }
+
+    fn make_progress(&mut self, context: &mut Context) {
+        let now = context.now;
+        if let Some(payload_bytes) = self.attack.large_message_bytes
+            && context.identity.replica.to_index() == LEADER
+            && now.instant >= self.next_large_message
+        {
+            self.next_large_message = now.instant + LARGE_MESSAGE_INTERVAL;
+            let group_id = context.identity.epochs.get_group_id();
+            let nonce = now.instant.0.to_le_bytes();
+            let message = Message::new(group_id, &nonce, now.unix_ms + 9_000, &vec![0; payload_bytes]);
+            context.replica.submit_message(now, message.unwrap());
+        }
+    }
+}
+
+/// Runs `attack` for 20 s and prints the view and the latency of the last 12 s.
+fn measure_attack(attack: Attack) -> TestResult {
+    let mut config = Config::new(MEMBER_COUNT, 1);
+    config.parameters = Parameters::for_new_group();
+    config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
+    config.load.messages_per_s = 300.0;
+    config.load.payload_bytes = 6_000;
+    config.load.uses_hostile_entries = false;
+    for host in HOSTILE_HOSTS {
+        let create_attacker =
+            move || -> Box<dyn Strategy> { Box::new(Attacker { attack, next_large_message: ATTACK_START }) };
+        config.adversaries.insert(host, Rc::new(create_attacker));
+    }
+    let mut simulation = Simulation::start(config)?;
+    for colluder in HOSTILE_HOSTS.into_iter().filter(|&host| host != LEADER) {
+        let Some(round_trip_ms) = attack.colluder_round_trip_ms else { break };
+        for host in (0..MEMBER_COUNT).filter(|host| !HOSTILE_HOSTS.contains(host)) {
+            simulation.set_round_trip(host, colluder, Duration::from_millis(round_trip_ms));
+        }
+    }
+    simulation.run_for(Duration::from_secs(20))?;
+    let end = simulation.get_completion_count();
+    let mut latencies: Vec<_> =
+        (end - 3_600..end).filter_map(|index| Some(simulation.get_completion(index)?.latency)).collect();
+    latencies.sort();
+    let [p50, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100].as_millis());
+    let view = simulation.get_status(VICTIMS[0]).unwrap().view;
+    println!("view {view}, p50 {p50} ms, p99 {p99} ms, {} saved: {attack:?}", latencies.len());
+    Ok(())
+}
+
+#[test]
+#[ignore = "a measurement; run it with --profile simulation --nocapture"]
+fn measure_latency_under_tolerated_leaders() -> TestResult {
+    let honest = Attack::default();
+    let starving = Attack { starves_victims: true, ..honest };
+    let abstaining = Attack { withholds_commit_votes: true, ..starving };
+    let loading = Attack { large_message_bytes: Some(500_000), ..abstaining };
+    let distant = Attack { colluder_round_trip_ms: Some(600), ..loading };
+    [honest, starving, abstaining, loading, distant].into_iter().try_for_each(measure_attack)
+}
