@@ -21,7 +21,7 @@
 //!      then by the measured response time and the bytes already requested.
 //!    - *Hedging:* two holders at once if a vote waits and the duplicates stay within 200 kB. Another is asked after
 //!      a round trip and 20 ms, or two round trips beyond those 200 kB, and about one more in each further round.
-//!      Hedging stops while most peers are overdue.
+//!      A vote does not wait for a first holder that mostly stalls. Hedging stops while most peers are overdue.
 //!    - *Failure:* a stall, an invalid response, a refusal of what was advertised, or a link that ends with open requests
 //!      starts a backoff of 1 s, which doubles up to 20 s. The holder then returns through a request on which no need waits.
 //!    - *Transfers:* background chunks are spread over all holders, under a window that keeps queueing near 150 ms.

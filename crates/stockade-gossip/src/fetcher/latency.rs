@@ -108,6 +108,13 @@ impl LatencyModel {
     pub fn get_stall_delay(&self, round_trip: Duration, spec: &FetchSpec, queued_bytes: u64) -> Duration {
         let stall_delay =
             self.estimate_response_time(round_trip, spec, queued_bytes) * 2 + TARGET_QUEUE_DELAY;
+        // The first samples are of small responses, and a backoff would idle a correct holder.
+        let is_chunk = spec.urgency == Urgency::Background && spec.expected_bytes >= MIN_BULK_BYTES;
+        let stall_delay = if is_chunk {
+            stall_delay.max(4 * (self.round_trip_cap + TARGET_QUEUE_DELAY))
+        } else {
+            stall_delay
+        };
         stall_delay.min(self.get_hedge_delay(round_trip, spec, queued_bytes).max(REQUEST_TIMEOUT))
     }
 
@@ -125,10 +132,10 @@ impl LatencyModel {
     }
 
     /// Retransmissions lengthen responses by whole round trips, which no smaller window would save. So the least window
-    /// grows with the round trip.
+    /// covers the round trip and one retransmission.
     fn set_window(&mut self, window_bytes: u64) {
         self.background_window_bytes = window_bytes
-            .max(MIN_WINDOW_BYTES + get_transferred_bytes(self.round_trip_cap))
+            .max(MIN_WINDOW_BYTES + get_transferred_bytes(2 * self.round_trip_cap))
             .min(MAX_WINDOW_BYTES);
     }
 }

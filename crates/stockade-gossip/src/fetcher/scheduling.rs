@@ -10,7 +10,7 @@ use std::time::Duration;
 use stockade_types::{Instant, MemberSet, ReplicaId};
 
 use super::{
-    FetchSpec, Fetcher, URGENCY_COUNT, Urgency,
+    FetchSpec, Fetcher, HolderCounters, URGENCY_COUNT, Urgency,
     holder::{Request, Tier},
     latency::is_bulk,
     need::Need,
@@ -140,6 +140,15 @@ impl<K: Ord + Clone> Fetcher<K> {
             if need.spec.urgency == Urgency::Background
                 && tier == Tier::Probation
                 && (unasked & need.spec.holders).iter().any(is_proven)
+            {
+                continue;
+            }
+            // One holder that mostly stalls is asked beside the others. Its rare responses cost little as duplicates.
+            let HolderCounters { stalled_request_count, delivered_count, .. } = self.get_counters(peer);
+            if need.spec.urgency == Urgency::Blocking
+                && need.asked.len() == 1
+                && stalled_request_count > delivered_count
+                && !is_congested
             {
                 continue;
             }

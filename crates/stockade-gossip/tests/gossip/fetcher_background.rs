@@ -32,7 +32,7 @@ fn retransmissions_leave_a_window_that_covers_the_round_trip() {
         request_count = requests.len() as u64;
         requests.into_iter().for_each(|request| deliver_response(&mut fetcher, time_ms + 1_200, request));
     }
-    assert!(request_count * CHUNK_BYTES >= 8_000_000, "request_count is {request_count}");
+    assert!(request_count * CHUNK_BYTES >= 14_000_000, "request_count is {request_count}");
 }
 
 #[test]
@@ -85,5 +85,27 @@ fn slow_holders_do_not_shrink_the_window() {
             deliver_response(&mut fetcher, time_ms + if index == 0 { 120 } else { 500 }, request);
         }
     }
-    assert!(request_count * CHUNK_BYTES >= 10_000_000, "request_count is {request_count}");
+    assert!(request_count * CHUNK_BYTES >= 12_000_000, "request_count is {request_count}");
+}
+
+#[test]
+fn first_chunk_that_needs_three_retransmissions_is_no_stall() {
+    let (mut fetcher, holder) = (create_fetcher(1, 1), ReplicaId::from_index(0));
+    fetcher.set_round_trip(holder, Duration::from_millis(300));
+    fetcher.set_needs(at_ms(0), [(0, create_chunk_spec(create_set(0..1)))]);
+    let request = drain_requests(&mut fetcher, 0)[0];
+    deliver_response(&mut fetcher, 1_300, request);
+    assert_eq!(fetcher.get_counters(holder).stalled_request_count, 0);
+}
+
+#[test]
+fn large_repair_does_not_wait_for_an_advertiser_that_mostly_stalls() {
+    let mut fetcher = create_fetcher(1, 4);
+    let advertised = FetchSpec { urgency: Urgency::Blocking, ..create_chunk_spec(create_set(0..1)) };
+    let spec = FetchSpec { fallback: create_set(1..4), ..advertised };
+    for (key, time_ms, expected_count) in [(0, 0, 1), (1, 5_000, 2)] {
+        fetcher.set_needs(at_ms(time_ms), [(key, spec)]);
+        let requests = drain_requests(&mut fetcher, time_ms);
+        assert_eq!((requests[0].0.to_index(), requests.len()), (0, expected_count));
+    }
 }

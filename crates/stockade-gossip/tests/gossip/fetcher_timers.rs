@@ -105,7 +105,7 @@ fn window_follows_the_queueing_delay() {
     let (mut fetcher, mut time_ms) = (create_fetcher(1, 39), 0);
     let counts = [100, 100, 100, 100, 500, 500, 500, 500, 500]
         .map(|delay_ms| fetch_window(&mut fetcher, &mut time_ms, delay_ms));
-    assert_eq!((&counts[..5], counts[8]), (&[6, 15, 30, 50, 50][..], 10), "{counts:?}");
+    assert_eq!((&counts[..5], counts[8]), (&[6, 19, 38, 50, 50][..], 14), "{counts:?}");
 }
 
 #[test]
@@ -113,8 +113,8 @@ fn window_halves_when_nothing_arrives() {
     let (mut fetcher, mut time_ms) = (create_fetcher(1, 127), 0);
     (0..2).for_each(|_| _ = fetch_window(&mut fetcher, &mut time_ms, 100));
     let spec = create_chunk_spec(create_set(0..127));
-    assert_eq!(request_keys(&mut fetcher, time_ms, 0..100, spec).len(), 30);
-    assert_eq!(drain_requests(&mut fetcher, time_ms + 1_500).len(), 15);
+    assert_eq!(request_keys(&mut fetcher, time_ms, 0..100, spec).len(), 38);
+    assert_eq!(drain_requests(&mut fetcher, time_ms + 1_500).len(), 19);
 }
 
 #[test]
