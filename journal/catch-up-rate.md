@@ -50,3 +50,58 @@ It costs one relay, as when the member is down.
 - With the default `uplink_bytes_per_s`, the leader's bursts overflow a 50 ms queue, it loses up to half of its datagrams in some
   seconds, and leaders change, also while the replica is down. The uplink's pacer sees only delay. Letting it react to heavy loss
   on most links helped in some runs and not in others, so it was left out.
+
+## Two replicas of a saturated group
+
+**Problem.** Seven replicas, 300 Mbit/s, 60 ms, 0.5% loss, a capacity of 14 MB/s and more offered than that. Two are down for 6 s. They
+fetched about 10 MB/s while the log grew by 12, and caught up only once the load had ended. All runs are on a shared machine with a CPU
+pressure of 10 to 80%, which the testbed calls invalid. That pressure is also what busy hosts have, and each cause below needs it.
+
+| Cause, from traces of each response | Change | Effect by itself |
+|---|---|---|
+| Each holder sent 2.5 MB/s to each replica: its sync budget was at the minimum, shared by all lagging members and unrelated to the load | A link that gets no slices may send as many bytes of history, outside that budget and the background pacers | Ready after 16 and 18 s. A later run then stayed at a lag of 64 blocks |
+| Slices resumed at the lag of a ready replica, filled the downlink, and stopped again. The bodies had gaps, and were of no use | Slices resume at a quarter of that lag, or once the lag has not fallen for 2.56 s | The lag fell steadily, and the replica was ready after 10 s |
+| With 13 replicas and large messages, only two or three of twelve holders were busy. Paced holders take 0.8 s for 2 MiB, which the window took for a queue | The window follows the fastest of the recent responses, not their median | 12 s instead of 77, on three cores |
+
+The first change is the general one. The slices of `n - f` members carry more than the payload, so history in their place keeps pace with
+any load that the group can carry, and a member that only pretends to lag gets no more bytes than before. Slowing the group for a lagging
+member was rejected, since a hostile one could claim any lag. So was a second threshold in round trips: a replica that could not reach it
+by history alone would never get slices again.
+
+With the first two changes, alternating with `9bb82fc` for 40 s of load, the two replicas were ready after:
+
+| Build | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| `9bb82fc` | 47 s | 39 s | 43 s, each after the load had ended |
+| With both | 5 s | 17 s | 12 s |
+
+Nobody was demoted in these runs. The scenario of the first section, with the default uplink, now takes 5 s with 4 replicas and 12 s
+with 13, in one run each. Its leaders still change two or three times.
+
+**Wrong guess: that catching up costs too much CPU for a small host.** With 13 replicas at 140 ms and 7,000 messages/s, a fetched block
+cost 3.4 ms and a live one 15 ms. A host that can follow the group can therefore catch up at four times its rate. This was not run on
+one-core hosts.
+
+**Ready while behind.** The limit of 2.56 s was converted to blocks at the nominal interval, which the leader stretches up to fivefold,
+and an idle group makes one block a second. A replica now also records when the group had each height that it lacks.
+
+## An empty replica at 300 ms and 5% loss
+
+Simulator seed 26563 changes parameters, replaces one of four members and gives another a new key, all around the heal and beside a
+withholder. Two empty replicas must each fetch about 35 MB, one after the other, within the 30 s of the recovery check. One seed says little
+here, since any change reshuffles its losses. The table counts failures of the same schedule under other random numbers.
+
+| Change, cumulative | Failures |
+|---|---|
+| None | 35 of 60 |
+| The least window covers a round trip. Retransmissions had held it at two chunks. The simulator also no longer drops history beyond 4 MiB, which the server never did | 3 of 30; 8 of 48 |
+| A chunk does not wait for a holder whose backoff has just ended | 5 of 48 |
+| A delivery shortens earlier timers, with which a withholder had kept a chunk for 10 to 20 s. Batches of the next epoch are requested early | 5 of 60 |
+| The window follows the fastest response; early batches also after a raised lane window | 6 of 60 |
+| The least window and the stall limit allow for retransmissions | 12 of 120 |
+| A large repair does not wait for an advertiser that mostly stalls | 4 of 120 |
+
+Two rules were rejected, because the fetcher's model test then starved a request: no time for the queue of an unproven holder, and a lower
+bound on a chunk's first timer (4 of 60 instead of 7). What remains is the group itself. While a member syncs beside the withholder, two of
+four relays are missing, and each 2 MiB message needs a repair of several seconds. **The schedule stays marginal, and a later change of timing
+can make this seed fail again.**
