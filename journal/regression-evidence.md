@@ -25,7 +25,7 @@ Every failure was read, to exclude those that come from a missing option or fiel
 | A change of members leaves no running quorum | `change_that_leaves_no_running_quorum_is_refused_unless_forced` | Binary: it is approved |
 | Cached pages count as durable after a failed sync | `ignores_cached_pages_that_a_failed_sync_did_not_write` | Reverted: the unwritten state is returned |
 | A replica runs on in a deleted directory | `stops_once_the_directory_is_deleted_moved_or_replaced`; `stops_without_a_sync_and_without_reporting_a_full_disk_once_the_directory_is_deleted` | Ported: the sync succeeds; low space is reported |
-| A client with an old group file believes a false `expired` | `replaced_member_does_not_count_toward_a_refusal`, and `..._a_negative_read` | Ported: both return `Expired` |
+| A client with an old group file believes a false `expired` | `replaced_member_does_not_count_toward_a_refusal`, and `..._a_negative_read`; `test_ignores_claims_of_replaced_member` in Python | Ported: all three believe `expired` |
 | Old empty blocks keep a subscriber from failing over | `subscription_leaves_a_replica_that_replays_old_empty_blocks` | Ported: the message is withheld for 30 s |
 
 ## Expulsions and halts
