@@ -90,6 +90,19 @@ fn rejects_a_large_message_whose_first_fragment_nobody_holds() -> TestResult {
 }
 
 #[test]
+fn names_an_invalid_body_as_the_cause_of_the_view_change() -> TestResult {
+    let mut leader = Leader::take_over(create_idle_config(4))?;
+    let content = BatchContent::Fragment { bytes: Bytes::from_static(&[1; 1000]), is_last: false };
+    let fragment = leader.seal_batch(LaneTip::empty(LaneId(1)), content);
+    let header = leader.create_block(&leader.head, &fragment);
+    broadcast_block(&mut leader.simulation, 0, &header, &[&fragment]);
+    leader.simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().view > 0)?;
+    let cause = leader.simulation.get_status(1).unwrap().view_change_cause;
+    assert_eq!(cause.as_deref(), Some("the leader proposed an invalid block"));
+    Ok(())
+}
+
+#[test]
 fn rejects_a_block_that_ends_inside_a_large_message() -> TestResult {
     let mut leader = Leader::take_over(create_idle_config(4))?;
     let content = BatchContent::Fragment { bytes: Bytes::from_static(&[1; 1000]), is_last: false };
@@ -371,9 +384,9 @@ fn start_delaying_leader(max_delay: Duration) -> Result<Simulation, Violation> {
     Simulation::start(config)
 }
 
-/// A draining member seals no batches, so it measures nothing, like one whose lane has to wait by the rules.
+/// A draining member seals no batches, so it can time only the blocks.
 #[test]
-fn replaces_a_leader_with_slow_commits_that_one_honest_member_cannot_measure() -> TestResult {
+fn replaces_a_leader_with_slow_commits_while_one_honest_member_seals_no_batches() -> TestResult {
     let mut simulation = start_delaying_leader(Duration::from_millis(400))?;
     simulation.apply_fault(Fault::SetDraining { host: 2, is_draining: true })?;
     simulation.run_until(Duration::from_secs(10), |simulation| {

@@ -14,8 +14,10 @@ use crate::script::*;
 /// After [`start_steady_group`] has returned.
 const ONSET: Instant = Instant(5_000_000);
 
+type DelayRule = Rc<dyn Fn(Instant, &Frame) -> Duration>;
+
 struct DelayFrames {
-    get_delay: Rc<dyn Fn(Instant, &Frame) -> Duration>,
+    get_delay: DelayRule,
     delayed: VecDeque<(Instant, Outgoing)>,
 }
 
@@ -39,7 +41,7 @@ impl Strategy for DelayFrames {
 
 /// From [`ONSET`] on, delays each frame by the result of `get_delay`.
 fn create_delayer(get_delay: impl Fn(Instant, &Frame) -> Duration + 'static) -> StrategyFactory {
-    let get_delay: Rc<dyn Fn(Instant, &Frame) -> Duration> = Rc::new(get_delay);
+    let get_delay: DelayRule = Rc::new(get_delay);
     Rc::new(move || Box::new(DelayFrames { get_delay: get_delay.clone(), delayed: VecDeque::new() }))
 }
 
