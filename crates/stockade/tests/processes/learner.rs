@@ -35,6 +35,11 @@ fn learner_fetches_a_pruned_log_and_is_then_added() {
     assert_command_fails(&path, &format!("{initialize} --learner"), "no open proposal");
     let proposal = run_json_command(&path, &format!("{propose} --add-learner {member}"));
     assert_eq!(run_json_command(&path, &format!("{initialize} --learner"))["replica"], 4);
+    // Without a retention period, the learner would rightly lack a message that precedes the snapshot which it restores.
+    let config_path = path.join("replica-3/config.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    assert!(config.contains("retention_s = 0"), "{config}");
+    std::fs::write(config_path, config.replace("retention_s = 0", "retention_s = 3600")).unwrap();
 
     group.start_replica(3);
     wait_until("the learner says what it waits for", || {
