@@ -168,7 +168,7 @@ pub(crate) fn get_transfer_time(body_bytes: u64, parameters: &Parameters) -> Dur
 
 /// Returns the longest round trip that a leader is allowed where members reach their quorum within `round_trip`.
 pub(crate) fn get_max_leader_round_trip(round_trip: Duration) -> Duration {
-    round_trip * 5 / 4
+    round_trip + round_trip / LEADER_DISTANCE_DIVISOR
 }
 
 /// Returns the longest round trip of a link that a timeout allows for, since a hostile peer can inflate its own.

@@ -95,6 +95,10 @@ pub(crate) const TURNAROUND_LIMIT: Duration = from_ms(300);
 pub(crate) const DELIVERY_LIMIT: Duration = from_ms(1_500);
 /// A full link loses symbols, and their repair takes up to this multiple of the queueing that statuses measure.
 pub(crate) const LOAD_DELAY_PER_HOST_DELAY: u32 = 4;
+/// The leader sees its blocks a one-way delay earlier, so it stretches its interval up to this many times as much.
+pub(crate) const LEADER_STRETCH_FACTOR: u32 = 3;
+/// A leader may be this fraction farther from the quorum than the members are, which is half of the delay that is tolerated.
+pub(crate) const LEADER_DISTANCE_DIVISOR: u32 = 4;
 
 // Succession.
 

@@ -9,7 +9,7 @@
 //! of a chain is verified, so the leader orders it whole.
 //! Memory: one chain of the main lane per member.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use stockade_consensus::{Context, Orderer};
@@ -19,10 +19,7 @@ use stockade_types::{
     ReplicaId, encode,
 };
 
-use crate::{
-    tuning::{CHECKS_PER_CHAIN, OVERDUE_INTERVAL},
-    wire::Gossip,
-};
+use crate::{tuning::*, wire::Gossip};
 
 /// The charge of a correct owner's largest batch, which fits every lane window.
 const MAX_CHAIN_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
@@ -35,6 +32,12 @@ pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>
         charged_bytes <= MAX_CHAIN_BYTES
     });
     encode(&fitting.map(|batch| &batch.encoding).collect::<Vec<_>>()).into()
+}
+
+/// Returns the time after a chain of `size_bytes` in which its owner shows no other. It bounds bytes and signatures.
+pub(crate) fn get_chain_interval(size_bytes: usize) -> Duration {
+    (OVERDUE_INTERVAL.mul_f64(size_bytes as f64 / MAX_CHAIN_BYTES as f64))
+        .max(OVERDUE_INTERVAL / MAX_CHAINS_PER_INTERVAL)
 }
 
 #[derive(Debug)]
@@ -118,7 +121,8 @@ impl OverdueBatches {
             let share =
                 (rank % member_count * encoding.len()) as f64 / (member_count * MAX_BATCH_BODY_BYTES) as f64;
             let relay_at = Some(now + OVERDUE_INTERVAL.mul_f64(share));
-            self.next_chain_at[owner.to_index()] = now + OVERDUE_INTERVAL * 3 / 4;
+            self.next_chain_at[owner.to_index()] =
+                now + get_chain_interval(encoding.len()).mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE);
             self.chains.insert(owner, OverdueChain { batches, relay_at, relayed_at: None });
         }
     }

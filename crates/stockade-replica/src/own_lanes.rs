@@ -22,7 +22,7 @@ use crate::{
     Admission,
     cadence::{Cadence, get_tolerance},
     durability::Synced,
-    overdue::encode_chain,
+    overdue::{encode_chain, get_chain_interval},
     queue_delay::QueueDelay,
     tuning::*,
     wire::Gossip,
@@ -71,7 +71,7 @@ fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
 /// Returns what a lane may hold before any delay is measured: the share of the capacity that the busiest lane of a
 /// skewed burst has, for a little over the time until its first proposal.
 fn get_unmeasured_limit(context: &Context) -> u64 {
-    let duration = context.timing.round_trip + 2 * context.get_block_interval() + 2 * OVERDUE_MARGIN;
+    let duration = context.timing.round_trip + 2 * context.get_block_interval() + FIRST_PROPOSAL_MARGIN;
     let bytes = (context.get_parameters().capacity_bytes_per_s as f64 / CAPACITY_PER_BUSIEST_LANE
         * duration.as_secs_f64()) as u64;
     bytes
@@ -389,12 +389,12 @@ impl OwnLanes {
             // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
             let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
                 && self.next_overdue_at > Instant::default();
-            self.next_overdue_at = now + OVERDUE_INTERVAL;
             let chain = encode_chain(self.senders[0].get_batches_after(sequence).take(if is_repeated {
                 usize::MAX
             } else {
                 1
             }));
+            self.next_overdue_at = now + get_chain_interval(chain.len());
             context
                 .peers
                 .members

@@ -39,11 +39,15 @@ pub(crate) const CAPACITY_PER_BUSIEST_LANE: f64 = 3.0;
 /// This fraction of `max_lifetime_ms` covers the difference between a replica's clock and the leader's.
 pub(crate) const LIFETIME_PER_CLOCK_MARGIN: u64 = 6;
 pub(crate) const MIN_RETRY_DELAY: Duration = from_ms(50);
-/// Added to the round trip and two block intervals, the wait after which an owner shows its batch to all members.
-pub(crate) const OVERDUE_MARGIN: Duration = from_ms(50);
-/// An owner does that at most once in this time. The members spread their relays of a full batch over the same time,
+/// Added to the round trip and two block intervals, the time within which a lane's first batch is normally proposed.
+pub(crate) const FIRST_PROPOSAL_MARGIN: Duration = from_ms(100);
+/// An owner shows the members at most one full batch in this time. The members spread their relays of a full batch over the same time,
 /// and of a smaller one in proportion, so that an honest leader gets only the first few copies of a large batch.
 pub(crate) const OVERDUE_INTERVAL: Duration = from_ms(800);
+/// Smaller chains may follow each other sooner, up to this many in that time.
+pub(crate) const MAX_CHAINS_PER_INTERVAL: u32 = 4;
+/// A member enforces only this share of the time between two chains, because the first may have been delayed.
+pub(crate) const ENFORCED_CHAIN_INTERVAL_SHARE: f64 = 0.75;
 /// Hashing an overdue chain costs about as much as this many signature checks.
 pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 

@@ -60,8 +60,7 @@ check_replacement late-repair $repair 'if (relays - preparers).is_empty() &&' 'i
 check_replacement early-repair $repair '(slice_timeout + margin) *' '(slice_timeout * 0 + margin) *'
 
 # Overdue batches.
-check_replacement single-relay $overdue '(!is_repeated).then_some' 'false.then_some'
-check_replacement simultaneous-relays $overdue 'OVERDUE_INTERVAL.mul_f64(share)' 'OVERDUE_INTERVAL.mul_f64(share * 0.0)'
+check_replacement one-chain-per-interval $overdue '.max(OVERDUE_INTERVAL / MAX_CHAINS_PER_INTERVAL)' '.max(OVERDUE_INTERVAL)'
 
 # Statistical reports.
 check_replacement no-late-prepare stockade-consensus/src/orderer/voting.rs 'if self.committed_height > last_height' 'if false && self.committed_height > last_height'

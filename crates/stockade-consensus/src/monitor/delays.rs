@@ -190,8 +190,7 @@ impl LeaderDelays {
             + timing.get_host_delay()
             + load_delay
             + get_transfer_time(self.largest_block.0, context.get_parameters());
-        // The leader sees its blocks a one-way delay earlier, so it stretches its interval more.
-        let stretch = (orderer.get_paced_interval(context) - interval) * 3;
+        let stretch = (orderer.get_paced_interval(context) - interval) * LEADER_STRETCH_FACTOR;
         // A leader can make itself seem distant, so its distance counts only up to a limit. The operators chose the first
         // one, which keeps the distance that it has always had; the members choose nearby successors.
         let is_chosen_by_operators = orderer.get_view() == 0 && leader != context.id;

@@ -241,20 +241,6 @@ fn members_relay_a_large_chain_one_after_another() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn relays_no_second_chain_of_an_owner_within_600_ms() -> TestResult {
-    let (mut simulation, frames) = start_recorded_group(|sent| sent.sender != OWNER || sent.receiver == 1)?;
-    simulation.mark_hostile(OWNER);
-    let chain = seal_overdue_chain(&mut simulation, OWNER, &[16, 16]);
-    for batch in chain.chunks(1) {
-        simulation.inject_frame(OWNER, 1, create_overdue_frame(batch).encode());
-        simulation.run_for(Duration::from_millis(400))?;
-        assert_eq!(get_main_tip(&simulation, OWNER), chain[0].to_tip());
-    }
-    assert_eq!(list_relays(&frames).len(), 1);
-    Ok(())
-}
-
 /// Returns the longest time in ms from a batch of host 1 to the proposal that names it, after four seconds of load. The
 /// batches take `extra_delay_ms` longer than half the round trip.
 fn measure_batch_wait_ms(extra_delay_ms: u64) -> Result<u64, Violation> {

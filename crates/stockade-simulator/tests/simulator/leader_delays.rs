@@ -252,3 +252,37 @@ fn keeps_a_leader_that_pauses_while_it_is_handed_an_overdue_batch() -> TestResul
     assert!(get_main_tip(&simulation, 3) == chain[0].to_tip() && !has_accusation(&frames, 1));
     Ok(())
 }
+
+/// Host 1's lane gets only the group's capacity, so its batches wait for seconds under an honest leader.
+#[test]
+fn accuses_no_leader_for_the_wait_of_a_lane_above_its_share() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.parameters.capacity_bytes_per_s = 1_000_000;
+    let mut simulation = start_steady_group(config)?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    for _ in 0..50 {
+        (0..6).for_each(|_| _ = submit_payload(&mut simulation, 1, 20_000));
+        simulation.run_for(Duration::from_millis(40))?;
+    }
+    assert!(!has_accusation(&frames, 1));
+    Ok(())
+}
+
+/// Slow disks confirm that the hosts are loaded, and the slices are later than the hosts' delays alone excuse.
+#[test]
+fn allows_late_slices_only_under_a_heavy_load() -> TestResult {
+    for is_heavy in [true, false] {
+        let mut config = create_wide_area_config(4);
+        config.disk.sync_latency = Duration::from_millis(15)..=Duration::from_millis(20);
+        config.adversaries.insert(0, create_slice_delayer(Duration::from_millis(230)));
+        let mut simulation = start_steady_group(config)?;
+        simulation.set_message_rate(50.0);
+        if is_heavy {
+            run_large_messages(&mut simulation, 1, 5)?
+        } else {
+            simulation.run_for(Duration::from_millis(4_500))?
+        }
+        assert_eq!(get_view(&simulation) == 0, is_heavy);
+    }
+    Ok(())
+}

@@ -1,0 +1,60 @@
+//! A leader that ignores a member's batches, and orders those that the other members hand to it.
+
+use std::time::Duration;
+
+use stockade_replica::wire::Frame;
+use stockade_simulator::adversaries::create_overdue_frame;
+use stockade_types::Batch;
+
+use crate::script::*;
+
+/// With one chain per 800 ms, each message of a client that waits for its receipts would take that long.
+#[test]
+fn light_lane_is_not_held_to_the_interval_of_full_chains() -> TestResult {
+    for (round_trip_ms, block_interval_ms, limit_ms) in [(20, 20, 300), (100, 40, 600)] {
+        let (mut config, round_trip) = (create_idle_config(4), Duration::from_millis(round_trip_ms));
+        (config.parameters.block_interval_ms, config.network.round_trip) =
+            (block_interval_ms, round_trip..=round_trip);
+        let mut simulation = start_steady_group(config)?;
+        FrameLog::install(&mut simulation, |sender, _, frame| {
+            sender != 1 || !matches!(frame, Frame::Batch(_))
+        });
+        for round in 0..10 {
+            submit_payload(&mut simulation, 2, 16);
+            let latency = measure_save_latency(&mut simulation, 1)?;
+            assert!(
+                round == 0 || latency < Duration::from_millis(limit_ms),
+                "round {round} took {latency:?}"
+            );
+        }
+        assert_eq!(get_highest_view(&simulation), 0);
+    }
+    Ok(())
+}
+
+/// Host 1 would otherwise verify and relay a chain per round trip.
+#[test]
+fn accepts_a_bounded_rate_of_chains_from_one_owner() -> TestResult {
+    for (payload_bytes, max_batch_count) in [(16, 14), (30_000, 7)] {
+        let mut config = create_idle_config(4);
+        config.parameters.block_interval_ms = 20;
+        let mut simulation = start_steady_group(config)?;
+        simulation.mark_hostile(3);
+        FrameLog::install(&mut simulation, |sender, _, frame| {
+            sender != 3 || get_status_mut(frame).map(|status| status.batch = None).is_some()
+        });
+        let first_sequence = get_main_tip(&simulation, 3).sequence;
+        let mut chain = Vec::new();
+        for _ in 0..100 {
+            let tip = get_main_tip(&simulation, 3);
+            if chain.last().is_none_or(|batch: &Batch| batch.to_tip() == tip) {
+                chain = seal_chain(&mut simulation, 3, tip, [payload_bytes]);
+            }
+            simulation.inject_frame(3, 1, create_overdue_frame(&chain).encode());
+            simulation.run_for(Duration::from_millis(20))?;
+        }
+        let batch_count = get_main_tip(&simulation, 3).sequence - first_sequence;
+        assert!((max_batch_count / 2..=max_batch_count).contains(&batch_count), "batch_count={batch_count}");
+    }
+    Ok(())
+}
