@@ -25,6 +25,8 @@ A derived value is free, so the count says how many numbers can be chosen, not h
 | Symbol credit is a bound that holds for every division into bodies | A margin of 5/4 |
 | Frame credit already bounds requests | The charge per request |
 
+A later rule for chunks on lossy links added a nineteenth. With leader monitoring and the replica's part, the total is 58.
+
 Three derivations are conveniences more than laws: the round trip that is assumed before the first measurement is the target queue,
 the median has one sample fewer than a holder has slots, and the longest unpaced burst is the first byte credit.
 
@@ -81,6 +83,10 @@ Withholders get twice as many requests for their own artifacts, since early need
 
 `mutations/dissemination.sh` disables each rule by one replacement, and only the crate's own tests may catch it. About 60 tests were
 written for that list. Two patterns at first matched a test and a new function instead of their rule, so a pattern must now be unique.
+
+The same was done outside the crate. In `delivery.sh` (repairs, recoding, overdue batches, statuses, the seal time), 13 of 24 mutants survived
+every scripted test, and in `load_control.sh` 5 of 23 survived the crate's tests. Fourteen new tests catch them. The survivors saved time or
+bytes without deciding an outcome, so tests of outcomes had missed them.
 
 ## Not changed
 

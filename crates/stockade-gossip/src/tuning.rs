@@ -69,6 +69,8 @@ pub(crate) const PROCESSING_DELAY: Duration = Duration::from_millis(10);
 pub(crate) const MIN_TRANSFER_BYTES_PER_S: u64 = 20_000_000;
 /// The time that responses may spend in queues. With 60 ms, state sync lost 6% of its rate.
 pub(crate) const TARGET_QUEUE_DELAY: Duration = Duration::from_millis(150);
+/// A chunk may take this many times a round trip and that queue before it counts as stalled, which idles its holder.
+pub(crate) const CHUNK_STALL_FACTOR: u32 = 4;
 /// The bytes that are awaited for one urgency: 100 MB/s for a round trip of 100 ms and that queue.
 pub const MAX_WINDOW_BYTES: u64 = 24 << 20;
 /// The longest that a failure or a measurement keeps a holder from being asked, and the longest timer of a request. A

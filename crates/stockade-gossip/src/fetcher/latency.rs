@@ -111,7 +111,7 @@ impl LatencyModel {
         // The first samples are of small responses, and a backoff would idle a correct holder.
         let is_chunk = spec.urgency == Urgency::Background && spec.expected_bytes >= MIN_BULK_BYTES;
         let stall_delay = if is_chunk {
-            stall_delay.max(4 * (self.round_trip_cap + TARGET_QUEUE_DELAY))
+            stall_delay.max(CHUNK_STALL_FACTOR * (self.round_trip_cap + TARGET_QUEUE_DELAY))
         } else {
             stall_delay
         };
