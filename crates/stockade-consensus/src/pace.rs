@@ -15,12 +15,14 @@ use crate::{Peers, select_largest, tuning::*};
 pub struct Pace {
     requested: Duration,
     agreed: Duration,
+    is_short_of_cpu: bool,
 }
 
 impl Pace {
     /// Records the share of the last second in which the event loop had work and waited for a core.
     pub fn record_cpu_wait(&mut self, waiting_share: f64) {
-        self.requested = if waiting_share > MAX_WAITING_SHARE {
+        self.is_short_of_cpu = waiting_share > MAX_WAITING_SHARE;
+        self.requested = if self.is_short_of_cpu {
             (self.agreed + PACE_STEP).min(MAX_PACE)
         } else if waiting_share < MAX_WAITING_SHARE / 2.0 {
             self.agreed.saturating_sub(PACE_STEP)
@@ -38,6 +40,11 @@ impl Pace {
         let requests = voters.map(|peer| Duration::from_millis(peer.position.requested_pace_ms.into()));
         let pace = select_largest(requests.chain([self.requested]).map(Reverse), thresholds.quorum);
         self.agreed = pace.map_or(self.agreed, |pace| pace.0);
+    }
+
+    /// Returns whether the own event loop waited too long for a core in the last second.
+    pub(crate) fn is_short_of_cpu(&self) -> bool {
+        self.is_short_of_cpu
     }
 
     pub(crate) fn get_requested_ms(&self) -> u8 {

@@ -23,7 +23,11 @@ pub(super) struct Starvation {
     requested_height: Option<u64>,
 }
 
+/// A host that is short of CPU lacks bodies through its own delay, and a second set of slices would keep it short.
 fn get_max_level(context: &Context) -> u64 {
+    if context.timing.pace.is_short_of_cpu() {
+        return 0;
+    }
     FAILURE_MEMORY.div_duration_f64(context.get_block_interval()) as u64
 }
 
@@ -55,7 +59,7 @@ impl Starvation {
     }
 
     pub fn record_final_block(&mut self, context: &Context, height: u64) {
-        self.level = self.level.saturating_sub(1);
+        self.level = self.level.saturating_sub(1).min(get_max_level(context));
         if height > self.counted_height {
             self.raise_level(context, height);
         }
