@@ -6,7 +6,9 @@ use std::{
     process::{Child, ChildStdout, Command, Stdio},
 };
 
-use crate::harness::{Group, create_request, decode_result, enable_retention, wait_until};
+use crate::harness::{
+    Group, create_request, decode_result, enable_retention, retry_until_answered, wait_until,
+};
 
 /// Dropping it kills the process.
 struct Process(Child, BufReader<ChildStdout>);
@@ -104,11 +106,14 @@ fn store_survives_kills_pruning_and_a_lost_disk() {
         processes.truncate(3);
         processes.push(Process::start(&group, 3));
         processes[3].wait_for_value("color", "green");
-        let retried = group.post_until_answered(3, &live_request).1;
-        assert_eq!(retried["error"]["index"], live["index"], "{retried}");
+        // The replica has the message's block if it is among those that it fetches below the snapshot.
+        let (status, retried) = group.post_until_answered(3, &live_request);
+        let index = if status == 200 { &retried["index"] } else { &retried["error"]["index"] };
+        assert_eq!(*index, live["index"], "{retried}");
         let (id, expiry_ms) = (live["message_id"].as_str().unwrap(), &live["expires_at_ms"]);
-        let lookup = group.get(3, &format!("/v1/messages/{id}?expires_at_ms={expiry_ms}")).1;
-        assert_eq!(lookup["error"]["code"], "pruned", "{lookup}");
+        let path = format!("/v1/messages/{id}?expires_at_ms={expiry_ms}");
+        let lookup = retry_until_answered(|| group.get(3, &path)).1;
+        assert!(lookup["index"] == live["index"] || lookup["error"]["code"] == "pruned", "{lookup}");
         let saved = group.save_message(0, "set size small");
         wait_until("the restored replica continues with history", || {
             group.get_status(3)["service_applied_height"].as_u64() >= saved["height"].as_u64()

@@ -34,6 +34,11 @@ const MAX_REMEMBERED_EXPIRIES: usize = 4096;
 /// on the absence of data needs it.
 pub(super) type Evidence = Result<(), ApiError>;
 
+/// `pruned` is a negative answer too: a replica that has restored a snapshot may yet fetch the blocks below it.
+pub(super) fn withhold_pruned(error: ApiError, evidence: &Evidence) -> ApiError {
+    evidence.clone().err().filter(|_| error.code == ErrorCode::Pruned).unwrap_or(error)
+}
+
 pub(super) enum Location {
     Saved { height: u64, index: u64 },
     Expired { timestamp_ms: u64 },

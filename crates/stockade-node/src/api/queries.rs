@@ -17,7 +17,7 @@ use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, Repli
 use super::{
     Api,
     error::ApiError,
-    history::{Evidence, History, Location, MAX_PAGE_BYTES},
+    history::{Evidence, History, Location, MAX_PAGE_BYTES, withhold_pruned},
     lock,
     monitoring::LinkStatus,
     quota::ClientQuota,
@@ -131,7 +131,8 @@ impl Api {
                 )),
             };
             wait_for_height(delivered_height, STORAGE_TIMEOUT)?;
-            read(&history, complete_height.and_then(|height| wait_for_height(height, Duration::ZERO)))
+            let evidence = complete_height.and_then(|height| wait_for_height(height, Duration::ZERO));
+            read(&history, evidence.clone()).map_err(|error| withhold_pruned(error, &evidence))
         });
         job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
     }

@@ -15,7 +15,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 use super::{
     Api, Head,
     error::ApiError,
-    history::{Evidence, History, Location},
+    history::{Evidence, History, Location, withhold_pruned},
     json::encode_base64,
     lock,
     quota::ClientQuota,
@@ -291,7 +291,8 @@ fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter])
             Ok(Location::Absent) => {
                 ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")
             }
-            Err(mut error) => {
+            Err(error) => {
+                let mut error = withhold_pruned(error, evidence);
                 // A replica that restored a snapshot knows the index of a message whose block it lacks.
                 error.details.extend(index.map(|index| ("index", index.into())));
                 describe_history_failure(error)
@@ -301,7 +302,10 @@ fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter])
     }
     for (height, mut leaves) in leaves_by_height {
         leaves.sort_unstable();
-        match history.read_proven_tree(height).map_err(describe_history_failure) {
+        match history
+            .read_proven_tree(height)
+            .map_err(|error| describe_history_failure(withhold_pruned(error, evidence)))
+        {
             Ok((proof, tree)) => {
                 let first_index = proof.proof.summaries[0].first_index;
                 let leaves: Vec<_> =

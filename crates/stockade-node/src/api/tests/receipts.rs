@@ -74,6 +74,14 @@ async fn pruned_history_never_yields_expired_for_a_lifetime_that_it_does_not_cov
     assert_eq!(lookup("").await["error"]["code"], "pruned");
     assert_eq!(lookup("?expires_at_ms=5000").await["error"]["code"], "pruned");
     assert_eq!(lookup("?expires_at_ms=7000").await["status"], "unknown");
+
+    // A replica that is not caught up may still fetch those blocks.
+    server.lock_replica().set_ready(false);
+    assert_eq!(lookup("?expires_at_ms=5000").await["error"]["code"], "unavailable");
+    for path in ["/v1/messages?limit=1", "/v1/blocks/1"] {
+        assert_eq!(server.call_json(&format!("GET {path}"), "").await.0, 503, "{path}");
+    }
+    assert_eq!(server.call_json(SUBMIT, &body).await.1["error"]["code"], "outcome_unknown");
 }
 
 #[tokio::test]
