@@ -108,6 +108,8 @@ pub(crate) struct DriverState {
     damaged_block_count: usize,
     /// When the protocol last ran its timers.
     progressed_at: Now,
+    /// The height of the last snapshot, and when a snapshot first had it.
+    delivered: (u64, Now),
     health: HealthMonitor,
     snapshot_deadline: Instant,
     status_log: StatusLog,
@@ -336,8 +338,13 @@ impl<P: Protocol> Driver<P> {
 
     fn publish_snapshot(&mut self, now: Now) {
         let get_link = |peer: &Member| Some((peer.replica, self.transport.get_peer_stats(peer.replica)?));
+        let status = self.protocol.get_status(now);
+        if status.height != self.state.delivered.0 {
+            self.state.delivered = (status.height, self.state.progressed_at);
+        }
         let mut snapshot = NodeSnapshot {
-            status: self.protocol.get_status(now),
+            status,
+            delivered_at: self.clock.to_timestamp(self.state.delivered.1),
             epochs: self.epochs.clone(),
             governance: self.protocol.get_governance().clone(),
             links: self.state.peers.iter().filter_map(get_link).collect(),

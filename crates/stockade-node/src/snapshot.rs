@@ -21,6 +21,8 @@ use crate::{
 
 /// Five times the interval between snapshots.
 const MAX_SNAPSHOT_AGE: Duration = Duration::from_secs(1);
+/// An idle group delivers a block every second. Without one, others may hold a certificate that this replica never sees.
+const MAX_DELIVERY_AGE: Duration = Duration::from_millis(2_500);
 
 /// A reading of both clocks. The monotonic one stops while the machine is suspended, and the wall clock can be set
 /// back, so an age is the larger of their differences.
@@ -51,6 +53,8 @@ pub(crate) struct NodeSnapshot {
     pub status: ReplicaStatus,
     /// When the protocol last ran its timers.
     pub observed_at: Timestamp,
+    /// When `status.height` last rose.
+    pub delivered_at: Timestamp,
     pub health: Health,
     /// The epochs of the delivered log. Replaced before the delivery of each closing block.
     pub epochs: EpochChain,
@@ -72,6 +76,7 @@ impl NodeSnapshot {
         Self {
             status,
             observed_at,
+            delivered_at: observed_at,
             health: Health::from_problem(problem, Vec::new()),
             epochs,
             governance,
@@ -102,6 +107,7 @@ impl NodeSnapshot {
     /// Returns a height up to which the log holds everything that the group had saved when the snapshot was taken,
     /// or `None` without fresh evidence. A negative answer needs this height to be readable.
     pub fn get_complete_height(&self) -> Option<u64> {
-        (self.status.is_ready && self.is_fresh()).then(|| self.status.group_height.max(self.status.height))
+        (self.status.is_ready && self.is_fresh() && self.delivered_at.get_age() <= MAX_DELIVERY_AGE)
+            .then(|| self.status.group_height.max(self.status.height))
     }
 }

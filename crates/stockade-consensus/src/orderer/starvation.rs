@@ -117,3 +117,40 @@ impl Orderer {
         self.has_new_data = true;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{MemberSet, ReplicaId, testing::TestGroup};
+
+    use super::*;
+    use crate::Timing;
+
+    /// Records 40 final blocks that were not decoded, and returns the level.
+    fn miss_blocks(starvation: &mut Starvation, waiting_share: f64) -> u64 {
+        let (group, mut timing) = (TestGroup::new(4), Timing::default());
+        timing.pace.record_cpu_wait(waiting_share);
+        let context = Context {
+            now: Default::default(),
+            id: ReplicaId::from_index(1),
+            is_voter: true,
+            is_draining: false,
+            membership: &group.membership,
+            pending_epoch: None,
+            unfit_members: MemberSet::EMPTY,
+            limited_members: MemberSet::EMPTY,
+            peers: &Default::default(),
+            timing: &timing,
+            clock: &Default::default(),
+            deadline: &Default::default(),
+        };
+        (0..40).for_each(|_| starvation.record_final_block(&context, starvation.counted_height + 1));
+        starvation.level
+    }
+
+    #[test]
+    fn host_that_is_short_of_cpu_is_not_starved() {
+        let mut starvation = Starvation::default();
+        assert!(miss_blocks(&mut starvation, 0.0) > STARVATION_PER_BLOCK);
+        assert_eq!(miss_blocks(&mut starvation, 0.9), 0);
+    }
+}

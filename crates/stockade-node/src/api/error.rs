@@ -61,7 +61,7 @@ impl ApiError {
             Some(problem) => Self::from_problem(ErrorCode::Unavailable, problem),
             None => Self::new(
                 ErrorCode::Unavailable,
-                "the replica is catching up, is not a voter, or has no quorum",
+                "the replica is catching up, is not a voter, has no quorum, or has had no recent block",
             ),
         }
     }

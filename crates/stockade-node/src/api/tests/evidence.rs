@@ -64,3 +64,12 @@ async fn state_dependent_rejections_need_a_replica_that_has_caught_up() {
         }
     }
 }
+
+/// A member that cannot send may hold the only certificate of a block, and have issued its receipts.
+#[test]
+fn replica_without_a_recent_block_has_no_complete_height() {
+    let mut snapshot = create_snapshot(&TestGroup::new(4), true);
+    assert_eq!(snapshot.get_complete_height(), Some(0));
+    snapshot.delivered_at.unix_ms -= 3_000;
+    assert_eq!(snapshot.get_complete_height(), None);
+}
