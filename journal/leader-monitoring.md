@@ -1,5 +1,7 @@
 # Monitoring the leader on the coded data path
 
+This is the first design. [leader-allowances.md](leader-allowances.md) and [recoded-slices.md](recoded-slices.md) continue it.
+
 ## Problem
 
 All batches now pass through the leader, so a hostile leader can delay, censor or starve members, and an honest one can be
