@@ -1,4 +1,7 @@
-"""Reads the record files of crates/stockade-testbed/README.md. Line files are streamed, so payloads are never held together."""
+"""Reads the record files of crates/stockade-testbed/README.md.
+
+Line files are streamed, so payloads are never held together.
+"""
 
 import math
 from collections.abc import Iterator
