@@ -140,7 +140,7 @@ mod tests {
             limited_members: MemberSet::EMPTY,
             peers: &Default::default(),
             timing: &timing,
-            clock: &Default::default(),
+            clock: &crate::GroupClock::new(Default::default(), 0),
             deadline: &Default::default(),
         };
         (0..40).for_each(|_| starvation.record_final_block(&context, starvation.counted_height + 1));
