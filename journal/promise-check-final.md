@@ -27,7 +27,8 @@ runs held every check; [the other two](#failures-on-1202eca) are below. The chec
 | Changelog | The data of `171778e` needs no conversion | The same checks across the upgrade, with the old configuration files |
 | All | Progress | Under load, every running replica is ready within 60 s (90 s with an empty disk) and new messages are saved |
 
-Four controls show that the driver can fail. All failed as intended on each of the three sets of binaries.
+Four controls show that the driver can fail. All failed as intended on `b1a227b` and with the release binaries. With the preliminary
+build, the last one [ended early](#errors-of-the-driver).
 
 | Control | Reported |
 |---|---|
@@ -104,6 +105,8 @@ members were restarted. With partitions alone it lasted until the heal.
 - It reported the state `failing` of a service that it had itself killed or paused. It now permits that for 15 s after such a fault.
 - It created the Python client just before killing every replica, and a client that has never connected fails at once by design. The client now starts 3 s earlier.
 - Its own retries were saved during the final read, so the logs of `membership` differed by three messages with the preliminary build. It now waits for them.
+- In one control, a paused Python service died silently, in the second in which the shell that had started the driver ended. A paused `sleep`
+  died of SIGHUP in the same situation, and 180 further pauses of the service had no exit. The service's exit status was not recorded.
 
 ## Not covered
 
