@@ -25,7 +25,7 @@ check_replacement view-starts-closed $congestion 'if is_limiting {' 'if false {'
 check_replacement unused-room-returns-slowly $congestion '&& !is_used' '&& false'
 
 pace=stockade-consensus/src/pace.rs
-check_replacement pace-rises $pace 'waiting_share > MAX_WAITING_SHARE {' 'false {'
+check_replacement pace-rises $pace 'if self.is_short_of_cpu {' 'if false {'
 check_replacement pace-falls $pace 'self.agreed.saturating_sub(PACE_STEP)' self.agreed
 check_replacement pace-hysteresis $pace 'MAX_WAITING_SHARE / 2.0' MAX_WAITING_SHARE
 check_replacement pace-of-a-quorum $pace ', thresholds.quorum)' ', 1)'
