@@ -154,7 +154,12 @@ def test_service_replays_after_crashes_and_state_syncs(group):
     for role in ("replica", "service"):
         group.start_process(role, 3)
     assert "index" in group.submit_text(3, "after the state sync")
-    assert group.send_request(3, "/v1/messages?from_index=0")["error"]["code"] == "pruned"
+
+    def get_first_page_error():
+        return group.send_request(3, "/v1/messages?from_index=0")["error"]["code"]
+
+    wait_until("replica 3 has fetched the retained blocks", lambda: get_first_page_error() != "unavailable")
+    assert get_first_page_error() == "pruned"
     for replica in range(4):
         group.wait_for_counts(replica)
 
