@@ -139,3 +139,56 @@ the machine time that was available.
 
 `fleet_outages.toml` on 100 hosts later had no violation at 1.06 replicas per core. At 1.41, three of six groups had not recovered 30 s after the region's
 return, with the busiest hosts at 100% of their core. The machine time that was left then could not pay for a larger fleet.
+
+## The coded path: rehearsals on 100 hosts
+
+| Rehearsal, 160 replicas | Result |
+|---|---|
+| Power cuts at full load: all six leaders, three hosts, then a region; default parameters | Every message saved, no receipt lost. The longest gaps of the median and the worst group were 860 and 660 ms. One honest leader was replaced 11 s after the start, without a fault |
+| Upgrade from `171778e`, one member at a time within 15 s, 1,000 messages/s | Every message saved, after one pause of 6 to 8 s |
+| `fleet.toml` with six groups | p99 451, 946, 541, 469 and 1,044 ms: honest, failures, silent, healed, filler. Three slow hosts had not finished their audit 4 s after the nominal end; allow 30 s |
+
+A run whose command reached the hosts after its start time began with empty disks and never formed a quorum. It showed that clients of a group
+that cannot save drove the hosts from 52% to 100% busy, so the Rust client now probes an unavailable replica with one message.
+
+## Sixty groups on 1,000 hosts (`b1a227b`)
+
+The run preceded the last fixes, and was not repeated. `docs/performance.md` has the table. All 1,000 hosts reported, with 85 million messages
+offered. No audit found a lost or reordered message, and nobody was sanctioned. Two honest leaders were replaced, at 131 and 135 s. All honest, the fleet behaved like the rehearsal.
+
+**What broke.** In 11 groups, messages were refused or timed out outside the partition. A group's p99 follows its busiest honest host:
+
+| Busiest honest host during the three failures | Groups | p99 of those groups, ms |
+|---|---|---|
+| Up to 76% busy | 11 | 487 to 585 |
+| 78 to 89% | 38 | 491 to 3,080 |
+| Over 90% | 11 | 921 to 3,244, and two groups that share one host left a fifth of their messages unsaved |
+
+The rehearsal had hidden the second fault. From 60 to 90 s after the partition healed, 32 hosts were over 90% busy, most of them in the region that had been
+cut off, and some had been at 51% before. Their groups had a p99 of 1 to 4 s, and the filler that followed made them refuse messages.
+
+**Wrong guess:** catch-up is too slow on one core. Traces on 100 hosts showed that nearly every member had caught up 5 to 20 s after the heal.
+
+**Cause.** A member that has just caught up has not decoded its recent blocks, so it declared itself starved, and every other member sent it a
+second set of slices (`recoded-slices.md`). On a busy host those made it miss further blocks, which kept it starved. The defence against a starving leader had
+brought back what the design forbids: extra traffic when a member is late. A slow host under attack enters the same loop.
+
+**Fix.** A member whose event loop waits for a core over 30% of the time asks for no recoded slices, and requests what it lacks. Single runs on the same 100 hosts:
+
+| Build | p99 10 to 30 s after a heal | 30 to 60 s after it | Honest / three failures / filler / silent |
+|---|---|---|---|
+| `b1a227b`, or its successor before the fix | 1,860 | 647 | 455 / 950 / 3,604 / 541 |
+| Recoded slices switched off | 496 | 442 | |
+| With the fix, and the shorter overdue path | 1,516 | 461 | 444 / 569 / 696 / 500 |
+
+The cost is that such a member has no defence against a starving leader but its requests.
+
+The last cell of that row was the best of four runs. The three planned runs of `1202eca` gave 881, 823 and 631 ms under the three failures and 1,081, 827 and 819 ms
+under filler, with every message saved. So the fix removes most of the filler's tail, and little of the three failures'. The first 30 s after a heal are still slow.
+
+With default parameters, the third run of `1202eca` left 124,660 messages of one group unsaved, from the three failures on. Two hosts were reported lost when
+that run ended, and one of them ran a member of that group. With `f` members not voting, one failing honest host stops a group, but the time of the loss
+is unknown, so a collapse of the product is not excluded. It needs a repeat.
+
+A 30-minute `mixed_attack` with 13 members (`b1a227b`) stopped saving after 764 s. Each replica had written 1,857 MiB and the host had 24 GB free, so the disk was
+very likely full; the replicas' stated reason was not recorded. That scenario needs about 60 GB for 13 members.

@@ -53,3 +53,5 @@ So savings of a few percent are below the variation between runs, and relieving 
 Symbols of 1,344 instead of 960 bytes would save about 10% of the packets, but need an MTU of 1,500 on every link, and were not built.
 
 Profiling with `perf record` on these hosts nearly doubles p99, so profiled phases are not comparable.
+
+Much of the remaining tail turned out to be a feedback loop on the same slow hosts, which the run on 1,000 hosts exposed; see `fleet.md`.
