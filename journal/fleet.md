@@ -188,7 +188,16 @@ under filler, with every message saved. So the fix removes most of the filler's 
 
 With default parameters, the third run of `1202eca` left 124,660 messages of one group unsaved, from the three failures on. Two hosts were reported lost when
 that run ended, and one of them ran a member of that group. With `f` members not voting, one failing honest host stops a group, but the time of the loss
-is unknown, so a collapse of the product is not excluded. It needs a repeat.
+is unknown, so it was repeated four times on 100 fresh hosts, none of which failed:
+
+| Run | Honest / three failures / filler / silent, p99 in ms | Unsaved |
+|---|---|---|
+| 4 | 590 / 1,344 / 2,310 / 655 | 0 |
+| 5 | 475 / 852 / 1,409 / over 1% unsaved | 15,259 in two groups, all in the silent phase that follows the filler |
+| 6 | 477 / 815 / 975 / 541 | 0 |
+| 7 | 453 / 1,360 / 1,778 / 557 | 0 |
+
+So the defaults can stall a group on these hosts without a host failure. Runs 4 to 6 also replaced an honest leader 11 to 20 s after the start. Neither is traced.
 
 A 30-minute `mixed_attack` with 13 members (`b1a227b`) stopped saving after 764 s. Each replica had written 1,857 MiB and the host had 24 GB free, so the disk was
 very likely full; the replicas' stated reason was not recorded. That scenario needs about 60 GB for 13 members.
