@@ -36,6 +36,8 @@ const RECHECK_DELAY: Duration = Duration::from_secs(1);
 const MAX_SHARED_ENTRY_MESSAGES: usize = 64;
 const MAX_COMMANDS_PER_STEP: usize = 1024;
 const TIMER_TICK_MS: u64 = 8;
+/// Keeps deadlines representable. A longer wait sets its timer again.
+const MAX_TIMER_DELAY: Duration = Duration::from_secs(86_400);
 /// Charged per pending message in addition to its encoding.
 const PENDING_OVERHEAD_BYTES: usize = 384;
 /// With fewer pending messages than this, no later receipt may come to show that the group is working.
@@ -73,6 +75,8 @@ pub(crate) struct Dispatcher {
     congested: MemberSet,
     epoch_checks: EpochChecks,
     failures: Failures,
+    /// The time of each entry of `failures`; indexed by replica id.
+    failure_times: Vec<Option<Instant>>,
     /// The busy replies since members became congested.
     busy_failures: Failures,
     has_reached_group: bool,
@@ -156,6 +160,7 @@ impl Dispatcher {
             windows: vec![CongestionWindow::default(); MAX_MEMBERS],
             congested: MemberSet::EMPTY,
             failures: Failures::default(),
+            failure_times: vec![None; MAX_MEMBERS],
             busy_failures: Failures::default(),
             has_reached_group: false,
             newest_saved_sent_at: now,
@@ -370,19 +375,22 @@ impl Dispatcher {
         ClientError::Busy { retry_after: self.candidates.retry_after, failures: self.busy_failures.clone() }
     }
 
-    fn has_every_member_failed(&self) -> bool {
-        !self.has_reached_group
-            && self.membership.members.iter().all(|member| self.failures.get_failure(member).is_some())
+    /// A failure from before the submission does not show that the member is still unreachable.
+    fn has_every_member_failed(&self, pending: &Pending) -> bool {
+        let has_failed =
+            |member: ReplicaId| self.failure_times[member.to_index()] > Some(pending.submitted_at);
+        !self.has_reached_group && self.membership.members.iter().all(has_failed)
     }
 
     fn resume_parked_messages(&mut self) {
-        let is_unreachable = !self.parked_tags.is_empty() && self.has_every_member_failed();
-        while (is_unreachable || !self.candidates.is_outage())
-            && let Some(tag) = self.parked_tags.pop_front()
-        {
+        while let Some(tag) = self.parked_tags.pop_front() {
             match self.pending.take_pending(tag) {
-                Some(pending) if is_unreachable => {
+                Some(pending) if self.has_every_member_failed(&pending) => {
                     self.complete_submission(pending, Err(self.failures.to_error(&self.membership)))
+                }
+                Some(pending) if self.candidates.is_outage() => {
+                    self.pending.store_pending(pending);
+                    return self.parked_tags.push_front(tag);
                 }
                 Some(pending) => self.send_or_wait(pending),
                 None => {}
@@ -391,7 +399,9 @@ impl Dispatcher {
     }
 
     fn get_tick(&self, delay: Duration) -> u64 {
-        (self.now - self.started_at).saturating_add(delay).as_millis() as u64 / TIMER_TICK_MS + 1
+        (self.now - self.started_at).saturating_add(delay.min(MAX_TIMER_DELAY)).as_millis() as u64
+            / TIMER_TICK_MS
+            + 1
     }
 
     fn set_timer(&mut self, pending: &Pending, delay: Duration) {
@@ -558,11 +568,11 @@ impl Dispatcher {
             _ => self.selector.record_failure(self.now, failure.replica),
         }
         self.failures.record_failure(failure.clone());
+        self.failure_times[failure.replica.to_index()] = Some(self.now);
         self.update_candidates();
     }
 
     fn handle_refusals(&mut self, tags: &[u64], failure: &ReplicaFailure, may_be_admitted: bool) {
-        let has_every_member_failed = self.has_every_member_failed();
         for &tag in tags {
             let Some(mut pending) = self.pending.take_pending(tag) else { continue };
             pending.outstanding.remove(failure.replica);
@@ -573,7 +583,10 @@ impl Dispatcher {
             }
             let was_last_attempt = pending.last_attempt.is_some_and(|(last, _)| last == failure.replica);
             let is_busy = failure.get_code() == ErrorCode::Busy;
-            if has_every_member_failed && pending.outstanding.is_empty() && !self.is_overloaded() {
+            if self.has_every_member_failed(&pending)
+                && pending.outstanding.is_empty()
+                && !self.is_overloaded()
+            {
                 self.complete_submission(pending, Err(self.failures.to_error(&self.membership)));
             } else if let Some(error) = self.find_final_error(&pending) {
                 self.handle_final_refusal(pending, &error);

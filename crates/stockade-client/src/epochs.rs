@@ -12,7 +12,7 @@ use stockade_types::{DeliverySummary, EpochChain, EpochProof, ReplicaId};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    Client, ClientError, Failures, ReplicaFailure,
+    Client, ClientError, ErrorCode, Failures, ReplicaFailure,
     group::{Group, Stub, get_unix_ms},
     proto,
 };
@@ -76,6 +76,19 @@ impl Group {
         let result = self.check_epoch().await;
         *newest_check = Some(EpochCheck { started_at, result: result.clone() });
         result
+    }
+
+    /// Looks for later epochs, and fails only if no member answers.
+    pub async fn refresh_epochs(self: &Arc<Self>) -> Result<(), ClientError> {
+        let known_number = self.get_epoch_number();
+        let Err(failures) = self.confirm_epoch(Duration::ZERO).await else { return Ok(()) };
+        let membership = self.get_membership();
+        // `unavailable` states that the replica knows no later epoch.
+        let failure_count = failures.iter().len() - failures.count_refusals(ErrorCode::Unavailable);
+        if failure_count == membership.members.len() && membership.epoch.number == known_number {
+            return Err(failures.to_error(&membership));
+        }
+        Ok(())
     }
 
     async fn check_epoch(self: &Arc<Self>) -> Result<(), Failures> {
@@ -152,17 +165,6 @@ impl EpochChecks {
 impl Client {
     /// Fetches and verifies the epochs that a quorum of members knows, or as many members as are reachable.
     pub async fn refresh_epochs(&self) -> Result<EpochChain, ClientError> {
-        let known_number = self.group.get_epoch_number();
-        let result = self.group.confirm_epoch(Duration::ZERO).await;
-        let membership = self.group.get_membership();
-        match result {
-            Err(failures)
-                if failures.iter().len() == membership.members.len()
-                    && membership.epoch.number == known_number =>
-            {
-                Err(failures.to_error(&membership))
-            }
-            _ => Ok(self.get_epochs()),
-        }
+        self.group.refresh_epochs().await.map(|()| self.get_epochs())
     }
 }

@@ -53,6 +53,18 @@ pub enum ClientError {
     /// A quorum of the current epoch lacks the requested history, and no member has served it.
     #[error("pruned: the group has deleted the requested history ({0})")]
     Pruned(Failures),
+    /// A recovery from backups has abandoned a block that the subscription had passed, so earlier indexes may now
+    /// hold other messages. Subscribe again from the message count that the recovery's plan states.
+    #[error(
+        "a recovery of the group has abandoned the block at height {height}; the indexes below {next_index} may \
+         now hold other messages"
+    )]
+    HistoryReplaced {
+        /// The height of the abandoned block.
+        height: u64,
+        /// The index that the subscription had reached.
+        next_index: u64,
+    },
     /// The group has no service, or its service offers no results or queries.
     #[error("not_found: {0}")]
     NotFound(Failures),

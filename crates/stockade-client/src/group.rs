@@ -18,23 +18,22 @@ use tonic::{
     Request, Response, Status,
     metadata::AsciiMetadataValue,
     service::{Interceptor, interceptor::InterceptedService},
-    transport::{Channel, Endpoint},
 };
 
 use crate::{
     ClientConfig, FailureKind, ReplicaFailure,
+    channel::{MemberChannel, create_channel},
     epochs::EpochCheck,
     linger::compute_linger_time,
+    log_position::LogPosition,
     proto::{self, stockade_client::StockadeClient},
 };
 
 const MAX_CACHED_PROOFS: usize = 1024;
 /// Longer summary chains, which only pages have, are not cached.
 const MAX_CACHED_SUMMARIES: usize = 32;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
 
-pub(crate) type Stub = StockadeClient<InterceptedService<Channel, GroupHeader>>;
+pub(crate) type Stub = StockadeClient<InterceptedService<MemberChannel, GroupHeader>>;
 
 #[derive(Clone)]
 pub(crate) struct GroupHeader(AsciiMetadataValue);
@@ -111,7 +110,17 @@ impl Group {
     }
 
     pub fn append_epoch(&self, proof: EpochProof) -> Result<(), EpochChainError> {
-        Arc::make_mut(&mut lock(&self.epochs)).append_proof(proof.into())
+        let mut proofs = lock(&self.proofs);
+        let mut epochs = lock(&self.epochs);
+        let known_count = epochs.get_proofs().len();
+        Arc::make_mut(&mut epochs).append_proof(proof.into())?;
+        if epochs.get_proofs().len() > known_count {
+            proofs.retain(|_, proof| {
+                let epoch = proof.certificate.block.epoch;
+                !proof.summaries.iter().any(|&summary| LogPosition { epoch, summary }.is_abandoned(&epochs))
+            });
+        }
+        Ok(())
     }
 
     /// Returns the summary of the highest block that this client has verified.
@@ -134,7 +143,7 @@ impl Group {
         if let Some((_, stub)) = stubs.get(&replica).filter(|(known_address, _)| known_address == address) {
             return Ok(stub.clone());
         }
-        let endpoint = (self.create_endpoint(address)).map_err(|error| {
+        let channel = create_channel(address, self.config.tls.as_ref()).map_err(|error| {
             ReplicaFailure::new(
                 replica,
                 FailureKind::Connection,
@@ -142,24 +151,10 @@ impl Group {
             )
         })?;
         let header = GroupHeader(self.id.to_string().parse().expect("hex is a valid header value"));
-        let stub = StockadeClient::with_interceptor(endpoint.connect_lazy(), header)
+        let stub = StockadeClient::with_interceptor(channel, header)
             .max_decoding_message_size(proto::MAX_RESPONSE_BYTES);
         stubs.insert(replica, (address.clone(), stub.clone()));
         Ok(stub)
-    }
-
-    fn create_endpoint(&self, address: &str) -> Result<Endpoint, tonic::transport::Error> {
-        let endpoint = match &self.config.tls {
-            Some(tls) => Endpoint::from_shared(format!("https://{address}"))?.tls_config(tls.clone())?,
-            None => Endpoint::from_shared(format!("http://{address}"))?,
-        };
-        Ok(endpoint
-            .connect_timeout(CONNECT_TIMEOUT)
-            .http2_keep_alive_interval(KEEP_ALIVE_INTERVAL)
-            .keep_alive_timeout(KEEP_ALIVE_INTERVAL)
-            .initial_stream_window_size(4 << 20)
-            .initial_connection_window_size(64 << 20)
-            .max_frame_size(256 << 10))
     }
 
     /// Makes one call to `replica`, within `request_timeout`.
@@ -201,7 +196,13 @@ impl Group {
         proof: BlockProof,
     ) -> Result<Arc<BlockProof>, ReplicaFailure> {
         if proof.certificate.block.epoch > self.get_epoch_number() {
-            self.fetch_epochs(replica).await?;
+            // The error code of this call says nothing about the request that `proof` answers.
+            let (epoch, result) = (proof.certificate.block.epoch, self.fetch_epochs(replica).await);
+            if epoch > self.get_epoch_number() {
+                let cause = result.err().map(|failure| format!(": {}", failure.detail)).unwrap_or_default();
+                let detail = format!("the replica did not prove epoch {epoch} of its certificate{cause}");
+                return Err(ReplicaFailure::from_invalid_answer(replica, detail));
+            }
         }
         self.verify_and_cache(proof).map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))
     }

@@ -17,6 +17,7 @@
 
 #![warn(missing_docs)]
 
+mod channel;
 mod client;
 mod dispatcher;
 mod entries;
@@ -29,6 +30,7 @@ mod link;
 mod link_queue;
 mod links;
 pub mod load;
+mod log_position;
 mod pending;
 #[allow(missing_docs, reason = "the schema documents the generated code")]
 pub mod proto;

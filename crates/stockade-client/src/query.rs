@@ -18,6 +18,8 @@ use crate::{
 
 /// Time without an answer after which the number of open calls doubles.
 const HEDGE_DELAY: Duration = Duration::from_millis(400);
+/// Replaces it after a large answer has timed out at `f + 1` members, of which one is correct.
+const SLOW_LINK_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Pause before the members are asked again, if some answered but too few agree.
 pub(crate) const ROUND_DELAY: Duration = Duration::from_millis(100);
 
@@ -43,6 +45,8 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     const REFUSAL_CODES: &[ErrorCode] = &[ErrorCode::Pruned];
     /// Whether one member can answer. If not, the members outside a refusing quorum are too few to wait for.
     const HAS_PROOFS: bool = true;
+    /// Whether concurrent answers can saturate the client's link, so that all of them time out.
+    const HAS_LARGE_ANSWERS: bool = false;
 
     fn ask_replica(
         &self,
@@ -106,18 +110,36 @@ pub(crate) fn find_established_refusal(
     })
 }
 
-async fn run_round<Q: Query>(group: &Arc<Group>, membership: &Membership, query: &Q) -> RoundResult<Q> {
+/// How a round reacts to calls without an answer.
+#[derive(Clone, Copy)]
+struct Hedging {
+    delay: Duration,
+    /// Limits the calls that are open or have timed out, besides those that claims need.
+    max_unanswered_count: usize,
+}
+
+fn count_timeouts(failures: &Failures) -> usize {
+    failures.iter().filter(|failure| failure.kind == FailureKind::Timeout).count()
+}
+
+async fn run_round<Q: Query>(
+    group: &Arc<Group>,
+    membership: &Membership,
+    query: &Q,
+    hedging: Hedging,
+) -> RoundResult<Q> {
     let (mut unasked, thresholds) = (shuffle_members(membership), &membership.thresholds);
     let (mut calls, mut claims, mut failures) = (JoinSet::new(), Vec::new(), Failures::default());
-    let mut hedge_at = Instant::now() + HEDGE_DELAY;
+    let mut hedge_at = Instant::now() + hedging.delay;
     while claims.len() < thresholds.quorum {
         let missing_count = Q::get_claim_target(claims.len(), thresholds).saturating_sub(claims.len());
         let mut call_target = missing_count.max(failures.iter().len() - claims.len()).max(1);
         if Instant::now() >= hedge_at {
             call_target = call_target.max(2 * calls.len());
-            hedge_at = Instant::now() + HEDGE_DELAY;
+            hedge_at = Instant::now() + hedging.delay;
         }
-        while calls.len() < call_target
+        let max_call_count = hedging.max_unanswered_count.saturating_sub(count_timeouts(&failures));
+        while calls.len() < call_target.min(max_call_count + missing_count)
             && let Some(replica) = unasked.pop()
         {
             let (group, query) = (group.clone(), query.clone());
@@ -153,20 +175,36 @@ pub(crate) async fn run_query<Q: Query>(
     mut query: Q,
     timeout: Duration,
 ) -> Result<Q::Output, ClientError> {
-    let started_at = Instant::now();
+    let (started_at, mut is_link_slow) = (Instant::now(), false);
     loop {
         let membership = group.get_membership();
         let is_epoch_unchanged = || group.get_epoch_number() == membership.epoch.number;
-        let (result, max_check_age) = match run_round(group, &membership, &query).await {
+        let is_limited = Q::HAS_LARGE_ANSWERS && !is_link_slow;
+        let hedging = Hedging {
+            delay: if is_link_slow { SLOW_LINK_HEDGE_DELAY } else { HEDGE_DELAY },
+            max_unanswered_count: if is_limited {
+                membership.thresholds.one_honest
+            } else {
+                membership.members.len()
+            },
+        };
+        let (result, max_check_age) = match run_round(group, &membership, &query, hedging).await {
             RoundResult::Proven(output) => return Ok(output),
             RoundResult::Established(Verdict::Provisional(output)) => (Ok(output), EPOCH_CHECK_LIFETIME),
             RoundResult::Established(Verdict::Final(output)) => (Ok(output), Duration::ZERO),
             RoundResult::Undecided { claims, failures } => {
                 let thresholds = &membership.thresholds;
+                // Without proofs a claim is an answer, and only a refusing quorum excludes `f + 1` equal ones.
+                let negative_count = if Q::HAS_PROOFS { claims.len() } else { 0 };
                 let find_refusal =
-                    |&code| find_established_refusal(code, &failures, claims.len(), thresholds);
+                    |&code| find_established_refusal(code, &failures, negative_count, thresholds);
                 if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
                     (Err(error), Duration::ZERO)
+                } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
+                    // Small answers distinguish a slow link from an outage.
+                    group.refresh_epochs().await?;
+                    is_link_slow = true;
+                    continue;
                 } else {
                     // Replaced members refuse calls, but can prove the epoch that names their successors.
                     if failures.iter().any(ReplicaFailure::is_answer) {

@@ -13,6 +13,7 @@ use stockade_types::{
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
     group::{Group, Stub},
+    log_position::LogPosition,
     proto::{self, MessageState},
     query::{Answer, Query, Verdict, run_query},
 };
@@ -43,13 +44,13 @@ pub enum Lookup {
     Expired,
 }
 
-/// Returns the page's messages, which start at `from_index` and have no gap, and its newest proven summary.
+/// Returns the page's messages, which start at `from_index` and have no gap, and its newest proven block.
 pub(crate) async fn verify_page(
     group: &Group,
     replica: ReplicaId,
     from_index: u64,
     page: proto::Page,
-) -> Result<(Vec<LogMessage>, Option<DeliverySummary>), ReplicaFailure> {
+) -> Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure> {
     if page.sections.is_empty() && page.block_proof.is_empty() {
         return Ok((Vec::new(), None));
     }
@@ -74,7 +75,7 @@ pub(crate) async fn verify_page(
             format!("the page omits the message at index {from_index}"),
         ));
     }
-    Ok((messages, Some(newest_summary)))
+    Ok((messages, Some(LogPosition { epoch: proof.certificate.block.epoch, summary: newest_summary })))
 }
 
 fn verify_section(
@@ -111,6 +112,8 @@ impl Query for PageQuery {
     type Output = Vec<LogMessage>;
     /// The log ends before `from_index`.
     type Claim = ();
+
+    const HAS_LARGE_ANSWERS: bool = true;
 
     async fn ask_replica(
         &self,

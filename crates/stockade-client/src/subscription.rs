@@ -1,9 +1,10 @@
 //! A verified, gap-free stream of the log that fails over between replicas.
 //!
 //! Invariant: messages are returned in index order, each exactly once. A replica can withhold or trickle the log
-//! without sending anything invalid, so it is replaced once the caller has waited `STALL_TIMEOUT` without a proof of
+//! without sending anything invalid, so it is replaced after `STALL_TIMEOUT` without a proof of
 //! a recent block. An idle group makes a block every second. A subscriber that is far behind therefore changes
 //! replicas until it has caught up, and a hostile replica delays a message by at most twice `STALL_TIMEOUT`.
+//! A recovery that abandons a block below `next_index` ends the subscription.
 //! Memory: two pages and one HTTP/2 stream window.
 
 use std::{sync::Arc, time::Duration};
@@ -15,6 +16,7 @@ use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
     group::{Group, get_unix_ms},
+    log_position::LogPosition,
     proto,
     query::{find_established_refusal, shuffle_members},
     reads::verify_page,
@@ -27,8 +29,8 @@ const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
 /// Pause before the next round after every member has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 
-/// The messages of a verified page, and the block time up to which the reader then has the log.
-type PageResult = Result<(Vec<LogMessage>, u64), ReplicaFailure>;
+/// The messages of a verified page, and the block up to which the reader then has the log.
+type PageResult = Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure>;
 
 /// The stream of one replica. A task reads it, so a cancelled call loses nothing.
 struct Source {
@@ -36,6 +38,8 @@ struct Source {
     pages: mpsc::Receiver<PageResult>,
     /// Since the last recent block. A slow consumer adds nothing to it.
     waited: Duration,
+    /// When the stream was opened, or last proved a recent block.
+    current_at: Instant,
     has_sent_page: bool,
     /// Dropping it ends the stream.
     _reader: JoinSet<()>,
@@ -65,10 +69,10 @@ async fn read_pages(
     while let Some(page) =
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
-        let (messages, summary) = verify_page(group, replica, from_index, page).await?;
+        let (messages, position) = verify_page(group, replica, from_index, page).await?;
         from_index += messages.len() as u64;
         // The receiver is dropped only together with this task.
-        let _ = sender.send(Ok((messages, summary.map_or(0, |summary| summary.timestamp_ms)))).await;
+        let _ = sender.send(Ok((messages, position))).await;
     }
     Ok(())
 }
@@ -81,7 +85,14 @@ impl Source {
                 let _ = sender.send(Err(failure)).await;
             }
         });
-        Self { replica, pages, waited: Duration::ZERO, has_sent_page: false, _reader: reader }
+        Self {
+            replica,
+            pages,
+            waited: Duration::ZERO,
+            current_at: Instant::now(),
+            has_sent_page: false,
+            _reader: reader,
+        }
     }
 
     async fn receive_page(&mut self, timeout: Duration) -> PageResult {
@@ -103,6 +114,8 @@ impl Source {
 pub struct Subscription {
     group: Arc<Group>,
     next_index: u64,
+    /// A block that holds the message before `next_index`, or follows it.
+    position: Option<LogPosition>,
     source: Option<Source>,
     /// The epoch of this round, in which each member is tried once.
     membership: Arc<Membership>,
@@ -130,6 +143,7 @@ impl Client {
         Subscription {
             group: self.group.clone(),
             next_index: from_index,
+            position: None,
             source: None,
             untried: shuffle_members(&membership),
             membership,
@@ -167,10 +181,11 @@ impl Subscription {
     /// Waits for at least one message. It is safe to cancel, and to call again after an error.
     ///
     /// # Errors
-    /// If the history is pruned, `f + 1` members refuse the client, or every member has failed and the group was
+    /// If the history is pruned or replaced, `f + 1` members refuse the client, or every member has failed and the group was
     /// never reached. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
+            self.check_position()?;
             let Some(source) = &mut self.source else {
                 match self.untried.pop() {
                     Some(replica) => {
@@ -181,8 +196,10 @@ impl Subscription {
                 continue;
             };
             match source.receive_page(self.stall_timeout).await {
-                Ok((messages, timestamp_ms)) => {
-                    self.record_page(messages.len(), timestamp_ms);
+                Ok((messages, position)) => {
+                    // Verifying the page may have revealed a recovery.
+                    self.check_position()?;
+                    self.record_page(messages.len(), position);
                     if !messages.is_empty() {
                         return Ok(messages);
                     }
@@ -192,10 +209,25 @@ impl Subscription {
         }
     }
 
-    fn record_page(&mut self, message_count: usize, timestamp_ms: u64) {
+    fn check_position(&self) -> Result<(), ClientError> {
+        match self.position.filter(|position| position.is_abandoned(&self.group.get_epochs())) {
+            Some(LogPosition { summary, .. }) => {
+                Err(ClientError::HistoryReplaced { height: summary.height, next_index: self.next_index })
+            }
+            None => Ok(()),
+        }
+    }
+
+    fn record_page(&mut self, message_count: usize, position: Option<LogPosition>) {
+        let timestamp_ms = position.map_or(0, |position| position.summary.timestamp_ms);
         self.has_reached_group = true;
         self.silent_count = 0;
         self.next_index += message_count as u64;
+        let get_end_index =
+            |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
+        if message_count > 0 || get_end_index(position) > get_end_index(self.position) {
+            self.position = position;
+        }
         if message_count == 0 && timestamp_ms <= self.timestamp_ms {
             return;
         }
@@ -211,8 +243,14 @@ impl Subscription {
         let now_ms =
             get_unix_ms().max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
         if Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT {
-            self.source.iter_mut().for_each(|source| source.waited = Duration::ZERO);
+            if let Some(source) = &mut self.source {
+                source.waited = Duration::ZERO;
+                source.current_at = Instant::now();
+            }
             self.stall_timeout = STALL_TIMEOUT;
+        } else if message_count > 0 {
+            // Short pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
+            self.source.take_if(|source| source.current_at.elapsed() >= self.stall_timeout);
         }
     }
 

@@ -149,7 +149,7 @@ def create_mocked_client(shared_group):
     """
     calls = []
 
-    def create_handler(channel, name, handle_call):
+    def create_handler(channel, name, handle_call, is_streamed):
         call_type, request_type, response_type = METHODS[name]
         forward = getattr(channel, call_type)(
             f"/{SERVICE}/{name}", request_type.SerializeToString, response_type.FromString
@@ -161,17 +161,20 @@ def create_mocked_client(shared_group):
             calls.append(name)
             return handle_call(forward, request, context)
 
-        create_method_handler = getattr(grpc, f"{call_type}_rpc_method_handler")
+        create_method_handler = getattr(grpc, f"{'unary_stream' if is_streamed else call_type}_rpc_method_handler")
         return create_method_handler(handle_request, request_type.FromString, response_type.SerializeToString)
 
     with ExitStack() as stack:
 
-        def create_mocked_client(handlers, replicas=(0,), group=shared_group, **options):
+        def create_mocked_client(handlers, replicas=(0,), group=shared_group, streamed_methods=(), **options):
             addresses = {}
             for replica in replicas:
                 channel = stack.enter_context(grpc.insecure_channel(f"127.0.0.1:{group.base_port + replica}"))
                 replica_handlers = handlers.get(replica, handlers)
-                methods = {name: create_handler(channel, name, replica_handlers.get(name)) for name in METHODS}
+                methods = {
+                    name: create_handler(channel, name, replica_handlers.get(name), name in streamed_methods)
+                    for name in METHODS
+                }
                 server = grpc.server(ThreadPoolExecutor(4), [grpc.method_handlers_generic_handler(SERVICE, methods)])
                 addresses[replica] = f"127.0.0.1:{server.add_insecure_port('127.0.0.1:0')}"
                 server.start()

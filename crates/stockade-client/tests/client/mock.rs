@@ -49,6 +49,10 @@ pub enum Behavior {
     IgnoreStream,
     /// Saves the message and ends the stream without a result.
     SaveAndDisconnect,
+    /// Ends reads and submission streams with a `grpc-status-details-bin` value that is not base64.
+    MalformedStatus,
+    /// Sends a subscriber one block per page.
+    ShortPages,
 }
 
 pub struct Block {
@@ -64,6 +68,14 @@ pub struct Log {
     pub behaviors: [Behavior; SERVER_COUNT],
     /// The replicas that show only the first epoch.
     pub epoch_hiders: Vec<usize>,
+    /// The error with which each replica answers `GetEpochs`.
+    pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
+    /// The time that each replica takes to answer `GetEpochs`.
+    pub epoch_delays: [Duration; SERVER_COUNT],
+    /// Added to the timestamps of new blocks.
+    pub timestamp_offset_ms: u64,
+    /// The time for which each page of `Read` occupies a link that all replicas share.
+    pub page_transfer_time: Duration,
     pub submission_counts: [usize; SERVER_COUNT],
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
@@ -78,7 +90,7 @@ impl Log {
             previous: parent.map_or(self.signers.membership.group_id, |parent| parent.compute_digest()),
             height,
             block: digest,
-            timestamp_ms: 1000 * height,
+            timestamp_ms: self.timestamp_offset_ms + 1000 * height,
             first_index: parent.map_or(0, |parent| parent.get_end_index()),
             message_count: messages.len() as u32,
             root: tree.get_root(),
@@ -100,6 +112,12 @@ impl Log {
     /// Closes the epoch; every member has a new key in the next one.
     pub fn replace_keys(&mut self) {
         self.start_epoch(ReplicaId::from_index(3));
+    }
+
+    /// Abandons the blocks above `height`, and closes the epoch.
+    pub fn recover_from_height(&mut self, height: usize) {
+        self.blocks.truncate(height);
+        self.replace_keys();
     }
 
     /// Closes the epoch; the spare replica 4 takes the place of replica 3.
@@ -202,7 +220,7 @@ impl Log {
         let start_index = from_index + u64::from(behavior == Behavior::OmitFirstMessage);
         let unread =
             self.blocks.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
-        let blocks: Vec<_> = unread.take(2).collect();
+        let blocks: Vec<_> = unread.take(if behavior == Behavior::ShortPages { 1 } else { 2 }).collect();
         let Some(last) = blocks.last().filter(|_| !matches!(behavior, Behavior::HideLog | Behavior::Lag))
         else {
             return proto::Page::default();
@@ -236,14 +254,28 @@ impl Log {
 struct MockReplica {
     index: usize,
     log: Arc<Mutex<Log>>,
+    downlink: Arc<tokio::sync::Mutex<()>>,
+}
+
+fn create_refusal(code: ErrorCode) -> Status {
+    let mut status = Status::failed_precondition("refused");
+    status.metadata_mut().insert(proto::ERROR_CODE_HEADER, code.get_name().parse().unwrap());
+    status
+}
+
+fn create_malformed_status() -> Status {
+    let mut status = Status::internal("malformed");
+    status.metadata_mut().as_mut().insert("grpc-status-details-bin", "!".parse().unwrap());
+    status
 }
 
 impl MockReplica {
     fn check_refusal(&self) -> Result<(), Status> {
-        let Behavior::Refuse(code) = self.log.lock().unwrap().behaviors[self.index] else { return Ok(()) };
-        let mut status = Status::failed_precondition("refused");
-        status.metadata_mut().insert(proto::ERROR_CODE_HEADER, code.get_name().parse().unwrap());
-        Err(status)
+        match self.log.lock().unwrap().behaviors[self.index] {
+            Behavior::Refuse(code) => Err(create_refusal(code)),
+            Behavior::MalformedStatus => Err(create_malformed_status()),
+            _ => Ok(()),
+        }
     }
 }
 
@@ -283,12 +315,21 @@ impl Stockade for MockReplica {
             if log.behaviors[replica.index] == Behavior::SaveAndDisconnect {
                 return Err(Status::internal("the connection is lost"));
             }
+            if log.behaviors[replica.index] == Behavior::MalformedStatus {
+                return Err(create_malformed_status());
+            }
             Ok(results)
         }))))
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::Page> {
         self.check_refusal()?;
+        let slice = Duration::from_millis(100);
+        let slice_count = self.log.lock().unwrap().page_transfer_time.as_millis() / slice.as_millis();
+        for _ in 0..slice_count {
+            let _turn = self.downlink.lock().await;
+            tokio::time::sleep(slice).await;
+        }
         Ok(Response::new(self.log.lock().unwrap().read_page(self.index, request.get_ref().from_index)))
     }
 
@@ -337,6 +378,11 @@ impl Stockade for MockReplica {
     }
 
     async fn get_epochs(&self, _: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
+        let delay = self.log.lock().unwrap().epoch_delays[self.index];
+        tokio::time::sleep(delay).await;
+        if let Some(code) = self.log.lock().unwrap().epoch_refusals[self.index] {
+            return Err(create_refusal(code));
+        }
         if self.log.lock().unwrap().epoch_hiders.contains(&self.index) {
             return Ok(Response::new(proto::EpochsResponse::default()));
         }
@@ -411,7 +457,7 @@ pub const FIRST_REPLICA: ReplicaId = ReplicaId::from_index(0);
 
 pub struct MockGroup {
     log: Arc<Mutex<Log>>,
-    api_addresses: BTreeMap<ReplicaId, String>,
+    pub api_addresses: BTreeMap<ReplicaId, String>,
 }
 
 impl MockGroup {
@@ -424,15 +470,21 @@ impl MockGroup {
             blocks: Vec::new(),
             behaviors,
             epoch_hiders: Vec::new(),
+            epoch_refusals: Default::default(),
+            epoch_delays: Default::default(),
+            timestamp_offset_ms: 0,
+            page_transfer_time: Duration::ZERO,
             submission_counts: [0; SERVER_COUNT],
             commit_latency: Duration::ZERO,
         };
         let log = Arc::new(Mutex::new(log));
+        let downlink = Arc::new(tokio::sync::Mutex::new(()));
         let start_replica = |index| {
             let incoming =
                 TcpIncoming::bind("127.0.0.1:0".parse().unwrap()).unwrap().with_nodelay(Some(true));
             let address = incoming.local_addr().unwrap().to_string();
-            let service = StockadeServer::new(MockReplica { index, log: log.clone() });
+            let service =
+                StockadeServer::new(MockReplica { index, log: log.clone(), downlink: downlink.clone() });
             tokio::spawn(Server::builder().serve_with_incoming(service, incoming));
             (ReplicaId::from_index(index), address)
         };

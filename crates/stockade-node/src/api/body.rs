@@ -131,9 +131,10 @@ impl Body for RequestBody {
                 }
                 ready!(timer.as_mut().poll(context));
                 let timeout_ms = this.timeout.as_millis();
-                ApiError::invalid(format!(
-                    "the request is incomplete after request_timeout_ms = {timeout_ms}"
-                ))
+                ApiError::new(
+                    ErrorCode::Busy,
+                    format!("the request is incomplete after request_timeout_ms = {timeout_ms}"),
+                )
             }
         };
         Poll::Ready(Some(Err(error.into())))

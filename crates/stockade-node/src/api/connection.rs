@@ -46,7 +46,9 @@ use super::{
     json, lock,
     metered_stream::MeteredStream,
     quota::{ClientKey, ClientQuota},
+    tls::find_earliest_expiry_ms,
 };
+use crate::snapshot::get_unix_ms;
 
 /// The HTTP/2 receive window of a connection, which only a client that stops reading results can fill.
 const RECEIVE_WINDOW_BYTES: u32 = 64 << 10;
@@ -73,6 +75,8 @@ const REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_secs(1);
 const MIN_REFUSED_CONNECTION_LIFETIME: Duration = Duration::from_millis(100);
 /// Pause after a failed `accept`, which usually means that file descriptors have run out.
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// How often a connection compares its client certificate's expiry with the clock.
+const EXPIRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const ACCEPT_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Default)]
@@ -227,7 +231,18 @@ impl Server {
             chain.first().map(|der| ClientKey::Certificate(Digest::of_parts("stockade/client", [&der[..]])));
         let client = key.map_or_else(|| address_client.clone(), |key| self.api.quotas.get_client(key));
         let wait_for_role_change = async {
-            while tls.changed().await.is_ok() && tls.borrow_and_update().find_role(&chain) == Some(role) {}
+            let expires_at_ms = find_earliest_expiry_ms(&chain).unwrap_or(0);
+            loop {
+                // The wall clock can be set, so a single timer could miss the expiry.
+                let is_check_due = match timeout(EXPIRY_CHECK_INTERVAL, tls.changed()).await {
+                    Ok(Ok(())) => true,
+                    Ok(Err(_)) => return,
+                    Err(_) => get_unix_ms() > expires_at_ms,
+                };
+                if is_check_due && tls.borrow_and_update().find_role(&chain) != Some(role) {
+                    return;
+                }
+            }
         };
         tokio::select! {
             () = self.serve_http(stream, client, role, refusal) => {}
@@ -249,7 +264,12 @@ impl Server {
         let window_bytes =
             if lock(&large_window).is_some() { LARGE_WINDOW_BYTES } else { RECEIVE_WINDOW_BYTES };
         let mut builder = auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(BUFFER_BYTES as usize).keep_alive(refusal.is_none()).writev(true);
+        builder
+            .http1()
+            .max_buf_size(BUFFER_BYTES as usize)
+            .keep_alive(refusal.is_none())
+            .writev(true)
+            .half_close(true);
         (builder.http2().timer(TokioTimer::new()))
             .keep_alive_interval(KEEP_ALIVE_INTERVAL)
             .initial_connection_window_size(window_bytes)
@@ -299,9 +319,10 @@ impl Server {
         let (client, role) = (connection.client.clone(), connection.role);
         let admission = (connection.refusal.clone().map_or(Ok(()), Err))
             .and_then(|()| self.check_group_header(&head.headers))
+            .and_then(|()| self.api.check_browser_request(&head))
             .and_then(|()| match is_grpc {
                 true => role.check_role(grpc::get_required_role(head.uri.path())),
-                false => self.api.check_browser_request(&head),
+                false => Ok(()),
             })
             .and_then(|()| {
                 let (copy, copied_bytes) = copy_head(&head);

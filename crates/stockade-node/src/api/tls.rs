@@ -46,6 +46,16 @@ fn read_pem_items<T: PemObject>(name: &'static str, path: &Path) -> Result<Vec<T
     }
 }
 
+/// Returns a Unix time; `u64::MAX` for an empty chain.
+pub(super) fn find_earliest_expiry_ms(
+    chain: &[CertificateDer<'_>],
+) -> Result<u64, x509_parser::error::X509Error> {
+    chain.iter().try_fold(u64::MAX, |earliest_ms, encoding| {
+        let (_, certificate) = x509_parser::parse_x509_certificate(encoding)?;
+        Ok(earliest_ms.min(certificate.validity().not_after.timestamp().max(0) as u64 * 1000))
+    })
+}
+
 impl TlsConfig {
     pub(crate) fn load_context(&self) -> Result<TlsContext, ServeError> {
         #[allow(deprecated, reason = "the peer transport uses the same provider")]
@@ -68,13 +78,8 @@ impl TlsConfig {
             verifiers.push((role, handshake_verifier.clone()));
         }
         let chain = read_pem_items::<CertificateDer>("certificate_file", &self.certificate_file)?;
-        let mut expires_at_ms = u64::MAX;
-        for encoding in &chain {
-            let (_, certificate) = x509_parser::parse_x509_certificate(encoding)
-                .map_err(describe_failure("certificate_file", &self.certificate_file))?;
-            expires_at_ms =
-                expires_at_ms.min(certificate.validity().not_after.timestamp().max(0) as u64 * 1000);
-        }
+        let expires_at_ms = find_earliest_expiry_ms(&chain)
+            .map_err(describe_failure("certificate_file", &self.certificate_file))?;
         let key = read_pem_items::<PrivateKeyDer>("key_file", &self.key_file)?.swap_remove(0);
         let mut config = ServerConfig::builder_with_provider(provider)
             .with_safe_default_protocol_versions()

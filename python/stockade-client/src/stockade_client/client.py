@@ -4,13 +4,21 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future
+from functools import partial
 from itertools import count
 from typing import Self, TypeVar
 
 from .connections import Connections
 from .epochs import EpochChecker
-from .errors import BatchError, ConfigurationError, InvalidMessageError, InvalidQueryError, StockadeError
+from .errors import (
+    BatchError,
+    ConfigurationError,
+    InvalidMessageError,
+    InvalidQueryError,
+    OutcomeUnknownError,
+    StockadeError,
+)
 from .group import Group
 from .messages import LogMessage, Message
 from .options import ClientOptions, FilePath
@@ -20,6 +28,7 @@ from .receipts import Receipt
 from .services import MessageResultQuery, QueryResult, StateQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
+from .workers import start_job
 
 NONCE_BYTES = 16
 MAX_CHUNK_MESSAGES = 1024
@@ -80,15 +89,34 @@ class Client:
         """Save many messages concurrently, in any log order, and return their receipts in input order.
 
         The input is consumed as earlier messages are saved. After a failure no more of it is consumed, and
-        `BatchError` has the result of every consumed element.
+        `BatchError` has the result of every consumed element. An exception of the input becomes its `__cause__`.
         """
         results: Results = []
         in_flight: deque[tuple[Future[Results], int]] = deque()
         has_failed = False
         input_errors: Results = []
 
-        def submit_chunk(chunk: list[Message], rotation: int) -> Results:
-            return ChunkSubmission(self._connections, self._checker, chunk, rotation, None).collect_results()
+        iteration_error: Exception | None = None
+
+        def read_input() -> Iterator[Message | bytes]:
+            nonlocal iteration_error
+            iterator = iter(messages)
+            try:
+                # Unlike `yield from`, this does not close the caller's generator after a failure.
+                for item in iterator:  # noqa: UP028
+                    yield item
+            except Exception as error:
+                iteration_error = error
+
+        def submit_chunk(future: Future[Results], chunk: list[Message], rotation: int) -> None:
+            try:
+                submission = ChunkSubmission(self._connections, self._checker, chunk, rotation, None)
+                future.set_result(submission.collect_results())
+            except Exception as error:
+                fail_chunk(future, chunk, error)
+
+        def fail_chunk(future: Future[Results], chunk: list[Message], error: Exception) -> None:
+            future.set_result([OutcomeUnknownError(f"{message!r}: {error!r}", message) for message in chunk])
 
         def collect_oldest_chunk() -> None:
             nonlocal has_failed
@@ -96,17 +124,21 @@ class Client:
             has_failed = has_failed or any(isinstance(result, StockadeError) for result in chunk_results)
             results.extend(chunk_results)
 
-        with ThreadPoolExecutor(MAX_CHUNKS_IN_FLIGHT, "stockade-submit") as executor:
-            for rotation, (chunk, byte_count) in enumerate(self._split_chunks(messages, input_errors)):
-                in_flight.append((executor.submit(submit_chunk, chunk, rotation), byte_count))
-                while len(in_flight) >= MAX_CHUNKS_IN_FLIGHT or sum(n for _, n in in_flight) >= MAX_BYTES_IN_FLIGHT:
-                    collect_oldest_chunk()
-                if has_failed:
-                    break
-            while in_flight:
+        for rotation, (chunk, byte_count) in enumerate(self._split_chunks(read_input(), input_errors)):
+            future: Future[Results] = Future()
+            in_flight.append((future, byte_count))
+            try:
+                start_job(partial(submit_chunk, future, chunk, rotation))
+            except RuntimeError as error:
+                fail_chunk(future, chunk, error)
+            while len(in_flight) >= MAX_CHUNKS_IN_FLIGHT or sum(n for _, n in in_flight) >= MAX_BYTES_IN_FLIGHT:
                 collect_oldest_chunk()
-        if has_failed or input_errors:
-            raise BatchError(results + input_errors)
+            if has_failed:
+                break
+        while in_flight:
+            collect_oldest_chunk()
+        if has_failed or input_errors or iteration_error is not None:
+            raise BatchError(results + input_errors, iteration_error) from iteration_error
         return [result for result in results if isinstance(result, Receipt)]
 
     def _split_chunks(self, items: Iterable[Message | bytes], errors: Results) -> Iterator[tuple[list[Message], int]]:

@@ -77,6 +77,7 @@ class Summary(NamedTuple):
 class ClosingHeader(NamedTuple):
     digest: bytes
     height: int
+    parent: bytes
     next_epoch: bytes | None
 
 
@@ -158,10 +159,10 @@ class Decoder:
     def read_closing_header(self) -> ClosingHeader:
         start = self._offset
         self.check_version()
-        height = self.read_struct("<32s3Q32s2Q")[3]
+        height, parent = self.read_struct("<32s3Q32s2Q")[3:5]
         self.read_bytes(LANE_TIP_BYTES * self.read_count())
         next_epoch = self.read_optional_digest()
-        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, next_epoch)
+        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, parent, next_epoch)
 
 
 def prefix_length(content: bytes) -> bytes:

@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 from queue import SimpleQueue
-from typing import Any, Protocol, TypeVar
+from typing import Any, NamedTuple, Protocol, TypeVar
 
 import grpc
 from google.protobuf.message import Message as ProtobufMessage
@@ -19,7 +19,15 @@ from google.protobuf.message import Message as ProtobufMessage
 from . import stockade_pb2 as pb
 from .codec import SUMMARY_BYTES, Summary
 from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError
-from .failures import CONNECTION_CODES, Failures, ReplicaError, convert_error, describe_failures, list_claimants
+from .failures import (
+    CONNECTION_CODES,
+    REPLICA_ERRORS,
+    Failures,
+    ReplicaError,
+    convert_error,
+    describe_failures,
+    list_claimants,
+)
 from .group import Group, decode_block_proof
 from .messages import Message
 from .options import ClientOptions, FilePath, TlsOptions
@@ -30,6 +38,8 @@ Response = TypeVar("Response", bound=ProtobufMessage)
 SERVICE_PATH = "/stockade.v1.Stockade/"
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 MAX_CACHED_CERTIFICATES = 256
+KEEPALIVE_INTERVAL_MS = 10_000
+KEEPALIVE_TIMEOUT_MS = 10_000
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
 # How long a replica counts as congested after a busy reply.
@@ -38,6 +48,13 @@ CONGESTION_LIFETIME_S = 3.0
 RETRY_DELAY_S = 0.2
 # gRPC's texts for a plaintext connection to a TLS server.
 PLAINTEXT_FAILURE_TEXTS = ("Socket closed", "Connection reset by peer", "Failed parsing HTTP/2")
+
+
+class LogPosition(NamedTuple):
+    """A block that a certificate of `epoch` has proved."""
+
+    epoch: int
+    summary: Summary
 
 
 class StreamCall(Protocol):
@@ -107,10 +124,10 @@ def is_loopback_address(address: str) -> bool:
 class Connections:
     def __init__(self, group: Group, options: ClientOptions) -> None:
         self.group, self.options = group, options
-        # Of the highest block that this client has verified.
-        self.newest_summary: Summary | None = None
-        # Verified encodings by the digest of the summary that they attest, oldest first.
-        self._certificates: dict[bytes, bytes] = {}
+        # The highest block that this client has verified.
+        self._newest_position: LogPosition | None = None
+        # Verified encodings by their epoch and the digest of the summary that they attest, oldest first.
+        self._certificates: dict[tuple[int, bytes], bytes] = {}
         self._certificate_lock = threading.Lock()
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
@@ -123,6 +140,15 @@ class Connections:
         self._channels: dict[int, tuple[str, grpc.Channel]] = {}
         # Replica: (the end of its avoidance, the duration).
         self._avoidances: dict[int, tuple[float, float]] = {}
+
+    @property
+    def newest_summary(self) -> Summary | None:
+        """Of the highest block that this client has verified, unless a recovery has abandoned it."""
+        position = self._newest_position
+        return None if position is None or self.is_abandoned(position) else position.summary
+
+    def is_abandoned(self, position: LogPosition) -> bool:
+        return self.group.is_abandoned(position.epoch, position.summary.height, position.summary.block)
 
     def close_channels(self) -> None:
         with self._lock:
@@ -208,6 +234,12 @@ class Connections:
             ("grpc.max_receive_message_length", MAX_RESPONSE_BYTES),
             ("grpc.initial_reconnect_backoff_ms", 200),
             ("grpc.max_reconnect_backoff_ms", 2000),
+            # A connection whose packets are dropped would otherwise be kept until TCP gives up, after 15 minutes.
+            ("grpc.keepalive_time_ms", KEEPALIVE_INTERVAL_MS),
+            ("grpc.keepalive_timeout_ms", KEEPALIVE_TIMEOUT_MS),
+            ("grpc.http2.ping_timeout_ms", KEEPALIVE_TIMEOUT_MS),
+            ("grpc.keepalive_permit_without_calls", 1),
+            ("grpc.http2.max_pings_without_data", 0),
             ("grpc.use_local_subchannel_pool", 1),
             ("grpc.enable_retries", 0),
             ("grpc.enable_http_proxy", int(not is_loopback_address(address))),
@@ -224,13 +256,15 @@ class Connections:
         self, replica: int, method: str, request: ProtobufMessage, response_type: type[Response], timeout_s: float
     ) -> Response:
         with self._lock:
-            stub: grpc.UnaryUnaryMultiCallable[bytes, Response] = self._get_channel(replica).unary_unary(
+            stub: grpc.UnaryUnaryMultiCallable[bytes, Response | None] = self._get_channel(replica).unary_unary(
                 SERVICE_PATH + method, None, response_type.FromString
             )
         try:
             response = stub(request.SerializeToString(), timeout_s, self._metadata)
         except ValueError as error:
             raise ReplicaError("connection_lost", "the channel was closed") from error
+        if response is None:
+            raise ReplicaError("invalid_answer", f"{method} ended without a response")
         self.has_connected = True
         return response
 
@@ -260,25 +294,33 @@ class Connections:
             if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
                 return
 
-    def verify_block_proof(self, replica: int, block_proof: bytes) -> tuple[list[Summary], bytes]:
-        """Return the verified summaries and a valid proof of them. A block's signatures are checked only once."""
+    def verify_block_proof(self, replica: int, block_proof: bytes) -> tuple[list[Summary], bytes, int]:
+        """Return the verified summaries, a valid proof of them and its epoch. Signatures are checked only once."""
         summaries, certificate = decode_block_proof(block_proof)
         certificate_offset = 4 + SUMMARY_BYTES * len(summaries)
         if certificate.epoch > self.group.get_newest_epoch().number:
-            self.fetch_epochs(replica, self.options.stall_timeout_s)
+            try:
+                self.fetch_epochs(replica, self.options.stall_timeout_s)
+            except REPLICA_ERRORS as error:
+                # The error code of this call says nothing about the request that the proof answers.
+                detail = f"the replica did not prove epoch {certificate.epoch}: {convert_error(error)}"
+                raise ReplicaError("invalid_proof", detail) from error
+        key, position = (certificate.epoch, certificate.summary), LogPosition(certificate.epoch, summaries[-1])
         # Threads that receive one block together wait for the first one's check.
         with self._certificate_lock:
-            if known_encoding := self._certificates.get(certificate.summary):
-                return summaries, block_proof[:certificate_offset] + known_encoding
+            if self.is_abandoned(position):
+                raise ReplicaError("invalid_proof", f"a recovery has abandoned height {certificate.height}")
+            if known_encoding := self._certificates.get(key):
+                return summaries, block_proof[:certificate_offset] + known_encoding, certificate.epoch
             self.group.verify_certificate(certificate)
             self.has_connected = True
-            self._certificates[certificate.summary] = block_proof[certificate_offset:]
+            self._certificates[key] = block_proof[certificate_offset:]
             if len(self._certificates) > MAX_CACHED_CERTIFICATES:
                 del self._certificates[next(iter(self._certificates))]
-            if self.newest_summary is None or self.newest_summary.height < certificate.height:
-                self.newest_summary = summaries[-1]
-        return summaries, block_proof
+            if (newest := self.newest_summary) is None or newest.height < certificate.height:
+                self._newest_position = position
+        return summaries, block_proof, certificate.epoch
 
     def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:
         group_id = self.group.group_id
-        return decode_receipt(group_id, encoding, message, lambda proof: self.verify_block_proof(replica, proof))
+        return decode_receipt(group_id, encoding, message, lambda proof: self.verify_block_proof(replica, proof)[:2])

@@ -53,6 +53,10 @@ class PrunedError(StockadeError):
     """A quorum of members has deleted the requested part of the log or result, and no member has served it."""
 
 
+class HistoryReplacedError(StockadeError):
+    """A recovery has abandoned a block that the subscription had passed. Earlier indexes may hold other messages."""
+
+
 class NotFoundError(StockadeError):
     """The group has no service, or its service offers no results or queries."""
 
@@ -70,9 +74,12 @@ class ClosedError(StockadeError):
 
 
 class BatchError(StockadeError):
-    """Some messages have no receipt. `results` has one element per consumed input, in input order."""
+    """A message has no receipt, or the input raised. `results` has one element per consumed input, in input order."""
 
-    def __init__(self, results: list[Receipt | StockadeError]) -> None:
+    def __init__(self, results: list[Receipt | StockadeError], input_error: Exception | None = None) -> None:
         errors = [result for result in results if isinstance(result, StockadeError)]
-        super().__init__(f"{len(errors)} of {len(results)} messages have no receipt; the first error is: {errors[0]}")
+        causes = [f"the first error is: {error}" for error in errors[:1]]
+        if input_error is not None:
+            causes.append(f"the input raised {input_error!r}")
+        super().__init__("; ".join([f"{len(errors)} of {len(results)} messages have no receipt", *causes]))
         self.results = results

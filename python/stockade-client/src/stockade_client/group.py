@@ -74,6 +74,8 @@ class Group:
         self.group_id = genesis.digest
         # Each epoch with the height of the block that closed its predecessor.
         self._epochs = [(genesis, 0)]
+        # Indexed by the number of the epoch that each one closes.
+        self._closing_headers: list[ClosingHeader] = []
         self._append_lock = threading.Lock()
 
     @classmethod
@@ -119,11 +121,23 @@ class Group:
                 return
             if (epoch.number - 1, certificate.epoch, epoch.previous) != (newest.number, newest.number, newest.digest):
                 raise VerificationError(f"epoch {epoch.number} is not the successor of epoch {newest.number}")
-            if header != ClosingHeader(certificate.block, certificate.height, epoch.digest):
+            if header != ClosingHeader(certificate.block, certificate.height, header.parent, epoch.digest):
                 raise VerificationError(f"the certified header does not introduce epoch {epoch.number}")
             self.verify_certificate(certificate)
             validate_epoch(epoch)
+            self._closing_headers.append(header)
             self._epochs.append((epoch, header.height))
+
+    def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
+        """Return whether the closing header of `epoch_number` excludes the block from the log.
+
+        A recovery appends at most two blocks to the history that it keeps, and the closing header names both.
+        """
+        if epoch_number >= len(self._closing_headers):
+            return False
+        header = self._closing_headers[epoch_number]
+        digests = {header.height: header.digest, header.height - 1: header.parent}
+        return height > header.height or digests.get(height, block) != block
 
     def verify_block_proof(self, block_proof: bytes) -> list[Summary]:
         """Verify an encoded BlockProof, and return its summaries in order of height. There is at least one."""

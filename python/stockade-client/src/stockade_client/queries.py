@@ -43,6 +43,8 @@ class Query(ABC, Generic[T, Claim]):
     REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {"pruned": PrunedError}
     # Whether one member can answer. If not, the members outside a refusing quorum are too few to wait for.
     HAS_PROOFS = True
+    # Whether concurrent answers can saturate the client's link, so that all of them time out.
+    HAS_LARGE_ANSWERS = False
     description: str
 
     @abstractmethod
@@ -72,6 +74,7 @@ class QueryRun(Generic[T, Claim]):
         self._connections, self._checker, self._query, self._rotation = connections, checker, query, rotation
         self._deadline = time.monotonic() + connections.options.timeout_s
         self._request_timeout_s = connections.options.stall_timeout_s
+        self._is_link_slow = False
         self._claims: list[Claim] = []
         # The newest result of each member that has not proved an answer.
         self._failures: Failures = {}
@@ -98,6 +101,7 @@ class QueryRun(Generic[T, Claim]):
                 if len(list_claimants(self._failures, "timeout")) > epoch.get_max_faulty():
                     # A correct replica timed out as well, so the link is too slow for a page.
                     self._request_timeout_s *= 2
+                    self._is_link_slow = self._query.HAS_LARGE_ANSWERS
                 time.sleep(self._query.prepare_retry(self._claims, epoch))
         raise UnavailableError(self._describe_outcome(f"no answer within timeout_s {connections.options.timeout_s}"))
 
@@ -112,15 +116,23 @@ class QueryRun(Generic[T, Claim]):
         overdue: set[int] = set()
         self._claims = []
         failures: Failures = {}
-        hedge_time = time.monotonic() + HEDGE_DELAY_S
+        hedge_delay_s = timeout_s if self._is_link_slow else HEDGE_DELAY_S
+        hedge_time = time.monotonic() + hedge_delay_s
         while (unasked or calls.open_count) and len(self._claims) < epoch.get_quorum():
             if (now := time.monotonic()) >= self._deadline:
                 return None
             claim_count = len(self._claims)
-            call_target = max(query.get_claim_target(claim_count, epoch) - claim_count, len(failures), 1)
+            missing_count = max(query.get_claim_target(claim_count, epoch) - claim_count, 0)
+            call_target = max(missing_count, len(failures), 1)
             if now >= hedge_time:
-                call_target, hedge_time = max(call_target, 2 * calls.open_count), now + HEDGE_DELAY_S
+                call_target, hedge_time = max(call_target, 2 * calls.open_count), now + hedge_delay_s
                 overdue |= unanswered
+            if query.HAS_LARGE_ANSWERS and not self._is_link_slow:
+                # One of f + 1 unanswered calls is to a correct member, so more would only share the link.
+                max_call_count = max(epoch.get_max_faulty() + 1 - len(list_claimants(failures, "timeout")), 0)
+                call_target = min(call_target, max_call_count + missing_count)
+                if call_target == calls.open_count == 0:
+                    return None
             while unasked and calls.open_count < call_target:
                 unanswered.add(unasked[-1])
                 calls.start_call(unasked.pop())
@@ -142,7 +154,9 @@ class QueryRun(Generic[T, Claim]):
             self._failures[replica] = ReplicaError("unconfirmed", "too few members give the same answer")
             if established := query.evaluate_claims(self._claims, epoch):
                 return established
+        # Without proofs a claim is an answer, and only a refusing quorum excludes f + 1 equal ones.
+        negative_count = len(self._claims) if query.HAS_PROOFS else 0
         for code, error_type in query.REFUSAL_ERRORS.items():
-            if is_refusal_established(failures, code, len(self._claims), epoch):
+            if is_refusal_established(failures, code, negative_count, epoch):
                 return Established(error_type(self._describe_outcome(code)))
         return None

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 from . import stockade_pb2 as pb
 from .codec import Epoch
-from .connections import Connections
+from .connections import Connections, LogPosition
 from .errors import ExpiredError, VerificationError
 from .failures import ReplicaError
 from .hashing import verify_multiproof
@@ -18,20 +18,20 @@ from .receipts import Receipt
 
 class VerifiedPage(NamedTuple):
     messages: list[LogMessage]
-    # The block time up to which the reader now has the log.
-    timestamp_ms: int
+    # The block up to which the reader now has the log.
+    position: LogPosition | None
 
 
 def verify_page(connections: Connections, replica: int, page: pb.Page, from_index: int) -> VerifiedPage:
     """Each message is proven at the index after its predecessor's, so a page with a gap cannot verify."""
     if not page.sections and not page.block_proof:
-        return VerifiedPage([], 0)
-    summaries, _ = connections.verify_block_proof(replica, page.block_proof)
+        return VerifiedPage([], None)
+    summaries, _, epoch = connections.verify_block_proof(replica, page.block_proof)
     if not page.sections:
         message_count = summaries[-1].first_index + summaries[-1].message_count
         if message_count > from_index:
             raise VerificationError(f"empty page from index {from_index} proves a log of {message_count} messages")
-        return VerifiedPage([], summaries[-1].timestamp_ms)
+        return VerifiedPage([], LogPosition(epoch, summaries[-1]))
     summaries_by_height = {summary.height: summary for summary in summaries}
     group_id = connections.group.group_id
     messages: list[LogMessage] = []
@@ -48,11 +48,13 @@ def verify_page(connections: Connections, replica: int, page: pb.Page, from_inde
             leaves[index - first_index] = message_id = compute_message_id(group_id, payload, nonce, expires_at_ms)
             messages.append(LogMessage(index, height, timestamp_ms, message_id, payload, nonce, expires_at_ms))
         verify_multiproof(leaves, summary.message_count, section.siblings, summary.root)
-    return VerifiedPage(messages, messages[-1].timestamp_ms)
+    return VerifiedPage(messages, LogPosition(epoch, summaries_by_height[messages[-1].height]))
 
 
 class PageQuery(Query[list[LogMessage], None]):
     """Its claim is that the log ends before `from_index`."""
+
+    HAS_LARGE_ANSWERS = True
 
     def __init__(self, from_index: int, limit: int) -> None:
         self.description = f"read from index {from_index}"

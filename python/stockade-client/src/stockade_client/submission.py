@@ -32,6 +32,8 @@ from .receipts import ProvenBlock, Receipt
 
 # A replica answers outcome_unknown after 10 s by default.
 ATTEMPT_TIMEOUT_S = 15.0
+# Added to hedge_delay_s, for the upload and the dissemination of a chunk.
+TRANSFER_S_PER_BYTE = 1e-6
 MAX_RETRY_AFTER_S = 2.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
@@ -154,7 +156,10 @@ class ChunkSubmission:
             return now
         stream = Stream(replica, call, self._events)
         self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
-        self._hedge_time = now + self._options.hedge_delay_s
+        # Concurrent attempts share the uplink, so a hedge gets twice the time for its transfer.
+        byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
+        transfer_s = TRANSFER_S_PER_BYTE * byte_count * (2 if active else 1)
+        self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now
 
     def _list_untried_replicas(self) -> set[int]:
@@ -207,7 +212,9 @@ class ChunkSubmission:
             error = convert_error(cause)
             self._record_failure(stream.replica, error)
             if error.code in UNADMITTED_CODES:
-                self._handle_refusal(stream, set(self._attempts[stream]), error.code)
+                # The status of a whole stream is no claim about any one message.
+                code = "unavailable" if error.code in FINAL_ERRORS else error.code
+                self._handle_refusal(stream, set(self._attempts[stream]), code)
             self._end_attempt(stream)
         for attempt, unanswered in list(self._attempts.items()):
             if unanswered.isdisjoint(self._pending):
@@ -223,7 +230,7 @@ class ChunkSubmission:
         leaves = dict(zip(leaf_indexes, message_ids, strict=True))
         if [leaves[leaf_index] for leaf_index in leaf_indexes] != message_ids:
             raise VerificationError("result gives two messages the same leaf index")
-        (summary, *_), block_proof = self._connections.verify_block_proof(stream.replica, saved.block_proof)
+        (summary, *_), block_proof, _ = self._connections.verify_block_proof(stream.replica, saved.block_proof)
         levels = verify_multiproof(leaves, summary.message_count, saved.siblings, summary.root)
         block, first_index, height = ProvenBlock(summary, block_proof, levels), summary.first_index, summary.height
         for tag, message_id, leaf_index in zip(tags, message_ids, leaf_indexes, strict=True):

@@ -1,7 +1,8 @@
 """A subscription to the log that resumes at another replica without a gap or a repeat.
 
 A page with a gap fails verification. A replica that withholds the end of the log cannot prove recent blocks, which an
-idle group still produces every second. It is replaced after `stall_timeout_s` of waiting without such a proof.
+idle group still produces every second. It is replaced after `stall_timeout_s` without such a proof.
+A recovery that abandons a block below `next_index` ends the subscription.
 Memory: three pages.
 """
 
@@ -11,15 +12,19 @@ from collections import deque
 from queue import Empty, SimpleQueue
 from typing import Any, Self
 
-from .connections import RETRY_DELAY_S, Connections, Stream
+from .connections import RETRY_DELAY_S, Connections, LogPosition, Stream
 from .epochs import EpochChecker
-from .errors import ClosedError, PrunedError, UnavailableError
+from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
 from .reads import verify_page
 
 MAX_STALL_TIMEOUT_FACTOR = 8
+
+
+def get_end_index(position: LogPosition | None) -> int:
+    return position.summary.first_index + position.summary.message_count if position else 0
 
 
 class Subscription:
@@ -43,6 +48,10 @@ class Subscription:
         # Counts only time spent waiting for the replica, so a slow consumer causes no failover.
         self._waited_s = 0.0
         self._timeout_factor = 1
+        # When the stream was opened, or last proved a recent block.
+        self._current_at = 0.0
+        # A block that holds the message before `_stream_index`, or follows it.
+        self._position: LogPosition | None = None
 
     @property
     def next_index(self) -> int:
@@ -90,6 +99,7 @@ class Subscription:
             if self._is_closed:
                 self.close()
                 raise ClosedError("the subscription is closed")
+            self._check_position()
             replica = self._stream.replica if self._stream else self._select_replica()
             try:
                 messages = self._receive_page(replica, deadline)
@@ -102,6 +112,13 @@ class Subscription:
             if time.monotonic() >= deadline:
                 break
         return messages
+
+    def _check_position(self) -> None:
+        if self._position and self._connections.is_abandoned(self._position):
+            raise HistoryReplacedError(
+                f"a recovery of the group has abandoned the block at height {self._position.summary.height}; "
+                f"the indexes below {self._stream_index} may now hold other messages"
+            )
 
     def _record_failure(self, replica: int, error: ReplicaError) -> None:
         connections, now = self._connections, time.monotonic()
@@ -143,6 +160,7 @@ class Subscription:
         if self._stream is None:
             # A new queue drops what the previous replica had sent.
             self._events, self._waited_s = SimpleQueue(), 0.0
+            self._current_at = time.monotonic()
             call = self._connections.start_subscription(replica, self._stream_index)
             self._stream = Stream(replica, call, self._events)
         stall_timeout_s = self._connections.options.stall_timeout_s
@@ -159,7 +177,12 @@ class Subscription:
         if isinstance(response, ReplicaError):
             raise response
         self._stream.acknowledge_response()
-        messages, timestamp_ms = verify_page(self._connections, replica, response, self._stream_index)
+        messages, position = verify_page(self._connections, replica, response, self._stream_index)
+        # Verifying the page may have revealed a recovery.
+        self._check_position()
+        if messages or get_end_index(position) > get_end_index(self._position):
+            self._position = position
+        timestamp_ms = position.summary.timestamp_ms if position else 0
         # Verifying an empty page counts as waiting, since a replica could send them without pause.
         self._waited_s += (receive_time if messages else time.monotonic()) - start_time
         # Verified blocks correct a local clock that is behind.
@@ -167,6 +190,11 @@ class Subscription:
         now_ms = max(1000 * time.time(), summary.timestamp_ms if summary else 0)
         if timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
             self._waited_s, self._timeout_factor = 0.0, 1
+            self._current_at = receive_time
+        elif messages and receive_time - self._current_at >= stall_timeout_s * self._timeout_factor:
+            # Short pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
+            self._stream.cancel_call()
+            self._stream = None
         if messages or timestamp_ms > self._timestamp_ms:
             self._failing_since = self._outage = None
             # An empty block does not show that the next message is still available.

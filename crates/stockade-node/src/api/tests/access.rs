@@ -102,3 +102,43 @@ async fn web_pages_can_neither_post_nor_read_through_a_rebound_name() {
     }
     assert_eq!(server.lock_replica().indexes.len(), 1);
 }
+
+#[tokio::test]
+async fn web_pages_cannot_make_grpc_calls() {
+    let server = TestServer::start(ApiConfig::default());
+    for header in ["origin: https://page.example", "host: page.example:7000"] {
+        let request = format!(
+            "POST /stockade.v1.Stockade/Submit HTTP/1.1\r\n{header}\r\ncontent-type: application/grpc\r\n\
+             connection: close\r\ncontent-length: 5\r\n\r\n\0\0\0\0\0"
+        );
+        let (mut stream, mut response) = (server.connect_from(1).await, Vec::new());
+        stream.write_all(request.as_bytes()).await.unwrap();
+        stream.read_to_end(&mut response).await.unwrap();
+        assert!(String::from_utf8_lossy(&response).contains("stockade-error-code: forbidden"), "{header}");
+    }
+    assert!(server.lock_replica().indexes.is_empty());
+}
+
+#[tokio::test]
+async fn connection_ends_when_its_client_certificate_expires() {
+    let (own, key) = (create_identity(), rcgen::KeyPair::generate().unwrap());
+    let mut parameters = rcgen::CertificateParams::new(["localhost".into()]).unwrap();
+    let lifetime = Duration::from_secs(8);
+    parameters.not_after =
+        rcgen::date_time_ymd(1970, 1, 1) + std::time::UNIX_EPOCH.elapsed().unwrap() + lifetime;
+    let writer = (parameters.self_signed(&key).unwrap().pem(), key.serialize_pem());
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name, pem: &str| directory.path().join(write_pem(directory.path(), name, pem));
+    let tls = TlsConfig {
+        certificate_file: write_file("server.pem", &own.0),
+        key_file: write_file("server.key", &own.1),
+        client_ca_file: Some(write_file("writers.pem", &writer.0)),
+        ..TlsConfig::default()
+    };
+    let server = TestServer::start(ApiConfig { tls: Some(tls), ..ApiConfig::default() });
+    let mut stub = create_tls_stub(&server, &own, Some(&writer));
+    let mut results = stub.submit_stream(futures_util::stream::pending()).await.unwrap().into_inner();
+    let end = tokio::time::timeout(lifetime + Duration::from_secs(30), results.message()).await;
+    assert!(matches!(end, Ok(Err(_))), "{end:?}");
+    assert!(stub.submit(proto::Submission::default()).await.is_err());
+}

@@ -23,7 +23,7 @@ async fn incomplete_headers_and_bodies_time_out() {
     no_body.write_all(b"POST /v1/messages HTTP/1.1\r\ncontent-length: 9\r\n\r\n{").await.unwrap();
     assert_eq!(no_headers.read(&mut [0]).await.unwrap(), 0);
     let (status, _, reply) = read_response(no_body).await;
-    assert_eq!((status, reply.to_string().contains("request_timeout_ms = 500")), (400, true));
+    assert_eq!((status, reply.to_string().contains("request_timeout_ms = 500")), (429, true));
 }
 
 /// Sends the head of an upload, and returns its connection if the server asks for the body.
@@ -150,4 +150,12 @@ async fn stalled_subscribers_block_only_their_own_reads() {
     assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
     drop(subscriptions);
     call_until_status(&server, "GET /v1/messages?limit=1", "", 200).await;
+}
+
+#[tokio::test]
+async fn half_closed_connection_gets_its_receipt() {
+    let server = TestServer::start(ApiConfig::default());
+    let mut stream = server.send_request(1, SUBMIT, r#"{"payload": ""}"#).await;
+    stream.shutdown().await.unwrap();
+    server.verify_reply(&read_response(stream).await.2);
 }

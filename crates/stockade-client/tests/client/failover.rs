@@ -1,0 +1,129 @@
+//! Members and networks that must not decide or hold a call.
+
+use std::time::Duration;
+
+use stockade_client::{Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode};
+use stockade_types::testing::TestGroup;
+use tokio::{
+    net::{TcpListener, TcpSocket, TcpStream},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    mock::{Behavior, FIRST_REPLICA, MockGroup},
+    submitting::{assert_saved_once, submit_to_first_replica},
+};
+
+const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[tokio::test]
+async fn refused_epoch_request_is_not_a_refusal_of_the_saved_message() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().replace_keys();
+    group.lock_log().epoch_refusals.fill(Some(ErrorCode::Busy));
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(2), ..Default::default() });
+    let result = submit_to_first_replica(&client).await.result;
+    assert!(matches!(result, Err(ClientError::OutcomeUnknown { .. })), "{result:?}");
+}
+
+#[tokio::test]
+async fn malformed_status_details_cause_a_failover() {
+    let group = MockGroup::start(&[Behavior::MalformedStatus; 4]);
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(3), ..Default::default() });
+    // A read has the status in its headers, and a stream in its trailers.
+    let errors = [
+        client.read_messages(0, 1).await.unwrap_err(),
+        submit_to_first_replica(&client).await.result.unwrap_err(),
+    ];
+    for error in errors {
+        assert!(error.to_string().contains("malformed"), "{error}");
+    }
+    group.lock_log().behaviors[3] = Behavior::Honest;
+    assert_saved_once(&group, &submit_to_first_replica(&group.create_client(ClientConfig::default())).await);
+}
+
+#[tokio::test]
+async fn submission_without_a_timeout_waits_through_an_outage() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
+    let client = group.create_client(ClientConfig { submit_timeout: Duration::MAX, ..Default::default() });
+    // The overflowing deadline was in the past only for a client of some age.
+    sleep(Duration::from_millis(100)).await;
+    let end_outage = async {
+        while group.lock_log().submission_counts.iter().sum::<usize>() < 12 {
+            sleep(Duration::from_millis(5)).await;
+        }
+        group.lock_log().behaviors.fill(Behavior::Honest);
+    };
+    let (outcome, ()) = tokio::join!(submit_to_first_replica(&client), end_outage);
+    assert_saved_once(&group, &outcome);
+}
+
+#[tokio::test]
+async fn result_that_one_member_serves_is_not_pruned_while_another_is_down() {
+    let pruned = Behavior::Refuse(ErrorCode::Pruned);
+    let group = MockGroup::start(&[pruned, pruned, Behavior::Refuse(ErrorCode::Unavailable)]);
+    let client = group
+        .create_client(ClientConfig { submit_timeout: Duration::from_millis(300), ..Default::default() });
+    let result = client.wait_for_result(7).await;
+    assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
+}
+
+#[tokio::test]
+async fn unanswered_tls_handshake_is_replaced() {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let config = ClientConfig {
+        api_addresses: [(FIRST_REPLICA, listener.local_addr().unwrap().to_string())].into(),
+        tls: Some(ClientTlsConfig::new()),
+        ..Default::default()
+    };
+    let client = Client::new(TestGroup::new(4).epochs, config);
+    tokio::spawn(async move { while client.get_status(FIRST_REPLICA).await.is_err() {} });
+    let _unanswered = listener.accept().await.unwrap();
+    timeout(TEST_TIMEOUT, listener.accept()).await.expect("the client connects again").unwrap();
+}
+
+#[tokio::test]
+async fn failures_of_an_earlier_outage_do_not_end_a_submission() {
+    let group = MockGroup::start(&[]);
+    // A bound socket refuses connections until it listens.
+    let sockets = [(); 4].map(|()| TcpSocket::new_v4().unwrap());
+    sockets.iter().for_each(|socket| socket.bind("127.0.0.1:0".parse().unwrap()).unwrap());
+    let addresses = sockets.iter().map(|socket| socket.local_addr().unwrap().to_string());
+    let api_addresses = group.api_addresses.keys().copied().zip(addresses).collect();
+    let client = Client::new(TestGroup::new(4).epochs, ClientConfig { api_addresses, ..Default::default() });
+    assert!(matches!(submit_to_first_replica(&client).await.result, Err(ClientError::Unavailable(_))));
+
+    let [_refusing, sockets @ ..] = sockets;
+    for (socket, target) in sockets.into_iter().zip(group.api_addresses.values().skip(1).cloned()) {
+        let listener = socket.listen(1).unwrap();
+        tokio::spawn(async move {
+            let (mut inbound, _) = listener.accept().await?;
+            tokio::io::copy_bidirectional(&mut inbound, &mut TcpStream::connect(target).await?).await
+        });
+    }
+    // The first replica is tried first only once its backoff has ended.
+    sleep(Duration::from_secs(3)).await;
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
+}
+
+#[tokio::test]
+async fn short_pages_do_not_hold_a_subscriber_that_never_waits() {
+    let group = MockGroup::start(&[Behavior::ShortPages]);
+    (0..60).for_each(|_| group.lock_log().append_block(1, &[]));
+    let mut subscription =
+        group.create_client(ClientConfig::default()).subscribe(0).with_preferred_replica(FIRST_REPLICA);
+    while subscription.receive_messages().await.unwrap().len() == 1 {
+        assert!(subscription.get_next_index() < 50, "the subscription stays with the first replica");
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
+async fn page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    group.lock_log().page_transfer_time = Duration::from_secs(3);
+    assert_eq!(group.create_client(ClientConfig::default()).read_messages(0, 1).await.unwrap().len(), 1);
+}

@@ -1,0 +1,41 @@
+//! A client that keeps running across a recovery from backups.
+
+use stockade_client::{ClientConfig, ClientError};
+
+use crate::{
+    mock::MockGroup,
+    submitting::{assert_saved_once, submit_to_first_replica},
+};
+
+#[tokio::test]
+async fn subscription_fails_only_if_a_recovery_abandons_one_of_its_messages() {
+    for kept_height in [1, 2] {
+        let group = MockGroup::start(&[]);
+        (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
+        let client = group.create_client(ClientConfig::default());
+        let mut subscription = client.subscribe(0);
+        assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
+        group.lock_log().recover_from_height(kept_height);
+        group.lock_log().append_block(3, &[]);
+        let result = subscription.receive_messages().await.map(|messages| messages.len());
+        let expected = if kept_height == 1 {
+            Err(ClientError::HistoryReplaced { height: 2, next_index: 2 })
+        } else {
+            Ok(3)
+        };
+        assert_eq!(result, expected);
+    }
+}
+
+#[tokio::test]
+async fn client_discards_the_blocks_that_a_recovery_has_abandoned() {
+    let group = MockGroup::start(&[]);
+    (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
+    let client = group.create_client(ClientConfig::default());
+    for from_index in 0..8 {
+        client.read_messages(from_index, 1).await.unwrap();
+    }
+    group.lock_log().recover_from_height(1);
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
+    assert_eq!(client.read_messages(4, 1).await, Ok(Vec::new()));
+}

@@ -1,0 +1,141 @@
+"""Members, networks and inputs that must not decide or hold a call."""
+
+import subprocess
+import sys
+import threading
+import time
+
+import grpc
+import pytest
+
+from stockade_client import BatchError, OutcomeUnknownError, StockadeError, UnavailableError
+from stockade_client import stockade_pb2 as pb
+from stockade_client.codec import SUMMARY_BYTES
+
+
+def create_aborting_handler(code):
+    def abort_call(forward, request, context):
+        context.set_trailing_metadata([("stockade-error-code", code)])
+        context.abort(grpc.StatusCode.FAILED_PRECONDITION, "refused")
+
+    return abort_call
+
+
+@pytest.mark.parametrize("payload", [b"unary", bytes(100_000)], ids=["unary", "stream"])
+def test_refused_epoch_request_is_not_a_refusal_of_the_message(create_mocked_client, create_group, payload):
+    group = create_group()
+    group.start_replicas()
+    group.start_next_epoch()
+    handlers = {"GetEpochs": create_aborting_handler("busy")}
+    client = create_mocked_client(handlers, range(4), group, retries_busy=False, timeout_s=5, hedge_delay_s=5)
+    with pytest.raises(OutcomeUnknownError):
+        client.submit_message(payload)
+
+
+def test_call_without_response_causes_failover(create_mocked_client):
+    # A streaming handler can end a unary call with the status OK and no message.
+    client = create_mocked_client({"Read": lambda *_: iter(())}, streamed_methods=["Read"])
+    assert len(client.read_messages(0, 5)) == 5
+
+
+def test_result_that_one_member_serves_is_not_pruned(create_mocked_client):
+    handlers = [*map(create_aborting_handler, ["pruned", "pruned", "unavailable"]), lambda *_: pb.ResultResponse()]
+    client = create_mocked_client(dict(enumerate({"GetResult": item} for item in handlers)), range(4), timeout_s=3)
+    with pytest.raises(UnavailableError):
+        client.wait_for_result(0)
+
+
+def test_status_of_stream_does_not_make_message_invalid(create_mocked_client):
+    client = create_mocked_client({"SubmitStream": create_aborting_handler("invalid")}, range(4), timeout_s=3)
+    with pytest.raises(OutcomeUnknownError):
+        client.submit_message(bytes(100_000))
+
+
+def test_rejects_known_certificate_with_unproven_epoch(create_mocked_client):
+    def handle_subscription(forward, request, context):
+        for page in forward(pb.ReadRequest(from_index=request.from_index, limit=1)):
+            proof = bytearray(page.block_proof)
+            # The certificate starts with its epoch number.
+            proof[4 + SUMMARY_BYTES * int.from_bytes(proof[:4], "little")] += 1
+            page.block_proof = bytes(proof)
+            yield page
+
+    client = create_mocked_client({"Subscribe": handle_subscription})
+    client.read_messages(0, 50)
+    assert len(client.subscribe().receive_messages()) > 1
+
+
+def test_short_pages_do_not_hold_subscriber_that_never_waits(create_mocked_client):
+    def handle_subscription(forward, request, context):
+        return forward(pb.ReadRequest(from_index=request.from_index, limit=1))
+
+    subscription = create_mocked_client({"Subscribe": handle_subscription}, stall_timeout_s=1).subscribe()
+    while len(subscription.receive_messages()) == 1:
+        assert subscription.next_index < 40, "the subscription stays with the first replica"
+        time.sleep(0.1)
+
+
+def create_shared_link(transfer_s):
+    """Return a function that occupies the link for `transfer_s`, in turns with concurrent calls."""
+    lock, free_at = threading.Lock(), 0.0
+
+    def transfer_bytes(context):
+        nonlocal free_at
+        for _ in range(10):
+            if context.is_active():
+                with lock:
+                    end_time = free_at = max(free_at, time.monotonic()) + transfer_s / 10
+                time.sleep(max(end_time - time.monotonic(), 0))
+
+    return transfer_bytes
+
+
+def test_reads_page_alone_if_hedged_calls_time_out(create_mocked_client):
+    transfer_bytes, contexts = create_shared_link(2.5), []
+
+    def handle_read(forward, request, context):
+        contexts.append(context)
+        transfer_bytes(context)
+        return forward(request)
+
+    assert len(create_mocked_client({"Read": handle_read}, range(4)).read_messages(0, 5)) == 5
+    assert len(contexts) == 3
+
+
+def test_hedge_waits_for_upload_of_large_message(create_mocked_client):
+    start_times = []
+
+    def handle_submission(forward, requests, context):
+        start_times.append(time.monotonic())
+        while context.is_active():
+            time.sleep(0.02)
+        yield from ()
+
+    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.1, timeout_s=2)
+    with pytest.raises(StockadeError):
+        client.submit_message(client.create_message(bytes(2 << 20)))
+    assert len(start_times) == 1
+
+
+def test_keeps_results_if_input_raises(client):
+    def read_payloads():
+        yield from [b"first", b"second"]
+        raise OSError("unreadable")
+
+    with pytest.raises(BatchError, match="unreadable") as error:
+        client.submit_messages(read_payloads())
+    assert isinstance(error.value.__cause__, OSError)
+    assert [client.read_messages(item.index, 1)[0].payload for item in error.value.results] == [b"first", b"second"]
+
+
+def test_submits_after_main_thread_has_returned(shared_group):
+    program = """
+import sys, threading, stockade_client
+def submit_payloads():
+    threading.main_thread().join()
+    print(len(stockade_client.Client(sys.argv[1]).submit_messages([b"late", b"late"])))
+threading.Thread(target=submit_payloads).start()
+"""
+    command = [sys.executable, "-c", program, shared_group.group_file]
+    process = subprocess.run(command, capture_output=True, text=True, timeout=120)
+    assert process.stdout == "2\n", process.stderr
