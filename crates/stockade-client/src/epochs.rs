@@ -1,24 +1,22 @@
 //! Keeps the client's epoch chain current.
 //!
-//! Invariant: an answer that rests on counting members is returned only after a quorum of those members has shown
-//! no later epoch.
+//! Invariant: an answer that rests on counting members is returned only after a quorum of those members has
+//! confirmed, with a read barrier, that there is no later epoch.
 //! Rationale: the bound of `f` hostile members holds for the current epoch only. In an older one, replaced members
 //! add to it. One correct member suffices to prove a later epoch.
 //! Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_types::{DeliverySummary, EpochChain, EpochProof, ReplicaId};
+use stockade_types::{EpochChain, EpochProof, ReplicaId};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, Failures, ReplicaFailure,
-    group::{Group, Stub, get_unix_ms},
+    group::{Group, Stub},
     proto,
 };
 
-/// How long a check waits for the remaining members after a quorum has answered, since some of those may lag.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(400);
 /// How long one check serves answers that may change anyway, such as the end of the log.
 pub(crate) const EPOCH_CHECK_LIFETIME: Duration = Duration::from_secs(2);
 
@@ -31,10 +29,18 @@ pub(crate) struct EpochCheck {
 impl Group {
     /// Appends the epochs that `replica` can prove within one `request_timeout`.
     pub async fn fetch_epochs(&self, replica: ReplicaId) -> Result<(), ReplicaFailure> {
+        self.request_epochs(replica, proto::EpochsRequest::default()).await
+    }
+
+    async fn request_epochs(
+        &self,
+        replica: ReplicaId,
+        template: proto::EpochsRequest,
+    ) -> Result<(), ReplicaFailure> {
         let fetch_pages = async {
             loop {
                 let from_epoch = self.get_epoch_number() + 1;
-                let request = proto::EpochsRequest { from_epoch };
+                let request = proto::EpochsRequest { from_epoch, ..template };
                 let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
                 let response = self.call_replica(replica, call).await?;
                 for encoding in &response.proofs {
@@ -59,13 +65,6 @@ impl Group {
     /// The newest known epoch may change during the call.
     pub async fn confirm_epoch(self: &Arc<Self>, max_age: Duration) -> Result<(), Failures> {
         let called_at = Instant::now();
-        // The group has certified a block in a known epoch that recently.
-        let get_age = |summary: DeliverySummary| {
-            Duration::from_millis(get_unix_ms().saturating_sub(summary.timestamp_ms))
-        };
-        if self.get_newest_summary().is_some_and(|summary| get_age(summary) < max_age) {
-            return Ok(());
-        }
         let mut newest_check = self.epoch_check.lock().await;
         if let Some(check) = newest_check.as_ref().filter(|check| {
             called_at <= check.started_at + if check.result.is_ok() { max_age } else { Duration::ZERO }
@@ -96,7 +95,8 @@ impl Group {
             let membership = self.get_membership();
             let start_fetch = |replica| {
                 let group = self.clone();
-                async move { group.fetch_epochs(replica).await }
+                let request = proto::EpochsRequest { is_confirmation_required: true, ..Default::default() };
+                async move { group.request_epochs(replica, request).await }
             };
             let mut fetches: JoinSet<_> = membership.members.iter().map(start_fetch).collect();
             let (mut answer_count, mut failures) = (0, Failures::default());
@@ -110,8 +110,6 @@ impl Group {
                     Err(failure) => failures.record_failure(failure),
                 }
             }
-            let join_stragglers = async { while is_current() && fetches.join_next().await.is_some() {} };
-            let _ = tokio::time::timeout(STRAGGLER_TIMEOUT, join_stragglers).await;
             if is_current() {
                 return if answer_count >= membership.thresholds.quorum { Ok(()) } else { Err(failures) };
             }

@@ -57,9 +57,9 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     /// Called after each new claim, which is the last. Each claim is from another member.
     fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Verdict<Self::Output>>;
 
-    /// Returns the number of claims to request. One claim is often from a replica that lags, and the next has a proof.
+    /// Returns the number of claims to request. A correct replica takes one commit for a claim, so they are requested together.
     fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
-        if claim_count < 2 { 0 } else { thresholds.quorum }
+        if claim_count == 0 { 0 } else { thresholds.quorum }
     }
 
     /// Returns whether `failure` justifies another round, even if no member has made a claim.

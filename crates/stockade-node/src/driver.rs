@@ -165,6 +165,9 @@ impl<P: Protocol> Driver<P> {
                 continue;
             }
             self.handle_submissions(now, self.state.health.get_refusal(now));
+            if let Some(token) = self.api.take_barrier_request() {
+                self.protocol.handle_input(now, Input::ReadBarrier { token });
+            }
             self.protocol.make_progress(now);
             self.state.progressed_at = now;
             while let Some(output) = self.protocol.poll_output() {
@@ -301,6 +304,9 @@ impl<P: Protocol> Driver<P> {
                 self.transport.set_block_interval(Duration::from_millis(block_interval_ms));
                 self.epochs = epochs;
                 self.publish_snapshot(now);
+            }
+            Output::ReadBarrier { token, height } => {
+                self.api.push_event(NodeEvent::ReadBarrier { token, height })
             }
             Output::SetPeers(peers) => self.set_peers(peers),
             Output::Throttle { peer } => {

@@ -38,6 +38,8 @@ pub enum NodeEvent {
     Rejections(Vec<(u64, Digest, String)>),
     /// Every final block since the start of the process, in order of height.
     Delivered(Arc<DeliveredBlock>),
+    /// Answers [`NodeHandle::request_barrier`] for every token up to `token`, after the delivery of `height`.
+    ReadBarrier { token: u64, height: u64 },
 }
 
 #[derive(Debug)]
@@ -84,7 +86,14 @@ impl<T> Queue<T> {
     }
 }
 
+#[derive(Default)]
+struct BarrierRequests {
+    newest_token: u64,
+    is_untaken: bool,
+}
+
 struct Shared {
+    barrier_requests: Mutex<BarrierRequests>,
     submissions: Mutex<Queue<Submission>>,
     events: Mutex<Queue<(Instant, NodeEvent)>>,
     event_notify: Notify,
@@ -132,6 +141,7 @@ pub fn create_handles(
     max_event_bytes: usize,
 ) -> (NodeHandle, EventReceiver, DriverHandle) {
     let shared = Arc::new(Shared {
+        barrier_requests: Mutex::default(),
         submissions: Queue::new(),
         events: Queue::new(),
         event_notify: Notify::new(),
@@ -156,6 +166,17 @@ impl NodeHandle {
         let size_bytes = RECORD_OVERHEAD_BYTES + record.len();
         self.push_submission(Submission::Record { record, reply }, size_bytes)?;
         verdict.await.map_err(|_| SubmitError::Stopped)
+    }
+
+    /// Asks for a block that extends everything that the group has saved until now, and returns the request's token.
+    /// Requests take no room in the submission queue.
+    pub fn request_barrier(&self) -> u64 {
+        let mut requests = lock(&self.0.barrier_requests);
+        requests.newest_token += 1;
+        if !std::mem::replace(&mut requests.is_untaken, true) {
+            self.0.wake_event_loop();
+        }
+        requests.newest_token
     }
 
     pub fn get_snapshot(&self) -> Arc<NodeSnapshot> {
@@ -205,6 +226,12 @@ impl DriverHandle {
         lock(&self.0.submissions).take_entries()
     }
 
+    /// Returns the newest token, if a barrier was requested since the last call.
+    pub fn take_barrier_request(&self) -> Option<u64> {
+        let mut requests = lock(&self.0.barrier_requests);
+        std::mem::take(&mut requests.is_untaken).then_some(requests.newest_token)
+    }
+
     /// While `is_deferred`, the event loop takes the submissions before it seals its pending batch.
     pub fn defer_wakeups(&self, is_deferred: bool) {
         let mut queue = lock(&self.0.submissions);
@@ -224,6 +251,7 @@ impl DriverHandle {
                 (rejections.iter().map(|(.., reason)| ENTRY_OVERHEAD_BYTES + reason.len()).sum(), true)
             }
             NodeEvent::Delivered(block) => (get_delivery_bytes(block), true),
+            NodeEvent::ReadBarrier { .. } => (0, true),
         };
         let mut queue = lock(&self.0.events);
         queue.push_entry((Instant::now(), event), size_bytes);

@@ -104,10 +104,15 @@ impl NodeSnapshot {
         Cow::Owned(Health::from_problem(problem, self.health.warnings.clone()))
     }
 
-    /// Returns a height up to which the log holds everything that the group had saved when the snapshot was taken,
-    /// or `None` without fresh evidence. A negative answer needs this height to be readable.
+    /// Returns whether the replica has recently delivered a block. It may be an old one.
+    pub fn is_delivering(&self) -> bool {
+        self.is_fresh() && self.delivered_at.get_age() <= MAX_DELIVERY_AGE
+    }
+
+    /// Returns the group's height as far as the replica knows, or `None` if it knows that it may be behind. This is
+    /// an estimate; a negative answer also needs a read barrier.
     pub fn get_complete_height(&self) -> Option<u64> {
-        (self.status.is_ready && self.is_fresh() && self.delivered_at.get_age() <= MAX_DELIVERY_AGE)
+        (self.status.is_ready && self.is_delivering())
             .then(|| self.status.group_height.max(self.status.height))
     }
 }

@@ -58,6 +58,7 @@ mod own_lanes;
 mod proposal_latency;
 mod protocol;
 mod queue_delay;
+mod read_barrier;
 mod readiness;
 mod recoding;
 mod replica;

@@ -57,6 +57,10 @@ pub enum Input {
     Damage(Vec<crate::DamagedBlock>),
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
     Drain(bool),
+    /// Requests an [`Output::ReadBarrier`] with at least this token. Tokens ascend from 1.
+    ReadBarrier {
+        token: u64,
+    },
     Service(ServiceInput),
     /// The service found that `member`'s lane ordered a message that admission rejects, in a block with this epoch and
     /// timestamp. A replayed block thus causes no complaint about a later time or incarnation.
@@ -103,6 +107,12 @@ pub enum Output {
     /// repeated while the violations continue.
     Throttle {
         peer: ReplicaId,
+    },
+    /// The delivered block at `height` extends every block that was certified anywhere when the
+    /// [`Input::ReadBarrier`] with `token` arrived.
+    ReadBarrier {
+        token: u64,
+        height: u64,
     },
 }
 

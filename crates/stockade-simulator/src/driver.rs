@@ -278,6 +278,7 @@ impl Simulation {
                     }
                 }
             }
+            Output::ReadBarrier { .. } => {}
             Output::Throttle { peer } => {
                 tracing::debug!(%peer, "throttled");
                 *self.throttle_counts.entry(peer).or_default() += 1;

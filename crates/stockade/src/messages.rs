@@ -52,6 +52,8 @@ pub struct SubmitArguments {
     client: ClientOptions,
 }
 
+const EPOCH_REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+
 pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
     let payload = match &arguments.payload_file {
         Some(path) => read_input(path, MAX_PAYLOAD_BYTES).context("--payload-file")?,
@@ -65,6 +67,10 @@ pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
         }
         None => stockade_node::generate_seed()[..16].to_vec(),
     };
+    if arguments.expires_at_ms.is_none() {
+        // The file's `max_lifetime_ms` may be outdated. The submission reports an unreachable group.
+        let _ = tokio::time::timeout(EPOCH_REFRESH_TIMEOUT, client.refresh_epochs()).await;
+    }
     let expires_at_ms = arguments.expires_at_ms.unwrap_or_else(|| client.choose_expiry_ms());
     let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, &payload)?;
     let nonce = BASE64_STANDARD.encode(nonce);

@@ -79,9 +79,9 @@ class LocalGroup:
             assert time.monotonic() < deadline, "no quorum is ready"
             time.sleep(0.05)
 
-    def start_next_epoch(self):
+    def start_next_epoch(self, parameter="block_interval_ms=20"):
         self.wait_until_ready()
-        options = ["--json", "--config", self.get_config_path(0), "--parameter", "block_interval_ms=20"]
+        options = ["--json", "--config", self.get_config_path(0), "--parameter", parameter]
         proposal_id = json.loads(run_command("member", "propose", *options))["id"]
         for replica in (1, 2):
             run_command("member", "approve", "--config", self.get_config_path(replica), proposal_id)

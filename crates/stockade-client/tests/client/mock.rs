@@ -68,6 +68,8 @@ pub struct Log {
     pub behaviors: [Behavior; SERVER_COUNT],
     /// The replicas that show only the first epoch.
     pub epoch_hiders: Vec<usize>,
+    /// The correct replicas that have missed the end of the first epoch.
+    pub stale_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
     pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
     /// The time that each replica takes to answer `GetEpochs`.
@@ -377,11 +379,17 @@ impl Stockade for MockReplica {
         }))
     }
 
-    async fn get_epochs(&self, _: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
+    async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
         let delay = self.log.lock().unwrap().epoch_delays[self.index];
         tokio::time::sleep(delay).await;
         if let Some(code) = self.log.lock().unwrap().epoch_refusals[self.index] {
             return Err(create_refusal(code));
+        }
+        if self.log.lock().unwrap().stale_replicas.contains(&self.index) {
+            return match request.get_ref().is_confirmation_required {
+                true => Err(create_refusal(ErrorCode::Unavailable)),
+                false => Ok(Response::new(proto::EpochsResponse::default())),
+            };
         }
         if self.log.lock().unwrap().epoch_hiders.contains(&self.index) {
             return Ok(Response::new(proto::EpochsResponse::default()));
@@ -470,6 +478,7 @@ impl MockGroup {
             blocks: Vec::new(),
             behaviors,
             epoch_hiders: Vec::new(),
+            stale_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),
             timestamp_offset_ms: 0,

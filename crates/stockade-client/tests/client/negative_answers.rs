@@ -125,3 +125,24 @@ async fn message_whose_receipt_was_lost_is_never_called_invalid_or_busy() {
         assert_saved_once(&group, &outcome);
     }
 }
+
+#[tokio::test]
+async fn member_that_missed_an_epoch_does_not_confirm_the_old_one() {
+    let (group, message) = start_with_replaced_member(Behavior::HideLog, UNAVAILABLE);
+    group.lock_log().stale_replicas = vec![1];
+    group.lock_log().epoch_delays[2] = Duration::from_secs(1);
+    let lookup = group.create_client(ClientConfig::default()).lookup_message(message.get_id(), None).await;
+    assert!(matches!(lookup, Ok(Lookup::Saved(_))), "{lookup:?}");
+}
+
+#[tokio::test]
+async fn clock_that_is_behind_does_not_skip_the_epoch_check() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().timestamp_offset_ms = 1 << 50;
+    group.lock_log().append_block(1, &[]);
+    let client = group.create_client(ClientConfig::default());
+    client.read_messages(0, 1).await.unwrap();
+    group.lock_log().replace_last_member();
+    client.wait_for_result(0).await.unwrap();
+    assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
+}

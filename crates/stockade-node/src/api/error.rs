@@ -66,6 +66,11 @@ impl ApiError {
         }
     }
 
+    /// Stands for the evidence of a read that no barrier has preceded.
+    pub fn from_missing_evidence() -> Self {
+        Self::new(ErrorCode::Unavailable, "the replica has not confirmed that its log is complete")
+    }
+
     pub fn from_uncertified_height(height: u64) -> Self {
         Self::new(ErrorCode::Unavailable, format!("the replica has no certificate for height {height} yet"))
     }

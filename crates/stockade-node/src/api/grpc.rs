@@ -296,6 +296,15 @@ impl Stockade for GrpcService {
 
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
         let (caller, request) = split_request(request);
+        let has_requested_epoch =
+            || self.0.node.get_snapshot().epochs.get_newest().epoch.number >= request.from_epoch;
+        if request.is_confirmation_required
+            && !has_requested_epoch()
+            && let Err(error) = self.0.confirm_newest_epoch().await
+            && !has_requested_epoch()
+        {
+            return Err(error.into());
+        }
         caller.client.unsent_bytes.check_room(0, 100)?;
         let proofs =
             self.0.list_epoch_proofs(request.from_epoch).into_iter().map(|(_, encoding)| encoding).collect();
@@ -365,18 +374,26 @@ fn read_page(history: &History, request: proto::ReadRequest) -> Result<proto::Pa
     Ok(proto::Page { first_index: request.from_index, sections: sections.collect(), block_proof })
 }
 
-/// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL`.
+/// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL` and a read barrier. A replica that cannot
+/// pass a barrier sends nothing.
 async fn wait_for_page(
     api: &Api,
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
 ) -> Result<proto::Page, ApiError> {
     let mut head = api.head.subscribe();
-    let _ = tokio::time::timeout(
-        HEARTBEAT_INTERVAL,
-        head.wait_for(|head| head.message_count > request.from_index),
-    )
-    .await;
+    let wait_for_heartbeat = async {
+        loop {
+            tokio::time::sleep(HEARTBEAT_INTERVAL).await;
+            if api.wait_for_complete_log().await.is_ok() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        _ = head.wait_for(|head| head.message_count > request.from_index) => {}
+        () = wait_for_heartbeat => {}
+    }
     loop {
         match api.read_large(client, move |history, _| read_page(history, request)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,

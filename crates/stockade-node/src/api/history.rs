@@ -30,7 +30,7 @@ const MAX_CACHED_TREES: usize = 4;
 /// Messages that this replica called expired, for lookups that do not state the expiry.
 const MAX_REMEMBERED_EXPIRIES: usize = 4096;
 
-/// `Ok` if storage holds everything that the group had saved shortly before the read began. Every answer that rests
+/// `Ok` if storage holds everything that the group had saved when the request arrived. Every answer that rests
 /// on the absence of data needs it.
 pub(super) type Evidence = Result<(), ApiError>;
 

@@ -4,6 +4,7 @@
 //! Memory: [`ApiConfig::get_memory_bound_bytes`].
 
 mod access;
+mod barrier;
 mod body;
 mod config;
 mod connection;
@@ -70,6 +71,7 @@ struct Api {
     samples: Mutex<monitoring::SampleLog>,
     history: Arc<history::History>,
     head: watch::Sender<Head>,
+    passed_barrier: watch::Sender<barrier::PassedBarrier>,
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
@@ -102,6 +104,7 @@ pub(crate) async fn serve_api(config: NodeConfig, resources: ApiResources) -> Re
         samples: Mutex::default(),
         history: Arc::new(history::History::new(reader, node.clone())),
         head: watch::Sender::new(head),
+        passed_barrier: watch::Sender::default(),
         settings: queries::Settings::from_config(&config),
         config: config.api,
         tls,

@@ -98,7 +98,7 @@ impl Api {
             .map_or(Ok(()), |problem| Err(ApiError::from_problem(ErrorCode::Unavailable, problem)))
     }
 
-    /// Returns the height that a negative answer needs, if the replica is caught up.
+    /// Returns an estimate of the group's height, if the replica is caught up.
     pub fn get_complete_height(&self) -> Result<u64, ApiError> {
         let snapshot = self.node.get_snapshot();
         snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))
@@ -111,14 +111,15 @@ impl Api {
     }
 
     /// Runs `read` on a blocking thread, within the client's limit on concurrent reads. `complete_height` is from
-    /// [`Self::get_complete_height`], at or after the request's arrival.
+    /// [`Self::wait_for_complete_log`], unless the only negative answer is `pruned`, which is about this replica.
     pub async fn read_once<T: Send + 'static>(
         &self,
         client: &ClientQuota,
         complete_height: Result<u64, ApiError>,
         read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Send + 'static,
     ) -> Result<T, ApiError> {
-        let (history, delivered_height) = (self.history.clone(), self.get_delivered_height());
+        let (history, delivered_height) =
+            (self.history.clone(), self.get_delivered_height().max(self.head.borrow().height));
         let permit = client.reads.clone().acquire_owned().await;
         let job = tokio::task::spawn_blocking(move || {
             // The permit lives as long as the read, even if the client disconnects.
@@ -137,20 +138,19 @@ impl Api {
         job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
     }
 
-    /// Like [`Self::read_once`], and reads again if a block that was about to arrive prevented the answer. A
-    /// positive answer therefore never waits for evidence.
+    /// Like [`Self::read_once`], and reads again after a barrier if the answer needs evidence. A positive answer
+    /// therefore never waits.
     async fn read_history<T: Send + 'static>(
         &self,
         client: &ClientQuota,
         read: impl FnOnce(&History, Evidence) -> Result<T, ApiError> + Clone + Send + 'static,
     ) -> Result<T, ApiError> {
-        let (complete_height, head_height) = (self.get_complete_height(), self.head.borrow().height);
-        match (self.read_once(client, complete_height.clone(), read.clone()).await, complete_height) {
-            (Err(error), Ok(height)) if error.code == ErrorCode::Unavailable && head_height < height => {
-                self.wait_for_head(height).await;
-                self.read_once(client, Ok(height), read).await
+        let no_evidence = ApiError::from_missing_evidence();
+        match self.read_once(client, Err(no_evidence.clone()), read.clone()).await {
+            Err(error) if error == no_evidence => {
+                self.read_once(client, self.wait_for_complete_log().await, read).await
             }
-            (result, _) => result,
+            result => result,
         }
     }
 
@@ -178,14 +178,15 @@ impl Api {
             .locate_message(message_id, expires_at_ms)
         {
             Ok(Location::Saved { height, .. }) if height > history.reader.get_certified_height() => {
-                Ok(Lookup::Pending)
+                evidence.map(|()| Lookup::Pending)
             }
             Ok(Location::Saved { height, index }) => {
                 history.read_receipt(message_id, height, index).map(Lookup::Saved)
             }
-            _ if is_pending => Ok(Lookup::Pending),
+            Ok(Location::Absent) if is_pending => evidence.map(|()| Lookup::Pending),
             Ok(Location::Expired { .. }) => Ok(Lookup::Expired),
             Ok(Location::Absent) => evidence.map(|()| Lookup::Unknown),
+            Err(error) if is_pending && error.code == ErrorCode::Pruned => evidence.map(|()| Lookup::Pending),
             Err(error) => Err(error),
         };
         self.read_history(client, read).await
@@ -282,10 +283,15 @@ impl Api {
 
     pub async fn submit_record(&self, client: &ClientQuota, record: Bytes) -> Result<(), ApiError> {
         // Each record costs signature checks on the event loop, so a client gets few at a time.
-        let _permit = client.reads.acquire().await;
+        let submit_once = async || {
+            let _permit = client.reads.acquire().await;
+            self.node.submit_record(record.clone()).await
+        };
+        if submit_once().await?.is_ok() {
+            return Ok(());
+        }
         // A record's validity depends on the epoch and the tallies, which may be outdated.
-        let complete_height = self.get_complete_height();
-        let verdict = self.node.submit_record(record).await?;
-        verdict.map_err(|rejection| complete_height.err().unwrap_or_else(|| ApiError::invalid(rejection)))
+        self.wait_for_complete_log().await?;
+        submit_once().await?.map_err(ApiError::invalid)
     }
 }

@@ -1,6 +1,6 @@
 //! The calls that reach the attached service: a message's result, and queries.
 //!
-//! Invariant: a query reads a state that includes every block that the group had saved shortly before it began.
+//! Invariant: a query reads a state that includes every block that the group had saved when it arrived.
 
 use std::sync::Arc;
 
@@ -57,11 +57,9 @@ impl Api {
         query: Bytes,
         min_height: u64,
     ) -> Result<ServiceAnswer, ApiError> {
-        let (gateway, snapshot) = (self.get_gateway()?, self.node.get_snapshot());
-        let complete_height =
-            snapshot.get_complete_height().ok_or_else(|| ApiError::from_unready_snapshot(&snapshot))?;
-        drop(snapshot);
+        let gateway = self.get_gateway()?;
         let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
+        let complete_height = self.wait_for_complete_log().await?;
         let min_height = min_height.max(complete_height).max(self.get_delivered_height());
         let answer = gateway.query_state(query, min_height).await?;
         client.unsent_bytes.check_room(0, 100).map(|()| answer)

@@ -2,7 +2,7 @@
 //!
 //! Invariant: `expired` comes only from stored history, so a retry of a saved message gets its receipt however
 //! late it is. `invalid` for a reason that depends on state comes only from a replica that was caught up when the
-//! message arrived, and still is. Messages are hashed before they get here, on the API's threads.
+//! message arrived, and whose log lacks it after a read barrier. Messages are hashed before they get here, on the API's threads.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -14,6 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use super::{
     Api, Head,
+    barrier::PassedBarrier,
     error::ApiError,
     history::{Evidence, History, Location, withhold_pruned},
     json::encode_base64,
@@ -203,6 +204,9 @@ impl Api {
                 let history_waiters = lock(&self.waiters).handle_rejections(rejections);
                 self.answer_from_history(history_waiters);
             }
+            NodeEvent::ReadBarrier { token, height } => {
+                _ = self.passed_barrier.send_replace(PassedBarrier { token, height })
+            }
             NodeEvent::Delivered(delivered) => {
                 let summary = &delivered.block.summary;
                 // The head moves first, so that a client that has a receipt can read its message.
@@ -225,12 +229,12 @@ impl Api {
             })
             .take(MAX_HISTORY_JOB_WAITERS)
             .collect();
-            let (api, complete_height) = (self.clone(), self.get_complete_height());
+            let (api, height) = (self.clone(), self.get_delivered_height());
             // The message's block may be delivered and still lack a certificate, and a rejection needs evidence.
             let has_rejection = job.iter().any(|(waiter, _)| waiter.rejection.is_some());
-            let evidence_height = complete_height.clone().ok().filter(|_| has_rejection).unwrap_or(0);
-            let height = self.get_delivered_height().max(evidence_height);
             tokio::spawn(async move {
+                let complete_height =
+                    if has_rejection { api.wait_for_complete_log().await } else { api.get_complete_height() };
                 api.wait_for_head(height).await;
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
                 let read = move |history: &History, evidence| {

@@ -68,6 +68,7 @@ impl Replica {
             guard: SigningGuard::new(&seed, signing_state.clone()),
             learner: Default::default(),
             readiness: Readiness::new(),
+            read_barrier: Default::default(),
             skipped_members: SkippedMembers::new(),
             statements: StatementTable::new(),
             conduct: Conduct::new(),
@@ -185,6 +186,9 @@ impl Replica {
         }
         self.append_due_checkpoint(&block, parent_timestamp_ms);
         self.outputs.push_back(Output::Deliver(Arc::new(delivered)));
+        if let Some(token) = self.read_barrier.record_delivery(&block.batches) {
+            self.outputs.push_back(Output::ReadBarrier { token, height: block.header.height });
+        }
     }
 
     fn append_due_checkpoint(&mut self, block: &FinalBlock, parent_timestamp_ms: u64) {

@@ -6,6 +6,7 @@
 
 mod ingress;
 mod log;
+mod reads;
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
@@ -31,6 +32,7 @@ use crate::{
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
+    read_barrier::ReadBarrier,
     readiness::Readiness,
     recoding::{relay_proposal, send_recoded_slices},
     signing_guard::{RoleStep, SigningGuard},
@@ -64,6 +66,7 @@ pub struct Replica {
     guard: SigningGuard,
     learner: Learner,
     readiness: Readiness,
+    read_barrier: ReadBarrier,
     skipped_members: SkippedMembers,
     statements: StatementTable,
     conduct: Conduct,
@@ -274,7 +277,7 @@ impl Replica {
     }
 
     fn seal_batches(&mut self) {
-        let (group, barrier_sequence) = (&self.group, self.readiness.get_barrier_sequence());
+        let (barrier_sequence, group) = (self.choose_barrier_sequence(), &self.group);
         let may_seal_record = self.ticked_at == group.now.instant && barrier_sequence.is_some();
         let poll_record = || {
             may_seal_record.then(|| {
@@ -294,6 +297,7 @@ impl Replica {
         }
         for batch in batches {
             self.proposal_latencies.record_sealed_batch(&batch);
+            self.read_barrier.record_sealed_batch(self.group.now.instant, batch.to_tip());
             self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
             // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.
             self.collect_own_batch(batch.clone());
@@ -594,6 +598,7 @@ impl Protocol for Replica {
                     self.reporter.report_misbehavior(observed_at, member, Reason::InadmissibleMessages);
                 }
             }
+            Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => self.own_lanes.set_space_low(is_space_low),
         }

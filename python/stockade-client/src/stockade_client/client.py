@@ -77,6 +77,7 @@ class Client:
     def submit_message(self, message: Message | bytes, *, entry: int | None = None) -> Receipt:
         """Save one message, or a new message with the given payload. `entry` is the replica to try first."""
         if not isinstance(message, Message):
+            self._checker.load_parameters()
             message = self.create_message(message)
         if entry is not None and entry not in (replicas := self._connections.rank_replicas()):
             raise ConfigurationError(f"entry {entry!r} is not among the members {sorted(replicas)}")
@@ -91,6 +92,7 @@ class Client:
         The input is consumed as earlier messages are saved. After a failure no more of it is consumed, and
         `BatchError` has the result of every consumed element. An exception of the input becomes its `__cause__`.
         """
+        self._checker.load_parameters()
         results: Results = []
         in_flight: deque[tuple[Future[Results], int]] = deque()
         has_failed = False
@@ -216,6 +218,8 @@ class Client:
         """Fetch the epochs that the reachable members know, and return the newest number."""
         epoch = self.group.get_newest_epoch()
         self._checker.confirm_epoch(0)
-        if self.group.get_newest_epoch() is epoch and len(self._checker.failures) == len(epoch.members):
+        # `unavailable` states that the replica knows no later epoch.
+        failure_count = sum(error.code != "unavailable" for error in self._checker.failures.values())
+        if self.group.get_newest_epoch() is epoch and failure_count == len(epoch.members):
             raise self._connections.describe_misconfiguration("epoch refresh", self._checker.failures)
         return self.group.get_newest_epoch().number

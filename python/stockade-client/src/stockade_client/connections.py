@@ -282,12 +282,12 @@ class Connections:
             )
             return stub(pb.ReadRequest(from_index=from_index).SerializeToString(), None, self._metadata)
 
-    def fetch_epochs(self, replica: int, timeout_s: float) -> None:
+    def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:
         """Append the newer epochs that the replica proves within `timeout_s`."""
         deadline = time.monotonic() + timeout_s
         while True:
             known_number = self.group.get_newest_epoch().number
-            request = pb.EpochsRequest(from_epoch=known_number + 1)
+            request = pb.EpochsRequest(from_epoch=known_number + 1, is_confirmation_required=is_confirmation_required)
             response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic())
             for proof in response.proofs:
                 self.group.append_epoch(proof)

@@ -1,7 +1,8 @@
 """Keeps the client's epoch chain current.
 
-Invariant: an answer that rests on counting members is returned only after a quorum of those members has shown no later
-epoch. The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
+Invariant: an answer that rests on counting members is returned only after a quorum of those members has confirmed, with
+a read barrier, that there is no later epoch.
+The bound of f hostile members holds for the current epoch only; in an older one, replaced members add to it.
 Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 """
 
@@ -13,10 +14,10 @@ from .calls import CallSet
 from .connections import Connections
 from .failures import Failures, ReplicaError
 
-# How long a check waits for the remaining members after a quorum has answered, since some of those may lag.
-STRAGGLER_TIMEOUT_S = 0.4
 # How long one check serves answers that may change anyway, such as the end of the log.
 EPOCH_CHECK_LIFETIME_S = 2.0
+# A confirmation takes one commit.
+MIN_CHECK_TIMEOUT_S = 5.0
 
 
 class EpochChecker:
@@ -25,15 +26,13 @@ class EpochChecker:
         self._lock = threading.Lock()
         self._started_at = -math.inf
         self._is_confirmed = False
+        self._has_loaded_parameters = False
         # Of the newest check.
         self.failures: Failures = {}
 
     def confirm_epoch(self, max_age_s: float) -> bool:
         """Return whether the newest known epoch, which this call can change, was current within `max_age_s`."""
         called_at = time.monotonic()
-        summary = self._connections.newest_summary
-        if max_age_s > 0 and summary and time.time() - summary.timestamp_ms / 1000 < max_age_s:
-            return True
         with self._lock:
             if called_at - self._started_at > (max_age_s if self._is_confirmed else 0):
                 started_at = time.monotonic()
@@ -42,6 +41,22 @@ class EpochChecker:
                 self._started_at, self._is_confirmed = started_at, is_confirmed
             return self._is_confirmed
 
+    def load_parameters(self) -> None:
+        """Look once for a later epoch than that of the group file, whose `max_lifetime_ms` may be outdated."""
+        if self._has_loaded_parameters:
+            return
+        connections, epoch = self._connections, self._connections.group.get_newest_epoch()
+        timeout_s = min(connections.options.hedge_delay_s, connections.options.timeout_s)
+        calls = CallSet(lambda replica: connections.fetch_epochs(replica, timeout_s))
+        for replica in connections.rank_replicas()[: 2 * epoch.get_max_faulty() + 1]:
+            calls.start_call(replica)
+        deadline, answer_count = time.monotonic() + timeout_s, 0
+        while calls.open_count and answer_count <= epoch.get_max_faulty():
+            if (received := calls.receive_result(deadline - time.monotonic())) is None:
+                break
+            answer_count += not isinstance(received[1], ReplicaError)
+        self._has_loaded_parameters = True
+
     def refresh_epoch(self) -> None:
         """Look for a later epoch in the background, unless a check is running or recent."""
         if not self._lock.locked() and time.monotonic() - self._started_at > EPOCH_CHECK_LIFETIME_S:
@@ -49,9 +64,12 @@ class EpochChecker:
 
     def _check_epoch(self) -> bool | None:
         """Return whether a quorum has answered, or None if one has proved a later epoch."""
-        group, timeout_s = self._connections.group, self._connections.options.stall_timeout_s
+        group, options = self._connections.group, self._connections.options
+        timeout_s = min(max(options.stall_timeout_s, MIN_CHECK_TIMEOUT_S), options.timeout_s)
         epoch, deadline = group.get_newest_epoch(), time.monotonic() + timeout_s
-        calls = CallSet(lambda replica: self._connections.fetch_epochs(replica, timeout_s))
+        calls = CallSet(
+            lambda replica: self._connections.fetch_epochs(replica, timeout_s, is_confirmation_required=True)
+        )
         failures = {member.replica: ReplicaError("timeout", "no answer to GetEpochs") for member in epoch.members}
         for member in epoch.members:
             calls.start_call(member.replica)
@@ -64,6 +82,6 @@ class EpochChecker:
                 continue
             del failures[replica]
             if len(epoch.members) - len(failures) == epoch.get_quorum():
-                deadline = time.monotonic() + STRAGGLER_TIMEOUT_S
+                break
         self.failures = failures
         return len(epoch.members) - len(failures) >= epoch.get_quorum() if group.get_newest_epoch() is epoch else None

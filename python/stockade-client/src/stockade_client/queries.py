@@ -55,8 +55,8 @@ class Query(ABC, Generic[T, Claim]):
         """Each claim is from another member."""
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
-        """Return the number of claims to request. One claim is often from a replica that lags."""
-        return epoch.get_quorum() if claim_count > 1 else 0
+        """Return the number of claims to request. Each takes one commit, so they are requested together."""
+        return epoch.get_quorum() if claim_count > 0 else 0
 
     def prepare_retry(self, claims: list[Claim], epoch: Epoch) -> float:
         """Adjust the query after a round without a result, and return the pause before the next one."""

@@ -218,10 +218,12 @@ class BlockResponse(_message.Message):
     def __init__(self, header: _Optional[bytes] = ..., block_proof: _Optional[bytes] = ...) -> None: ...
 
 class EpochsRequest(_message.Message):
-    __slots__ = ("from_epoch",)
+    __slots__ = ("from_epoch", "is_confirmation_required")
     FROM_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    IS_CONFIRMATION_REQUIRED_FIELD_NUMBER: _ClassVar[int]
     from_epoch: int
-    def __init__(self, from_epoch: _Optional[int] = ...) -> None: ...
+    is_confirmation_required: bool
+    def __init__(self, from_epoch: _Optional[int] = ..., is_confirmation_required: _Optional[bool] = ...) -> None: ...
 
 class EpochsResponse(_message.Message):
     __slots__ = ("genesis", "proofs", "newest_epoch")

@@ -1,5 +1,6 @@
 //! Negative answers need fresh evidence from a replica that has caught up.
 
+use stockade_client::proto;
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 use super::*;
@@ -72,4 +73,39 @@ fn replica_without_a_recent_block_has_no_complete_height() {
     assert_eq!(snapshot.get_complete_height(), Some(0));
     snapshot.delivered_at.unix_ms -= 3_000;
     assert_eq!(snapshot.get_complete_height(), None);
+}
+
+#[tokio::test]
+async fn ready_replica_that_is_cut_off_gives_no_negative_answer() {
+    let server = TestServer::start(ApiConfig { submit_timeout_ms: 400, ..ApiConfig::default() });
+    server.lock_replica().is_passing_barriers = false;
+    let mut pages = server.create_stub().subscribe(proto::ReadRequest::default()).await.unwrap().into_inner();
+    assert_negative_answers_are_withheld(&server).await;
+    let request = proto::EpochsRequest { from_epoch: 1, is_confirmation_required: true };
+    assert_eq!(server.create_stub().get_epochs(request).await.unwrap_err().code(), tonic::Code::Unavailable);
+    assert_eq!(server.call_json("POST /v1/records", r#"{"record": "AA=="}"#).await.0, 503);
+    call_until_status(&server, SUBMIT, &create_body(b"", 1, LATE_EXPIRY_MS), 200).await;
+    assert_eq!(
+        pages.message().await.unwrap().unwrap().sections.len(),
+        1,
+        "no empty page precedes the message"
+    );
+}
+
+#[tokio::test]
+async fn read_includes_the_blocks_that_arrive_before_its_barrier() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_passing_barriers = false;
+    let request = server.send_request(1, "GET /v1/messages", "").await;
+    let mut token = None;
+    wait_until(|| {
+        token = server.lock_replica().driver.take_barrier_request();
+        token.is_some()
+    })
+    .await;
+    let message = Message::new(server.epochs.get_group_id(), &[], LATE_EXPIRY_MS, b"").unwrap();
+    server.lock_replica().admitted.push(message);
+    server.lock_replica().deliver_block(true);
+    server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token: token.unwrap(), height: 1 });
+    assert_eq!(read_response(request).await.2["next_index"], 1);
 }

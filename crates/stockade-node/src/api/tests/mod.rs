@@ -45,6 +45,7 @@ struct MockReplica {
     indexes: HashMap<Digest, u64>,
     admitted: Vec<Message>,
     timestamp_ms: u64,
+    certified_height: u64,
     /// Replaces the admission of every new message.
     refusal: Option<Admission>,
     /// Whether admitted messages are delivered without a call of `deliver_block`.
@@ -55,6 +56,8 @@ struct MockReplica {
     is_paused: bool,
     /// Makes the service reject every message for this reason.
     rejection: Option<String>,
+    /// Whether read barriers pass, at the certified height.
+    is_passing_barriers: bool,
 }
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
@@ -138,6 +141,13 @@ impl MockReplica {
         if self.is_delivering && !self.admitted.is_empty() {
             self.deliver_block(true);
         }
+        if self.is_passing_barriers
+            && !self.is_paused
+            && let Some(token) = self.driver.take_barrier_request()
+        {
+            let height = self.certified_height;
+            self.driver.push_event(NodeEvent::ReadBarrier { token, height });
+        }
     }
 
     /// Delivers the admitted messages, each in a batch of its own.
@@ -201,6 +211,9 @@ impl MockReplica {
             next_epoch: None,
         });
         self.summary = Some(summary);
+        if is_certified {
+            self.certified_height = height;
+        }
         self.writer.append(LogRecord::Final(block.clone()));
         self.driver.push_event(NodeEvent::Delivered(DeliveredBlock { block, tree }.into()));
     }
@@ -278,12 +291,14 @@ impl TestServer {
             indexes: HashMap::new(),
             admitted: Vec::new(),
             timestamp_ms: 1000,
+            certified_height: 0,
             refusal: None,
             is_delivering: true,
             is_ready: true,
             live_message_count: 0,
             is_paused: false,
             rejection: None,
+            is_passing_barriers: true,
         }));
         let weak_replica = Arc::downgrade(&replica);
         tokio::spawn(async move {

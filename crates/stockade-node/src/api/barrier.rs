@@ -1,0 +1,74 @@
+//! Waits until the log holds everything that the group had saved when a request arrived.
+//!
+//! Invariant: only the replica's read barrier ends the wait with success. Timers and the snapshot can only refuse.
+//! Memory: nothing besides the waiting request, which is charged to its client.
+
+use std::time::Duration;
+
+use stockade_client::proto::ErrorCode;
+use stockade_replica::Role;
+use tokio::time::Instant;
+
+use super::{Api, error::ApiError};
+use crate::NodeSnapshot;
+
+/// How often a waiting request checks whether its barrier can still pass.
+const STATUS_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct PassedBarrier {
+    pub token: u64,
+    pub height: u64,
+}
+
+impl Api {
+    /// Returns a certified height that covers every receipt that any replica had issued before this call.
+    pub async fn wait_for_complete_log(&self) -> Result<u64, ApiError> {
+        self.wait_for_barrier(|snapshot| snapshot.get_complete_height().is_some()).await
+    }
+
+    /// Succeeds once the snapshot has every epoch that had started before this call. Unlike a negative answer, this
+    /// needs no old history, and works during a drain.
+    pub async fn confirm_newest_epoch(&self) -> Result<(), ApiError> {
+        self.wait_for_barrier(|snapshot| snapshot.status.role == Role::Voter && snapshot.is_delivering())
+            .await
+            .map(drop)
+    }
+
+    async fn wait_for_barrier(&self, is_eligible: fn(&NodeSnapshot) -> bool) -> Result<u64, ApiError> {
+        let wait_for_refusal = async {
+            let (started_at, timeout_ms) = (Instant::now(), self.config.submit_timeout_ms);
+            while started_at.elapsed() < Duration::from_millis(timeout_ms) {
+                if let Some(snapshot) =
+                    Some(self.node.get_snapshot()).filter(|snapshot| !is_eligible(snapshot))
+                {
+                    return ApiError::from_unready_snapshot(&snapshot);
+                }
+                tokio::time::sleep(STATUS_CHECK_INTERVAL).await;
+            }
+            let message = format!(
+                "the group has not confirmed the replica's log within submit_timeout_ms = {timeout_ms}"
+            );
+            ApiError::new(ErrorCode::Unavailable, message)
+        };
+        let wait_for_block = async {
+            let (token, mut barriers) = (self.node.request_barrier(), self.passed_barrier.subscribe());
+            let height = barriers
+                .wait_for(|passed| passed.token >= token)
+                .await
+                .expect("`self` owns the sender")
+                .height;
+            self.head
+                .subscribe()
+                .wait_for(|head| head.height >= height)
+                .await
+                .expect("`self` owns the sender");
+            height
+        };
+        tokio::select! {
+            biased;
+            error = wait_for_refusal => Err(error),
+            height = wait_for_block => Ok(height),
+        }
+    }
+}

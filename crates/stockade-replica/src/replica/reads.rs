@@ -1,0 +1,23 @@
+//! Seals the batches that [`crate::read_barrier`] needs.
+
+use std::time::Duration;
+
+use stockade_types::LaneId;
+
+use super::Replica;
+
+impl Replica {
+    /// Returns the sequence that the own main lane must reach now, if the replica is a voter with a quorum.
+    pub(super) fn choose_barrier_sequence(&mut self) -> Option<u64> {
+        let signed_sequence = self.own_lanes.get_signed_tips().map_or(0, |tips| tips[0].sequence);
+        let final_sequence = self.orderer.get_final_tip(LaneId::main_of(self.group.id)).sequence;
+        self.read_barrier.discard_lost_batches(final_sequence, signed_sequence);
+        let readiness_sequence = self.readiness.get_barrier_sequence()?;
+        let block_interval = Duration::from_millis(self.group.membership.epoch.parameters.block_interval_ms);
+        let deadline = self.read_barrier.get_seal_deadline(block_interval);
+        // Admitted messages keep the time of their seal, which then serves the barrier too.
+        let is_due = !crate::Protocol::has_unsealed_messages(self)
+            && deadline.is_some_and(|deadline| self.group.to_context().poll_deadline(deadline));
+        Some(if is_due { signed_sequence + 1 } else { readiness_sequence })
+    }
+}

@@ -1,0 +1,10 @@
+# Submissions were `invalid` after `max_lifetime_ms` was lowered
+
+Found by a model tester of the clients and the API. `stockade submit` failed until `group update`.
+
+**Cause.** The expiry came from the epoch of the group file.
+
+**Fix.** The command, and Python's first submission of a bare payload, look for later epochs first. `create_message` makes no
+call, so a program that uses it calls `refresh_epochs`, or learns the epoch from its first refusal.
+
+**Test.** `test_submits_with_group_file_from_before_lowered_lifetime`.

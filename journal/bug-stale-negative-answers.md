@@ -1,0 +1,15 @@
+# Replicas gave negative answers for saved messages
+
+Found by model testers of the clients' record, of publicly known failures and of the clients. A replica answered `unknown` up to
+94 s after the receipt, after a suspend, or 100 ms behind the entry replica. A cut-off replica sent subscribers empty pages
+without end.
+
+**Cause.** Absence was inferred from timers: any delivery within 2.5 s counted as evidence, however old the block.
+
+**Fix.** A negative answer or a service query waits for a block with an own batch that was sealed after the request. No earlier
+certificate can be above that block. Heights reported by a quorum would not do, because a hostile member can hold the only
+certificate. Such answers now take one commit, and polling makes an idle group write blocks. `is_ready` remains an estimate:
+without a round trip after the request, a partition looks like silence.
+
+**Test.** `ready_replica_that_is_cut_off_gives_no_negative_answer`, `read_barrier.rs`, and
+`test_replica_that_has_just_lost_its_quorum_gives_no_negative_answer` on real processes.
