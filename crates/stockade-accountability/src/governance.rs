@@ -5,11 +5,10 @@
 
 use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use stockade_types::{
-    BlockHeader, ChangeProposal, Epoch, EpochChain, Member, MemberSet, Membership, Record, ReplicaId,
-    Thresholds,
+    BlockHeader, ChangeProposal, Epoch, EpochChain, FORMAT_VERSION, Member, MemberSet, Membership,
+    RULES_VERSION, Record, ReplicaId, Thresholds,
 };
 
 use crate::{
@@ -21,9 +20,10 @@ use crate::{
 /// Signature checks that one lane's records may cause: 10 per second of block time. The excess is ignored.
 type CheckBudget = RateLimit<100, 64>;
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-#[borsh(init = update_limited_members)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Governance {
+    /// The highest `format_version` of the applied headers.
+    pub(crate) rules_version: u16,
     pub(crate) epoch: u64,
     pub(crate) members: MemberSet,
     /// Former members whose id has not been given out again.
@@ -31,17 +31,17 @@ pub struct Governance {
     pub(crate) sanctions: Sanctions,
     pub(crate) schedule: Schedule,
     /// By the owner of the lane.
-    check_budgets: BTreeMap<ReplicaId, CheckBudget>,
+    pub(crate) check_budgets: BTreeMap<ReplicaId, CheckBudget>,
     /// Before this block time, only a record or a closing block changes the state.
-    deadline_ms: u64,
+    pub(crate) deadline_ms: u64,
     /// Derived from the tallies, so it is not part of the stored format.
-    #[borsh(skip)]
-    limited: MemberSet,
+    pub(crate) limited: MemberSet,
 }
 
 impl Governance {
     pub fn new(genesis: &Membership) -> Self {
         Self {
+            rules_version: FORMAT_VERSION,
             epoch: genesis.epoch.number,
             members: genesis.members,
             removed: MemberSet::EMPTY,
@@ -53,7 +53,12 @@ impl Governance {
         }
     }
 
-    fn update_limited_members(&mut self) {
+    /// Returns whether records are applied under the rules of [`RULES_VERSION`], as they are from its first header on.
+    pub fn has_current_rules(&self) -> bool {
+        self.rules_version == RULES_VERSION
+    }
+
+    pub(crate) fn update_limited_members(&mut self) {
         self.limited =
             self.sanctions.select_limited_members(Thresholds::from_member_count(self.members.len()));
     }
@@ -70,6 +75,9 @@ impl Governance {
     ) {
         let get_membership = |epoch| epochs.get_membership(epoch).expect("epochs holds the applied epochs");
         let time_ms = header.timestamp_ms;
+        if header.states_current_rules() && !this.has_current_rules() {
+            Arc::make_mut(this).rules_version = RULES_VERSION;
+        }
         let mut is_evaluation_due = time_ms >= this.deadline_ms;
         if is_evaluation_due {
             let state = Arc::make_mut(this);

@@ -32,6 +32,7 @@
 
 mod admission;
 mod changes;
+mod encoding;
 mod governance;
 mod rate_limit;
 mod report;

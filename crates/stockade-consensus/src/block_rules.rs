@@ -100,10 +100,11 @@ impl ChainEnd {
     /// Checks that `header` is a valid next block.
     pub fn validate_child(&self, header: &BlockHeader, membership: &Membership) -> Result<(), BlockError> {
         let parameters = &membership.epoch.parameters;
-        let expected_context =
-            (FORMAT_VERSION, membership.group_id, membership.epoch.number, self.height + 1, self.digest);
-        if (header.format_version, header.group_id, header.epoch, header.height, header.parent)
-            != expected_context
+        let has_valid_version = header.format_version == FORMAT_VERSION
+            || (header.states_current_rules() && header.next_epoch.is_none());
+        let expected_context = (membership.group_id, membership.epoch.number, self.height + 1, self.digest);
+        if !has_valid_version
+            || (header.group_id, header.epoch, header.height, header.parent) != expected_context
         {
             return Err(BlockError::WrongContext);
         }

@@ -86,6 +86,8 @@ struct Execution {
 pub struct Ledger {
     state: LedgerState,
     dedup: DedupTable,
+    /// Whether a final header states the current rules. A checkpoint has this in its governance state.
+    has_current_rules: bool,
     /// Executed blocks above the final one, in order.
     executions: VecDeque<Execution>,
 }
@@ -99,12 +101,12 @@ fn get_dedup_entries(block: &FinalBlock) -> impl Iterator<Item = DedupEntry> {
 
 impl Ledger {
     pub fn new(state: LedgerState) -> Self {
-        Self { state, dedup: DedupTable::new(), executions: VecDeque::new() }
+        Self { state, dedup: DedupTable::new(), has_current_rules: false, executions: VecDeque::new() }
     }
 
     /// Starts from a snapshot. `entries` concatenates results of [`Self::encode_live_entries`].
-    pub fn restore(state: LedgerState, mut entries: &[u8]) -> Option<Self> {
-        let mut ledger = Self::new(state);
+    pub fn restore(state: LedgerState, has_current_rules: bool, mut entries: &[u8]) -> Option<Self> {
+        let mut ledger = Self { has_current_rules, ..Self::new(state) };
         if !entries.is_empty() {
             ledger.dedup.set_time(ledger.state.head.timestamp_ms);
         }
@@ -143,7 +145,15 @@ impl Ledger {
         }
         if block.header.height > self.state.head.height {
             self.state.advance(block);
+            self.has_current_rules |= block.header.states_current_rules();
         }
+    }
+
+    /// Returns whether `header`, the child of the newest executed block, is executed under the rules of
+    /// [`stockade_types::RULES_VERSION`].
+    pub fn has_current_rules(&self, header: &BlockHeader) -> bool {
+        let executed = self.executions.iter().map(|execution| &execution.block.header);
+        self.has_current_rules || executed.chain([header]).any(BlockHeader::states_current_rules)
     }
 
     pub fn get_state(&self) -> &LedgerState {
@@ -276,6 +286,7 @@ impl Ledger {
     ) -> Option<DeliveredBlock> {
         let Execution { block, tree, .. } = self.executions.pop_front()?;
         self.state.advance(&block);
+        self.has_current_rules |= block.header.states_current_rules();
         self.dedup.drop_expired(block.header.timestamp_ms);
         Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }

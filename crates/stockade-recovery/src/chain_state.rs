@@ -30,7 +30,8 @@ impl ChainState {
                 let mut unread = &checkpoint.state[..];
                 match BorshDeserialize::deserialize(&mut unread) {
                     Ok((CHECKPOINT_VERSION, state, governance)) => {
-                        Ledger::restore(state, unread).zip(Some(governance))
+                        Ledger::restore(state, Governance::has_current_rules(&governance), unread)
+                            .zip(Some(governance))
                     }
                     _ => None,
                 }

@@ -36,7 +36,9 @@ pub(crate) fn create_checkpoint(ledger: &Ledger, governance: &Governance) -> Che
 pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Governance), StartError> {
     let mut unread = &checkpoint.state[..];
     match borsh::BorshDeserialize::deserialize(&mut unread) {
-        Ok((CHECKPOINT_VERSION, state, governance)) => Ledger::restore(state, unread).zip(Some(governance)),
+        Ok((CHECKPOINT_VERSION, state, governance)) => {
+            Ledger::restore(state, Governance::has_current_rules(&governance), unread).zip(Some(governance))
+        }
         _ => None,
     }
     .ok_or(StartError::Checkpoint(checkpoint.height))

@@ -105,7 +105,7 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (3, 124));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 124));
     }
 
     #[test]

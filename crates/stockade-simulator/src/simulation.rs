@@ -234,6 +234,13 @@ impl Simulation {
         &self.hosts[host].disk
     }
 
+    /// Tells the checkers about the first final block, which a script has written to the disk of `host`.
+    pub fn record_first_block(&mut self, host: HostId, block: &Arc<FinalBlock>) -> Result<(), Violation> {
+        self.checkers.history.record_block(host, self.events.now, block)?;
+        let membership = self.checkers.history.get_membership(block)?;
+        self.checkers.delivery.record_block(membership, &self.hosts[host].disk, block)
+    }
+
     /// Appends `records` to the disk of a host that is down, and syncs them with `signing_state`.
     pub fn write_disk(&mut self, host: HostId, records: Vec<LogRecord>, signing_state: SigningState) {
         let disk = &mut self.hosts[host].disk;

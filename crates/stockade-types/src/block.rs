@@ -7,6 +7,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Digest, LaneId, Signature};
 
+/// The `format_version` of a header whose block is executed under this release's rules. Earlier releases refuse it, so
+/// their blocks keep their results. A closing header keeps [`crate::FORMAT_VERSION`], because clients decode it, and
+/// its block has the rules of its parent.
+pub const RULES_VERSION: u16 = 2;
+
 /// Names a batch and, through the hash chain, its ancestors.
 #[derive(
     Clone,
@@ -51,14 +56,23 @@ pub struct BlockHeader {
     pub backlog_bytes: u64,
     /// The new tips, in ascending order of lane. Each orders its ancestors above the lane's previous sequence.
     pub cut: Vec<LaneTip>,
-    /// Digest of the next epoch if this block closes its epoch. Such a block has an empty cut and no child in
-    /// its own epoch.
+    /// Digest of the next epoch if this block closes its epoch. Such a block has no child in its own epoch.
     pub next_epoch: Option<Digest>,
 }
 
 impl BlockHeader {
     pub fn compute_digest(&self) -> Digest {
         Digest::of_value("stockade/block", self)
+    }
+
+    /// Returns whether the header states [`RULES_VERSION`], which then applies to its block and to all later ones.
+    pub fn states_current_rules(&self) -> bool {
+        self.format_version == RULES_VERSION
+    }
+
+    /// Returns whether a correct leader of this release may create the header.
+    pub fn is_proposable(&self) -> bool {
+        self.next_epoch.is_some() || self.states_current_rules()
     }
 }
 

@@ -223,7 +223,7 @@ impl Thresholds {
 
 /// Version of the packets and frames between replicas. Replicas with different versions refuse the link.
 /// Signed and stored data have their own version.
-pub const WIRE_VERSION: u32 = 3;
+pub const WIRE_VERSION: u32 = 4;
 /// Largest frame on [`Channel::Datagram`].
 pub const MAX_DATAGRAM_FRAME_BYTES: usize = 1100;
 /// Largest frame on [`Channel::Protected`].

@@ -352,7 +352,7 @@ impl Orderer {
         if self.pipeline.end.height <= last_height || leader == context.id {
             return;
         }
-        // An honest member has checked the tips and the timestamps of these blocks.
+        // An honest member has checked the versions, the tips and the timestamps of these blocks.
         let is_endorsed = |block: BlockId| {
             block == anchor || self.votes.get_preparers(block.height, block.digest).len() >= one_honest
         };
@@ -364,7 +364,10 @@ impl Orderer {
             .map_or(0, |index| index + 1);
         let block_count = self.pipeline.blocks.len();
         let authentic_count = (endorsed_count..block_count)
-            .find(|&index| !self.verify_tips(context, index))
+            .find(|&index| {
+                !self.pipeline.blocks[index].proposal.header.is_proposable()
+                    || !self.verify_tips(context, index)
+            })
             .unwrap_or(block_count);
         for index in authentic_count.saturating_sub(VOTES_PER_PHASE)..authentic_count {
             let proposal = self.pipeline.blocks[index].proposal.clone();

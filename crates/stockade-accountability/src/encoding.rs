@@ -1,0 +1,59 @@
+//! The stored form of the governance state.
+//!
+//! Invariant: a state under the rules of format version 1 has the encoding that earlier releases gave it, because the
+//! digest of a snapshot covers that encoding.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{FORMAT_VERSION, MemberSet, RULES_VERSION};
+
+use crate::Governance;
+
+/// Starts the encoding under [`RULES_VERSION`]. The earlier encoding starts with its epoch, which is never this high.
+const CURRENT_RULES_TAG: u64 = u64::MAX - RULES_VERSION as u64;
+
+impl BorshSerialize for Governance {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self {
+            rules_version: _,
+            epoch,
+            members,
+            removed,
+            sanctions,
+            schedule,
+            check_budgets,
+            deadline_ms,
+            limited: _,
+        } = self;
+        if self.has_current_rules() {
+            CURRENT_RULES_TAG.serialize(writer)?;
+        }
+        (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Governance {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (rules_version, epoch) = match u64::deserialize_reader(reader)? {
+            CURRENT_RULES_TAG => (RULES_VERSION, u64::deserialize_reader(reader)?),
+            epoch => (FORMAT_VERSION, epoch),
+        };
+        let (members, removed, sanctions, schedule, check_budgets, deadline_ms) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let limited = MemberSet::EMPTY;
+        let mut state = Self {
+            rules_version,
+            epoch,
+            members,
+            removed,
+            sanctions,
+            schedule,
+            check_budgets,
+            deadline_ms,
+            limited,
+        };
+        state.update_limited_members();
+        Ok(state)
+    }
+}
