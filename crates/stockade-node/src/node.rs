@@ -31,7 +31,9 @@ use crate::{
     identity::{check_member_key, read_key_and_group},
     latency::StageLatencies,
     memory::get_max_event_bytes,
-    service::{Application, ServiceHandle, ServiceHost, ServiceSetupError},
+    service::{
+        Application, SNAPSHOT_DIRECTORY, ServiceHandle, ServiceHost, ServiceSetupError, SnapshotStore,
+    },
 };
 
 /// Threads for the API's reads of stored history.
@@ -112,10 +114,14 @@ pub fn run_wrapped_service<P: Protocol>(
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
     let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
     let storage_config = config.to_storage_config(key.get_public_key());
-    let Storage { recovered, replay, writer, reader } = stockade_storage::open(&storage_config, {
-        let notifier = notifier.clone();
-        move |event| notifier.send_notification(Notification::Storage(event))
-    })?;
+    let read_snapshot = |heights| {
+        SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)
+    };
+    let Storage { recovered, mut replay, writer, reader } =
+        stockade_storage::open_with_snapshots(&storage_config, read_snapshot, {
+            let notifier = notifier.clone();
+            move |event| notifier.send_notification(Notification::Storage(event))
+        })?;
     for proof in &recovered.epoch_proofs {
         epochs.append_proof(proof.clone()).map_err(|cause| NodeError::EpochConflict {
             data_directory: config.data_directory.clone(),
@@ -157,8 +163,9 @@ pub fn run_wrapped_service<P: Protocol>(
     let replica_config =
         ReplicaConfig { replica: config.replica, key, epochs: epochs.clone(), seed: generate_seed() };
     let clock = Clock { origin: time::Instant::now() };
-    let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, replay)?;
-    let protocol = wrap_replica(replica, &replica_config);
+    let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);
+    replay.check_reads()?;
+    let protocol = wrap_replica(replica?, &replica_config);
 
     let status = protocol.get_status(clock.get_now());
     let snapshot = NodeSnapshot::new(status, epochs.clone(), protocol.get_governance().clone());

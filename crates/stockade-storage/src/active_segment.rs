@@ -110,6 +110,11 @@ impl ActiveSegment {
         Ok(location)
     }
 
+    /// Separates the previous record from the next one. The caller has checked [`Self::has_room`].
+    pub fn append_padding(&mut self, size_bytes: usize) {
+        self.buffer.resize(self.buffer.len() + size_bytes, 0xFF);
+    }
+
     pub fn write_buffer(&mut self) -> Result<(), StorageError> {
         self.buffer.resize(self.buffer.len().next_multiple_of(SECTOR_BYTES), 0xFF);
         self.disk.write_file(&self.output.file, &self.output.path, &self.buffer, self.written_length)?;

@@ -12,6 +12,7 @@ use crate::{
     StorageError,
     active_segment::ActiveSegment,
     block_store::{BlockStore, Extent, StoredBlock},
+    disk::PAGE_BYTES,
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
     height_index::HeightEntry,
@@ -149,8 +150,10 @@ impl Appender {
         };
         let batch_locations = block.batches.iter().enumerate().map(locate_batch).collect();
         // A start cannot do without an epoch proof, so it gets a second copy until the next manifest has it.
+        // The padding keeps the two copies in different pages.
         if let Some(proof) = block.next_epoch.as_ref().and_then(|_| block.to_epoch_proof()) {
             self.append_body(RecordKind::EpochProof, &[&encode(&proof)])?;
+            self.reserve_room(PAGE_BYTES)?.append_padding(PAGE_BYTES);
         }
         let stored = StoredBlock { block, batch_locations };
         let location = self.append_body(RecordKind::Final, &[&encode(&stored)])?;
@@ -268,8 +271,10 @@ impl Appender {
         if segment_count == 0 || first_height <= self.manifest.first_height {
             return Ok(());
         }
+        if self.copy_pending_batches(first_position)? < first_position {
+            return Ok(());
+        }
         self.manifest.checkpoints = checkpoints;
-        self.copy_pending_batches(first_position)?;
         self.manifest.first_height = first_height;
         self.manifest.first_index = first_entry.first_index;
         self.switch_segment(0)?;
@@ -287,22 +292,27 @@ impl Appender {
     }
 
     /// Appends a new copy of each pending batch below `position`, so that no such batch pins an old segment.
-    fn copy_pending_batches(&mut self, position: u64) -> Result<(), StorageError> {
+    /// Returns `position`, or the lower position of a batch whose read failed, and whose segment must be kept.
+    fn copy_pending_batches(&mut self, position: u64) -> Result<u64, StorageError> {
         let mut old_batches: Vec<_> = (self.manifest.batches.iter())
             .filter(|(_, location)| location.position < position)
             .map(|(&key, &location)| (location, key))
             .collect();
         old_batches.sort_unstable();
         for (location, key) in old_batches {
-            match self.blocks.segments.read_record(location, RecordKind::Batch) {
-                Some(body) => {
+            match self.blocks.segments.try_read_record(location, RecordKind::Batch) {
+                Ok(Some(body)) => {
                     let new_location = self.append_body(RecordKind::Batch, &[&body])?;
                     self.manifest.batches.insert(key, new_location)
                 }
-                None => self.manifest.batches.remove(&key),
+                Ok(None) => self.manifest.batches.remove(&key),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot copy an unordered batch, so its segment is not deleted yet");
+                    return Ok(location.position);
+                }
             };
         }
-        Ok(())
+        Ok(position)
     }
 
     /// See [`crate::Writer::install_checkpoint`].
@@ -327,7 +337,7 @@ impl Appender {
             .fold(segments.last().map_or(0, |last| last.base), |lowest, location| {
                 lowest.min(location.position)
             });
-        self.copy_pending_batches(first_position)?;
+        let first_position = self.copy_pending_batches(first_position)?;
         let final_height = first_height - 1;
         (self.manifest.first_height, self.manifest.first_index) = (first_height, first_index);
         self.manifest.stored_height = final_height;

@@ -6,14 +6,12 @@
 //! Invariant: recovery passes over a commit only on evidence that its sync never completed, namely a sector that
 //! still has its previous content. Every slot sector has its own checksum and sequence number for that purpose.
 
-use std::fs::File;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{SigningState, encode};
 
 use crate::{
     StorageError,
-    disk::{Disk, PAGE_BYTES, SECTOR_BYTES, read_lossy},
+    disk::{AttachedFile, Disk, PAGE_BYTES, SECTOR_BYTES},
 };
 
 /// A sector holds a checksum (8 bytes), the sequence number (4 bytes), the commit's page count (1 byte) and data.
@@ -144,9 +142,9 @@ impl<'a> Slot<'a> {
 }
 
 /// Returns the commit of the last completed sync, or a later commit. `None` if damage has made it unreadable.
-pub fn recover_commit(disk: &Disk, file: &File, base: u64) -> Option<Commit> {
+pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Commit> {
     let mut area = vec![0; COMMIT_AREA_BYTES];
-    read_lossy(file, &mut area, 0);
+    disk.read_lossy(file, &mut area, 0);
     let slots = [0, SLOT_BYTES].map(|offset| Slot::parse(disk, base + offset as u64, &area[offset..]));
     let sequence = slots.iter().filter_map(Slot::get_newest_sequence).max()?;
     let (slot, other_slot) = (&slots[sequence as usize % 2], &slots[1 - sequence as usize % 2]);
@@ -155,7 +153,7 @@ pub fn recover_commit(disk: &Disk, file: &File, base: u64) -> Option<Commit> {
     }
     let previous_commit = other_slot.decode_commit(sequence.saturating_sub(1));
     match slot.decode_commit(sequence) {
-        Some(commit) if has_unwritten_records(file, &commit) => previous_commit.or(Some(commit)),
+        Some(commit) if has_unwritten_records(disk, file, &commit) => previous_commit.or(Some(commit)),
         Some(commit) => Some(commit),
         None => previous_commit.filter(|_| slot.is_incomplete(sequence)),
     }
@@ -163,23 +161,23 @@ pub fn recover_commit(disk: &Disk, file: &File, base: u64) -> Option<Commit> {
 
 /// Returns whether the commit reached the disk before its records did. Its signing state may then name an own
 /// batch that exists nowhere, so the previous commit is the one to continue from.
-fn has_unwritten_records(file: &File, commit: &Commit) -> bool {
+fn has_unwritten_records(disk: &Disk, file: &AttachedFile, commit: &Commit) -> bool {
     const CHUNK_BYTES: usize = 1 << 20;
     let mut bytes = vec![0; COMPLETION_MARKER.len()];
-    read_lossy(file, &mut bytes, commit.synced_length);
+    disk.read_lossy(file, &mut bytes, commit.synced_length);
     if !is_blank(&bytes) {
         return false;
     }
     // The first record replaces the previous sync's marker, and no record header equals it.
     let mut first_sector = [0; SECTOR_BYTES];
-    read_lossy(file, &mut first_sector, commit.previous_length);
+    disk.read_lossy(file, &mut first_sector, commit.previous_length);
     if first_sector.strip_prefix(&COMPLETION_MARKER).is_some_and(is_blank) {
         return true;
     }
     let blank_sector_counts =
         (commit.previous_length..commit.synced_length).step_by(CHUNK_BYTES).map(|offset| {
             bytes.resize(CHUNK_BYTES.min((commit.synced_length - offset) as usize), 0);
-            read_lossy(file, &mut bytes, offset);
+            disk.read_lossy(file, &mut bytes, offset);
             count_blank_sectors(&bytes)
         });
     blank_sector_counts.sum::<u64>() > commit.blank_sector_count

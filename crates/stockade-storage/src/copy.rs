@@ -18,7 +18,7 @@ use crate::{
     Reader, Replay, Shared, StorageConfig, StorageError,
     block_store::BlockStore,
     commit::{self, COMMIT_AREA_BYTES, Commit},
-    disk::{self, Disk, IDENTITY_FILE, LOG_DIRECTORY, SECTOR_BYTES},
+    disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, SECTOR_BYTES},
     earlier_log::EARLIER_LOG_DIRECTORY,
     error::IoContext,
     id_index::IdIndex,
@@ -133,7 +133,8 @@ fn copy_segments(
                 }
                 Some(_) => {}
                 None => {
-                    signing_state = copy_newest_segment(source, segment, (&file, &source_path), &target_path)?
+                    let input = AttachedFile::new(file, source_path)?;
+                    signing_state = copy_newest_segment(source, segment, &input, &target_path)?
                 }
             }
         }
@@ -154,17 +155,18 @@ fn copy_segments(
 fn copy_newest_segment(
     source: &Disk,
     segment: Segment,
-    (file, source_path): (&File, &Path),
+    input: &AttachedFile,
     target_path: &Path,
 ) -> Result<Option<SigningState>, StorageError> {
-    let commit = (0..COMMIT_READ_ATTEMPTS).find_map(|_| commit::recover_commit(source, file, segment.base));
+    let commit = (0..COMMIT_READ_ATTEMPTS).find_map(|_| commit::recover_commit(source, input, segment.base));
+    source.check_reads()?;
     let file_length =
-        file.metadata().add_context("inspect", source_path)?.len().max(COMMIT_AREA_BYTES as u64);
+        input.file.metadata().add_context("inspect", &input.path)?.len().max(COMMIT_AREA_BYTES as u64);
     let length = commit.as_ref().map_or(file_length, |commit| commit.synced_length);
     let copied_commit = Commit { previous_length: length, synced_length: length, ..Commit::default() };
     let commit_area = commit::encode_commit_area(source, segment.base, &copied_commit)?;
     disk::create_durably(target_path, |mut output| {
-        io::copy(&mut file.take(length), &mut output)?;
+        io::copy(&mut (&input.file).take(length), &mut output)?;
         // A file that ends at its synced length would have a successor.
         output.set_len(length + SECTOR_BYTES as u64)?;
         output.write_all_at(&commit_area, 0)

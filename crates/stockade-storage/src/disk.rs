@@ -2,6 +2,8 @@
 //!
 //! Invariant: every checksum in the directory is keyed by a random salt that only the identity file holds, so
 //! neither a payload nor a file of another directory can pass as stored data.
+//! Only bytes that were read successfully, or the end of a file, prove damage. A failed read is recorded, and
+//! [`Disk::check_reads`] precedes every decision that discards or replaces data.
 
 use std::{
     fs::{self, File, TryLockError},
@@ -14,11 +16,14 @@ use std::{
 };
 
 use borsh::BorshDeserialize;
+use parking_lot::Mutex;
 use rustix::fs::{Advice, AtFlags, CWD, Statx, StatxFlags, fadvise, statx};
 use stockade_types::{Digest, PublicKey, encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{STORAGE_FORMAT_VERSION, StorageConfig, StorageError, error::IoContext};
+use crate::{
+    STORAGE_FORMAT_VERSION, StorageConfig, StorageError, earlier_log::EARLIER_LOG_DIRECTORY, error::IoContext,
+};
 
 /// The unit that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;
@@ -38,6 +43,8 @@ pub struct Disk {
     pub waits_for_resources: AtomicBool,
     /// Set while a write waits for space.
     pub is_full: AtomicBool,
+    /// The first failed read since the last [`Self::check_reads`].
+    read_error: Mutex<Option<StorageError>>,
 }
 
 /// An open file, with the path that must keep naming it.
@@ -81,18 +88,18 @@ pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
 
 impl Disk {
     fn new(directory: &Path, salt: u64, is_read_only: bool) -> Self {
-        let (waits_for_resources, is_full) = Default::default();
-        Self { directory: directory.to_owned(), salt, is_read_only, waits_for_resources, is_full }
+        let (waits_for_resources, is_full, read_error) = Default::default();
+        Self { directory: directory.to_owned(), salt, is_read_only, waits_for_resources, is_full, read_error }
     }
 
-    /// Checks the identity file against `config`. Creates it if the directory has no log.
+    /// Checks the identity file against `config`, and rewrites it if it has an earlier format version or a damaged
+    /// copy. Creates it if the directory has no log.
     pub fn open(config: &StorageConfig) -> Result<Self, StorageError> {
         let directory = &config.directory;
         let path = directory.join(IDENTITY_FILE);
-        let content = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-            Err(error) if error.raw_os_error() == Some(rustix::io::Errno::IO.raw_os_error()) => Vec::new(),
-            result => result.add_context("read", &path)?,
+        let content = match read_identity(directory, config.group_id) {
+            Err(error) if error.is_not_found() => Vec::new(),
+            result => result?,
         };
         let salt = match decode_identity(&content, directory, config.group_id)? {
             Some((public_key, salt)) if public_key == config.public_key => salt,
@@ -116,7 +123,7 @@ impl Disk {
     /// Opens the directory of any member of `group_id`.
     pub fn open_read_only(directory: &Path, group_id: Digest) -> Result<Self, StorageError> {
         let path = directory.join(IDENTITY_FILE);
-        let identity = decode_identity(&fs::read(&path).add_context("read", &path)?, directory, group_id)?;
+        let identity = decode_identity(&read_identity(directory, group_id)?, directory, group_id)?;
         let (_, salt) = identity.ok_or(StorageError::IdentityDamaged { path })?;
         Ok(Self::new(directory, salt, true))
     }
@@ -139,6 +146,14 @@ impl Disk {
                 let log = config.directory.join(LOG_DIRECTORY);
                 let mut names = (1..).map(|number| config.directory.join(format!("unreadable-log-{number}")));
                 let target = names.find(|target| !target.exists()).expect("the range is unbounded");
+                // The log is renamed last, because a directory without a log gets a new identity.
+                for name in [EARLIER_LOG_DIRECTORY, IDENTITY_FILE] {
+                    let source = config.directory.join(name);
+                    match fs::rename(&source, log.join(name)).add_context("rename", &source) {
+                        Err(error) if error.is_not_found() => {}
+                        result => result?,
+                    }
+                }
                 fs::rename(&log, &target).add_context("rename", &log)?;
                 tracing::error!(
                     path = %path.display(),
@@ -184,6 +199,28 @@ impl Disk {
         result
     }
 
+    /// Returns the value of a successful read. The error of a failed one is kept for [`Self::check_reads`].
+    pub fn record_read<T>(&self, result: Result<T, StorageError>) -> Option<T> {
+        result.map_err(|error| _ = self.read_error.lock().get_or_insert(error)).ok()
+    }
+
+    /// Fails if a read has failed since the last call, in which case data that seemed damaged may be intact.
+    pub fn check_reads(&self) -> Result<(), StorageError> {
+        self.read_error.lock().take().map_or(Ok(()), Err)
+    }
+
+    /// Fills `buffer` from `offset`. Sectors that are unreadable or beyond the end become 0xFF bytes, which callers
+    /// never take for unwritten space.
+    pub fn read_lossy(&self, input: &AttachedFile, buffer: &mut [u8], offset: u64) {
+        if matches!(read_exact(&input.file, &input.path, buffer, offset), Ok(true)) {
+            return;
+        }
+        for (sector, sector_offset) in buffer.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
+            sector.fill(0xFF);
+            self.record_read(read_exact(&input.file, &input.path, sector, sector_offset));
+        }
+    }
+
     pub fn write_file(
         &self,
         file: &File,
@@ -223,6 +260,18 @@ pub fn encode_identity(version: u16, config: &StorageConfig, salt: u64) -> Vec<u
     [&xxh3_64(&content).to_le_bytes()[..], &content].concat().repeat(2)
 }
 
+/// Returns both copies of the identity. A failed read is an error unless the other copy is intact.
+fn read_identity(directory: &Path, group_id: Digest) -> Result<Vec<u8>, StorageError> {
+    let path = directory.join(IDENTITY_FILE);
+    let input = AttachedFile::new(File::open(&path).add_context("open", &path)?, path)?;
+    let (disk, mut content) = (Disk::new(directory, 0, true), vec![0; 2 * PAGE_BYTES]);
+    disk.read_lossy(&input, &mut content, 0);
+    if decode_identity(&content, directory, group_id)?.is_none() {
+        disk.check_reads()?;
+    }
+    Ok(content)
+}
+
 /// Returns the public key and the salt, or `None` if both copies are damaged.
 fn decode_identity(
     content: &[u8],
@@ -236,7 +285,7 @@ fn decode_identity(
     };
     let directory = directory.to_owned();
     match content.chunks_exact(PAGE_BYTES).find_map(decode_page) {
-        Some((_, version, ..)) if version != STORAGE_FORMAT_VERSION => {
+        Some((_, version, ..)) if !(1..=STORAGE_FORMAT_VERSION).contains(&version) => {
             Err(StorageError::UnsupportedVersion { directory, version })
         }
         Some((_, _, actual, ..)) if actual != expected_group_id => {
@@ -338,14 +387,12 @@ pub fn parse_file_name<const COUNT: usize>(name: &str, extension: &str) -> Optio
     fields.map(|field| field.parse().ok()).collect::<Option<Vec<u64>>>()?.try_into().ok()
 }
 
-/// Fills `buffer` from `offset`. Sectors that are unreadable or beyond the end become 0xFF bytes, which callers
-/// treat as damage, never as unwritten space.
-pub fn read_lossy(file: &File, buffer: &mut [u8], offset: u64) {
-    if file.read_exact_at(buffer, offset).is_ok() {
-        return;
-    }
-    for (sector, sector_offset) in buffer.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
-        sector.fill(0xFF);
-        let _ = file.read_at(sector, sector_offset);
+/// Fills `buffer` from `offset`. Returns `false` if the file ends first.
+pub fn read_exact(file: &File, path: &Path, buffer: &mut [u8], offset: u64) -> Result<bool, StorageError> {
+    #[cfg(test)]
+    crate::tests::run_read_hook(path, offset..offset + buffer.len() as u64).add_context("read", path)?;
+    match file.read_exact_at(buffer, offset) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(false),
+        result => result.map(|()| true).add_context("read", path),
     }
 }

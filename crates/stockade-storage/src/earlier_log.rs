@@ -54,7 +54,9 @@ impl EarlierLog {
                 let position = stored.location.position;
                 stored.location != entry.location && !blocks.segments.contains_position(position)
             };
-            match blocks.index_segment(newest, is_outdated)? {
+            let lowest_block = blocks.index_segment(newest, is_outdated)?;
+            blocks.disk.check_reads()?;
+            match lowest_block {
                 Some((height, entry)) => {
                     blocks.update_extent(|extent| extent.lower_start(height, entry.first_index));
                     break;

@@ -24,7 +24,7 @@ pub enum StorageError {
     )]
     WrongKey { directory: PathBuf, actual: PublicKey, expected: PublicKey },
     #[error(
-        "data directory {directory} has format version {version}, but this program reads only version \
+        "data directory {directory} has format version {version}, but this program reads only versions 1 to \
          {STORAGE_FORMAT_VERSION}"
     )]
     UnsupportedVersion { directory: PathBuf, version: u16 },
@@ -36,6 +36,8 @@ pub enum StorageError {
         "data directory {directory} already holds blocks up to height {stored_height}; move it away first"
     )]
     NotEmpty { directory: PathBuf, stored_height: u64 },
+    #[error("cannot replay the log in {directory}: {cause}; start the replica again")]
+    ReplayFailed { directory: PathBuf, cause: ReadError },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]
     HeightGap { height: u64, stored_height: u64 },
     #[error("{kind} of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes")]
@@ -45,6 +47,10 @@ pub enum StorageError {
 }
 
 impl StorageError {
+    pub(crate) fn is_not_found(&self) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == io::ErrorKind::NotFound)
+    }
+
     /// Returns whether the file system or a disk quota is full.
     pub(crate) fn is_disk_full(&self) -> bool {
         use io::ErrorKind::{QuotaExceeded, StorageFull};

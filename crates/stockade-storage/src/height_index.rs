@@ -4,7 +4,7 @@
 //! the newest segment, and a read rebuilds an invalid entry from the segment of its height.
 //! Memory: none.
 
-use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -66,7 +66,8 @@ impl HeightIndex {
 
     fn read_unlocked(&self, height: u64) -> Option<HeightEntry> {
         let mut unit = [0; ENTRY_BYTES as usize];
-        self.file.read_exact_at(&mut unit, height.checked_mul(ENTRY_BYTES)?).ok()?;
+        let result = disk::read_exact(&self.file, &self.path, &mut unit, height.checked_mul(ENTRY_BYTES)?);
+        self.disk.record_read(result)?.then_some(())?;
         borsh::from_slice(self.disk.verify_unit(height, &unit)?).ok()
     }
 

@@ -89,7 +89,7 @@ impl IdIndex {
         stored_runs.sort_by_key(|run| (run.shape.heights.start, u64::MAX - run.shape.heights.end));
         let (mut runs, mut end_height) = (Vec::new(), 1);
         for run in stored_runs {
-            if run.shape.heights.start < end_height {
+            if run.shape.heights.start < end_height || !run.is_shape_intact() {
                 run.delete_file();
             } else {
                 end_height = run.shape.heights.end;
@@ -190,8 +190,9 @@ impl IdIndex {
             for index in indexes.drain(..) {
                 match self.read_message_id(index) {
                     Ok((height, id)) if id == Some(message_id) => return IdLookup::Found { height, index },
-                    Err(ReadError::Damaged { .. }) => is_complete = false,
-                    Ok(_) | Err(ReadError::NotFinal { .. } | ReadError::Pruned { .. }) => {}
+                    // A run lists an index beyond the final height if damage has set the log back.
+                    Err(ReadError::Damaged { .. } | ReadError::NotFinal { .. }) => is_complete = false,
+                    Ok(_) | Err(ReadError::Pruned { .. }) => {}
                 }
             }
             let Some(run) = unread_runs.next() else { break };

@@ -3,6 +3,7 @@
 //! Invariant: entries are sorted by key, and an entry is in the page that its key's magnitude selects or, if that
 //! page is full, in a following one. Keys are uniform, so a lookup reads one page and needs no table in memory.
 //! A full page always has a successor, so a truncated file is detected like any other damage.
+//! Every page's checksum covers the three numbers in the file's name.
 
 use std::{
     fs::{self, File},
@@ -12,6 +13,8 @@ use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
+
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::{
     StorageError,
@@ -48,7 +51,8 @@ impl RunShape {
     }
 
     fn get_page_address(&self, page_index: u64) -> u64 {
-        self.heights.start.rotate_left(44) ^ self.heights.end.rotate_left(24) ^ page_index
+        let fields = [self.heights.start, self.heights.end, self.entry_count, page_index];
+        xxh3_64(fields.map(u64::to_le_bytes).as_flattened())
     }
 }
 
@@ -97,6 +101,11 @@ impl Run {
         let (entry_count, words) = content.as_chunks::<8>().0.split_first().ok_or(DamagedRun)?;
         let entries = words.chunks_exact(2).take(u64::from_le_bytes(*entry_count) as usize);
         Ok(entries.map(|entry| (u64::from_le_bytes(entry[0]), u64::from_le_bytes(entry[1]))))
+    }
+
+    /// Returns whether the first page was written for the shape in the file's name.
+    pub fn is_shape_intact(&self) -> bool {
+        self.find_key(0, &mut Vec::new()).is_ok()
     }
 
     /// Appends the message index of each entry with `key` to `indexes`.

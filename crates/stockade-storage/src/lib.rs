@@ -47,7 +47,11 @@ mod space;
 mod tests;
 mod writer;
 
-use std::sync::{Arc, atomic::Ordering};
+use std::{
+    io,
+    ops::RangeInclusive,
+    sync::{Arc, atomic::Ordering},
+};
 
 pub use config::StorageConfig;
 pub use copy::{LogCopy, copy_log, open_copy};
@@ -56,7 +60,7 @@ pub use id_index::IdLookup;
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
-use stockade_types::{PublicKey, RecoveredState, SigningState};
+use stockade_types::{Checkpoint, PublicKey, RecoveredState, SigningState};
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
 use crate::{
@@ -64,8 +68,9 @@ use crate::{
     manifest::Manifest, space::SpaceMonitor,
 };
 
-/// Version of the layout of a data directory.
-pub const STORAGE_FORMAT_VERSION: u16 = 1;
+/// Version of the layout of a data directory. [`open`] raises an earlier version, so that the releases that would
+/// misread the new records refuse the directory.
+pub const STORAGE_FORMAT_VERSION: u16 = 2;
 /// File descriptors to reserve for an open directory: the segments of two logs, 48 runs of the id index, and 16 other
 /// files. An operation that gets no descriptor waits for one.
 pub const MAX_OPEN_FILES: usize = 2 * segments::MAX_OPEN_SEGMENTS + 48 + 16;
@@ -148,10 +153,20 @@ pub fn open(
     config: &StorageConfig,
     on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
 ) -> Result<Storage, StorageError> {
+    open_with_snapshots(config, |_| Ok(None), on_event)
+}
+
+/// Like [`open`]. If damage leaves a pruned log without a usable checkpoint, the replay starts from the result of
+/// `read_snapshot`: the replica's state in its newest intact snapshot whose height is in the given range.
+pub fn open_with_snapshots(
+    config: &StorageConfig,
+    read_snapshot: impl FnOnce(RangeInclusive<u64>) -> io::Result<Option<Checkpoint>>,
+    on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
+) -> Result<Storage, StorageError> {
     let lock = disk::lock_directory(&config.directory)?;
     SpaceMonitor::new(config).prepare_ballast();
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
-    let (recovered, replay, appender) = recovery::recover_log(&blocks, config)?;
+    let (recovered, replay, appender) = recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
     let shared = Arc::new(Shared::new(config.clone(), blocks, Box::new(on_event))?);
     shared.update_space();
     let writer = Writer::start(shared.clone(), appender, lock)?;

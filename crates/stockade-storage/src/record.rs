@@ -6,12 +6,12 @@
 //! by byte for the next record after padding or damage without accepting anything that was not written there.
 //! Memory: a scan buffers 1 MiB or one record.
 
-use std::{fs::File, ops::ControlFlow};
+use std::ops::ControlFlow;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::disk::{Disk, read_lossy};
+use crate::disk::{AttachedFile, Disk};
 
 pub const RECORD_HEADER_BYTES: usize = 16;
 pub const MAX_RECORD_BODY_BYTES: usize = 1 << 30;
@@ -78,12 +78,12 @@ pub fn verify_record(disk: &Disk, position: u64, kind: RecordKind, record: Bytes
 /// Visits every intact record in the first `length` bytes of the segment that starts at position `base`.
 pub fn scan_records(
     disk: &Disk,
-    file: &File,
+    file: &AttachedFile,
     base: u64,
     length: u64,
     mut visit: impl FnMut(Location, RecordKind, &[u8]) -> ControlFlow<()>,
 ) {
-    let mut window = Window { file, length, start: 0, bytes: Vec::new() };
+    let mut window = Window { disk, file, length, start: 0, bytes: Vec::new() };
     let mut offset = crate::commit::COMMIT_AREA_BYTES as u64;
     while let Some(header) = window.read_range(offset, RECORD_HEADER_BYTES) {
         let position = base + offset;
@@ -104,7 +104,8 @@ pub fn scan_records(
 
 /// Buffers a file that is read at non-decreasing offsets.
 struct Window<'a> {
-    file: &'a File,
+    disk: &'a Disk,
+    file: &'a AttachedFile,
     length: u64,
     start: u64,
     bytes: Vec<u8>,
@@ -119,7 +120,7 @@ impl Window<'_> {
         if end > self.start + self.bytes.len() as u64 {
             self.start = offset;
             self.bytes.resize(byte_count.max(SCAN_BUFFER_BYTES).min((self.length - offset) as usize), 0);
-            read_lossy(self.file, &mut self.bytes, offset);
+            self.disk.read_lossy(self.file, &mut self.bytes, offset);
         }
         Some(&self.bytes[(offset - self.start) as usize..][..byte_count])
     }

@@ -1,10 +1,12 @@
 //! Recovery of a directory at start.
 //!
 //! Invariant: recovery discards only a torn tail. If damage makes a block unavailable for replay, the replica
-//! starts from an earlier height, but the later blocks stay stored and are served to peers.
+//! starts from an earlier height, but the later blocks stay stored and are served to peers. A failed read proves
+//! no damage, so it fails the start before anything is deleted or appended.
 //! Cost: a scan of the newest segment and a read of each block to replay, whatever the length of the history.
 
 use std::{
+    io,
     ops::{ControlFlow, RangeInclusive},
     sync::Arc,
 };
@@ -12,11 +14,12 @@ use std::{
 use stockade_types::{Batch, Checkpoint, FinalBlock, RecoveredState, SigningState};
 
 use crate::{
-    StorageConfig, StorageError,
+    ReadError, StorageConfig, StorageError,
     appender::Appender,
     block_store::{BlockStore, Extent},
     commit::COMMIT_AREA_BYTES,
     earlier_log::EarlierLog,
+    error::IoContext,
     height_index::HeightEntry,
     manifest::Manifest,
     record::RecordKind,
@@ -26,20 +29,29 @@ use crate::{
 /// Bound on the batches that become unordered again when damage sets the start back. Peers supply the others.
 const MAX_REVERTED_BATCH_BYTES: u64 = 32 << 20;
 
-/// The final blocks that a starting replica replays, read one at a time.
+/// The final blocks that a starting replica replays, read one at a time. The iteration ends at a block that cannot
+/// be read, so the caller must call [`Self::check_reads`] after it.
 pub struct Replay {
     blocks: Arc<BlockStore>,
     heights: RangeInclusive<u64>,
+    error: Option<ReadError>,
+}
+
+impl Replay {
+    /// Fails if the iteration has ended below the final height.
+    pub fn check_reads(self) -> Result<(), StorageError> {
+        let Some(cause) = self.error else { return Ok(()) };
+        self.blocks.disk.check_reads()?;
+        Err(StorageError::ReplayFailed { directory: self.blocks.disk.directory.clone(), cause })
+    }
 }
 
 impl Iterator for Replay {
     type Item = Arc<FinalBlock>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        let stored = self.blocks.read_uncached_block(self.heights.next()?);
-        if stored.is_err() {
-            self.heights.nth(usize::MAX);
-        }
+        let height = self.heights.next().filter(|_| self.error.is_none())?;
+        let stored = self.blocks.read_uncached_block(height).inspect_err(|&error| self.error = Some(error));
         Some(stored.ok()?.block)
     }
 }
@@ -47,6 +59,15 @@ impl Iterator for Replay {
 pub fn recover_log(
     blocks: &Arc<BlockStore>,
     config: &StorageConfig,
+) -> Result<(RecoveredState, Replay, Appender), StorageError> {
+    recover_log_with_snapshots(blocks, config, |_| Ok(None))
+}
+
+/// See [`crate::open_with_snapshots`] for `read_snapshot`.
+pub fn recover_log_with_snapshots(
+    blocks: &Arc<BlockStore>,
+    config: &StorageConfig,
+    read_snapshot: impl FnOnce(RangeInclusive<u64>) -> io::Result<Option<Checkpoint>>,
 ) -> Result<(RecoveredState, Replay, Appender), StorageError> {
     let segments = blocks.segments.list_segments();
     let (end_position, signing_state) = match segments.last() {
@@ -60,7 +81,23 @@ pub fn recover_log(
         *extent = Extent { first_height, first_index, stored_height, ..Extent::default() };
     });
 
-    let (checkpoint, final_height) = choose_replay_range(blocks, &manifest);
+    let (mut checkpoint, mut final_height) = choose_replay_range(blocks, &manifest);
+    if checkpoint.is_none()
+        && first_height > 1
+        && let Some(snapshot) = read_snapshot(first_height - 1..=stored_height)
+            .add_context("read the snapshots in", &config.directory)?
+        && !lacks_epoch_proof(blocks, &manifest, snapshot.height)
+    {
+        tracing::warn!(
+            height = snapshot.height,
+            "no checkpoint is usable, so the replay starts from a snapshot"
+        );
+        let mut heights = snapshot.height + 1..=stored_height;
+        let unusable_height = heights.find(|&height| !is_replayable(blocks, &manifest, height));
+        final_height = unusable_height.map_or(stored_height, |height| height - 1);
+        checkpoint = Some(Arc::new(snapshot));
+    }
+    blocks.disk.check_reads()?;
     if final_height < stored_height {
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
@@ -85,6 +122,7 @@ pub fn recover_log(
         .filter_map(|body| borsh::from_slice(&body).ok())
         .collect();
     let batches = read_pending_batches(blocks, config, &mut manifest);
+    blocks.disk.check_reads()?;
     let appender = Appender::new(
         blocks.clone(),
         config.get_segment_bytes(),
@@ -92,7 +130,7 @@ pub fn recover_log(
         signing_state.clone(),
         earlier_log,
     )?;
-    let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height };
+    let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height, error: None };
     Ok((RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals }, replay, appender))
 }
 
@@ -118,6 +156,7 @@ fn recover_synced_state(
 fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Manifest, StorageError> {
     let mut first_index = segments.len().saturating_sub(1);
     while first_index > 0 && blocks.segments.read_manifest(segments[first_index])?.is_none() {
+        blocks.disk.check_reads()?;
         first_index -= 1;
     }
     let mut manifest = Manifest::default();
@@ -132,8 +171,27 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
             if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         write_result?;
+        blocks.disk.check_reads()?;
     }
     Ok(manifest)
+}
+
+fn has_epoch_proofs(manifest: &Manifest, epoch: u64) -> bool {
+    manifest.epoch_proofs.range(..=epoch).count() as u64 == epoch
+}
+
+/// Returns whether the block at `height` is intact, and the proofs up to its epoch are stored.
+fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
+    blocks
+        .read_uncached_block(height)
+        .is_ok_and(|stored| has_epoch_proofs(manifest, stored.block.header.epoch))
+}
+
+/// Returns whether a start from the state at `height` would be in an epoch whose proof is lost.
+fn lacks_epoch_proof(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
+    let mut adjacent_blocks =
+        (height..=height + 1).filter_map(|height| blocks.read_uncached_block(height).ok());
+    adjacent_blocks.any(|stored| !has_epoch_proofs(manifest, stored.block.header.epoch))
 }
 
 /// Returns the newest checkpoint whose replay range is intact, and the height up to which its successors are.
@@ -143,8 +201,7 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
     let mut verified_height = final_height + 1;
     let mut verify_from = |height: u64, final_height: &mut u64| {
         let mut unverified_heights = height.max(1)..verified_height.min(*final_height + 1);
-        if let Some(damaged) = unverified_heights.find(|&height| blocks.read_uncached_block(height).is_err())
-        {
+        if let Some(damaged) = unverified_heights.find(|&height| !is_replayable(blocks, manifest, height)) {
             *final_height = damaged - 1;
         }
         verified_height = verified_height.min(height);
@@ -155,7 +212,7 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
             && let Ok(checkpoint) = borsh::from_slice(&body)
         {
             verify_from(stored.replay_from_height, &mut final_height);
-            if stored.height <= final_height {
+            if stored.height <= final_height && !lacks_epoch_proof(blocks, manifest, stored.height) {
                 return (Some(checkpoint), final_height);
             }
         }

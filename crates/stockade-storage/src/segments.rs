@@ -9,7 +9,6 @@ use std::{
     fs::{self, File},
     num::NonZeroU64,
     ops::{ControlFlow, Range},
-    os::unix::fs::FileExt,
     path::PathBuf,
     sync::Arc,
 };
@@ -21,7 +20,7 @@ use rustix::fs::{Advice, fadvise};
 use crate::{
     StorageError,
     commit::{self, Commit},
-    disk::{self, Disk},
+    disk::{self, AttachedFile, Disk},
     error::IoContext,
     manifest::Manifest,
     record::{self, Location, RecordKind},
@@ -62,7 +61,7 @@ struct Table {
     /// Position after the last written record.
     end_position: u64,
     /// In the order of opening.
-    open_files: VecDeque<(Segment, Arc<File>)>,
+    open_files: VecDeque<(Segment, Arc<AttachedFile>)>,
 }
 
 pub struct Segments {
@@ -107,10 +106,10 @@ impl Segments {
 
     /// Returns the file length of `segment` and the commit that is on the disk, unless both copies are damaged.
     pub fn recover_commit(&self, segment: Segment) -> Result<(u64, Option<Commit>), StorageError> {
-        let (file, path) = (self.open_segment(segment)?, self.get_path(segment));
-        disk::reload_file(&file, &path)?;
-        let file_length = file.metadata().add_context("inspect", &path)?.len();
-        Ok((file_length, commit::recover_commit(&self.disk, &file, segment.base)))
+        let input = self.open_segment(segment)?;
+        disk::reload_file(&input.file, &input.path)?;
+        let file_length = input.file.metadata().add_context("inspect", &input.path)?.len();
+        Ok((file_length, commit::recover_commit(&self.disk, &input, segment.base)))
     }
 
     pub fn get_end_position(&self) -> u64 {
@@ -137,7 +136,10 @@ impl Segments {
         let deleted_segments: Vec<_> = table.segments.drain(..segment_count).collect();
         drop(table);
         let mut paths = deleted_segments.into_iter().map(|segment| self.get_path(segment));
-        paths.try_for_each(|path| fs::remove_file(&path).add_context("delete", &path))
+        paths.try_for_each(|path| match fs::remove_file(&path).add_context("delete", &path) {
+            Err(error) if error.is_not_found() => Ok(()),
+            result => result,
+        })
     }
 
     /// Deletes the last segment durably, so that a crash cannot leave a gap.
@@ -152,13 +154,13 @@ impl Segments {
         self.disk.retry_while_exhausted(|| disk::sync_parent_directory(&path))
     }
 
-    pub fn open_segment(&self, segment: Segment) -> Result<Arc<File>, StorageError> {
+    pub fn open_segment(&self, segment: Segment) -> Result<Arc<AttachedFile>, StorageError> {
         if let Some((_, file)) = self.table.lock().open_files.iter().rfind(|(other, _)| *other == segment) {
             return Ok(file.clone());
         }
         let path = self.get_path(segment);
-        let file =
-            Arc::new(self.disk.retry_while_exhausted(|| File::open(&path).add_context("open", &path))?);
+        let file = self.disk.retry_while_exhausted(|| File::open(&path).add_context("open", &path))?;
+        let file = Arc::new(AttachedFile::new(file, path)?);
         let mut table = self.table.lock();
         if table.open_files.len() == MAX_OPEN_SEGMENTS {
             table.open_files.pop_front();
@@ -186,23 +188,41 @@ impl Segments {
     pub fn drop_cached_pages(&self, mut positions: Range<u64>) {
         while let Some((segment, end_position)) = self.locate_position(positions.start)
             && positions.start < end_position.min(positions.end)
-            && let Ok(file) = self.open_segment(segment)
+            && let Ok(input) = self.open_segment(segment)
         {
             // The kernel skips a folio that the range covers only in part, so the next range must cover it again.
             let offset = (positions.start - segment.base) / MAX_FOLIO_BYTES * MAX_FOLIO_BYTES;
             let length = NonZeroU64::new(positions.end - segment.base - offset);
-            let _ = fadvise(&*file, offset, length, Advice::DontNeed);
+            let _ = fadvise(&input.file, offset, length, Advice::DontNeed);
             positions.start = end_position;
         }
     }
 
-    /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.
+    /// Like [`Self::try_read_record`], but a failed read is recorded in the disk and returns `None`.
     pub fn read_record(&self, location: Location, kind: RecordKind) -> Option<Bytes> {
-        let (segment, _) = (self.locate_position(location.position))
-            .filter(|&(_, end_position)| location.position + u64::from(location.length) <= end_position)?;
+        self.disk.record_read(self.try_read_record(location, kind))?
+    }
+
+    /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.
+    pub fn try_read_record(
+        &self,
+        location: Location,
+        kind: RecordKind,
+    ) -> Result<Option<Bytes>, StorageError> {
+        let Some((segment, _)) = (self.locate_position(location.position))
+            .filter(|&(_, end_position)| location.position + u64::from(location.length) <= end_position)
+        else {
+            return Ok(None);
+        };
+        let input = match self.open_segment(segment) {
+            Err(error) if error.is_not_found() => return Ok(None),
+            result => result?,
+        };
         let mut record = vec![0; location.length as usize];
-        self.open_segment(segment).ok()?.read_exact_at(&mut record, location.position - segment.base).ok()?;
-        record::verify_record(&self.disk, location.position, kind, record.into())
+        if !disk::read_exact(&input.file, &input.path, &mut record, location.position - segment.base)? {
+            return Ok(None);
+        }
+        Ok(record::verify_record(&self.disk, location.position, kind, record.into()))
     }
 
     /// Returns the manifest at the start of `segment`, or `None` if both of its copies are damaged.
@@ -221,11 +241,11 @@ impl Segments {
         segment: Segment,
         visit: impl FnMut(Location, RecordKind, &[u8]) -> ControlFlow<()>,
     ) -> Result<(), StorageError> {
-        let file = self.open_segment(segment)?;
-        let file_length = file.metadata().add_context("inspect", &self.get_path(segment))?.len();
+        let input = self.open_segment(segment)?;
+        let file_length = input.file.metadata().add_context("inspect", &input.path)?.len();
         let end_position = self.locate_position(segment.base).map_or(0, |(_, end_position)| end_position);
         let length = end_position.saturating_sub(segment.base).min(file_length);
-        record::scan_records(&self.disk, &file, segment.base, length, visit);
+        record::scan_records(&self.disk, &input, segment.base, length, visit);
         Ok(())
     }
 }

@@ -20,7 +20,7 @@ use super::{
     grpc::RemoteApplication,
     lock,
     progress::Progress,
-    snapshots::{Retention, SnapshotJobs, SnapshotStore},
+    snapshots::{Retention, SNAPSHOT_DIRECTORY, SnapshotJobs, SnapshotStore},
     spawn_thread,
 };
 use crate::{
@@ -129,7 +129,7 @@ impl ServiceHost {
             }
             (None, embedded) => embedded,
         };
-        let path = config.data_directory.join("snapshots");
+        let path = config.data_directory.join(SNAPSHOT_DIRECTORY);
         let store = SnapshotStore::open(path.clone());
         let store = Arc::new(store.map_err(|cause| ServiceSetupError::SnapshotDirectory { path, cause })?);
         let retention_s = config.snapshots.retention_s;

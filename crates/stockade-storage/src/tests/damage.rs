@@ -3,7 +3,7 @@
 use std::fs;
 
 use fastrand::Rng;
-use stockade_types::{Digest, HistoryReader, encode};
+use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -188,4 +188,71 @@ fn recovers_from_an_earlier_segment_if_both_manifests_are_damaged() {
     assert_eq!(fixture.recovered.batches, history.get_pending_batches(history.records.len(), 40));
     fixture.check_replay(&history);
     fixture.check_all_reads(&history);
+}
+
+#[test]
+fn never_reports_a_message_absent_if_a_number_in_the_name_of_its_run_changes() {
+    let (history, directory) = (History::generate(9, 100), create_directory());
+    let config = create_config(directory.path(), &history);
+    Fixture::create_filled(&config, &history).check_all_reads(&history);
+    for path in list_paths(&directory.path().join("ids")) {
+        let (prefix, entry_count) = path.to_str().unwrap().rsplit_once('-').unwrap();
+        fs::rename(&path, format!("{prefix}-{}", &entry_count[1..])).unwrap();
+    }
+    Fixture::open(&config).unwrap().check_all_reads(&history);
+}
+
+/// Stores 28 blocks in one segment, zeroes the range that `select_range` returns for the offsets of the closing
+/// header in the epoch proof and in its block, and returns the final height of the next start.
+fn start_with_damaged_epoch_proof(select_range: impl Fn(usize, usize) -> std::ops::Range<usize>) -> u64 {
+    let (history, directory) = (History::generate(2, 28), create_directory());
+    let config = StorageConfig { segment_bytes: 1 << 20, ..create_config(directory.path(), &history) };
+    drop(Fixture::create_filled(&config, &history));
+    let header = encode(&history.get_block(15).block.header);
+    mutate_file(&get_newest_segment(&config), |content| {
+        let mut offsets = (0..content.len()).rev().filter(|&offset| content[offset..].starts_with(&header));
+        let (block_offset, proof_offset) = (offsets.next().unwrap(), offsets.next().unwrap());
+        content[select_range(proof_offset, block_offset)].fill(0);
+    });
+    let fixture = Fixture::open(&config).unwrap();
+    let final_height = fixture.reader.get_final_height();
+    fixture.check_replay(&history);
+    final_height
+}
+
+#[test]
+fn keeps_an_epoch_proof_if_the_page_before_its_closing_block_is_lost() {
+    let select_page = |_, block_offset| block_offset + 1 - PAGE_BYTES..block_offset + 1;
+    assert_eq!(start_with_damaged_epoch_proof(select_page), 28);
+}
+
+#[test]
+fn starts_below_the_closing_block_if_both_copies_of_an_epoch_proof_are_lost() {
+    assert_eq!(
+        start_with_damaged_epoch_proof(|proof_offset, block_offset| proof_offset..block_offset + 1),
+        14
+    );
+}
+
+#[test]
+fn starts_a_pruned_log_from_a_snapshot_if_no_checkpoint_is_usable() {
+    // The only checkpoint is at height 120, and its replay range starts at height 116.
+    for (snapshot_height, expected_height) in [(119, 123), (116, 117)] {
+        let (history, directory) = (History::generate(2, 123), create_directory());
+        let config = create_config(directory.path(), &history);
+        Fixture::create_filled(&config, &history).writer.prune_below(112);
+        damage_pattern(directory.path(), &encode(&history.get_block(118).block.summary));
+        let read_snapshot = |heights| {
+            assert_eq!(heights, 111..=123);
+            let replay_from_height = snapshot_height + 1;
+            Ok(Some(Checkpoint { height: snapshot_height, replay_from_height, state: "state".into() }))
+        };
+        let storage = crate::open_with_snapshots(&config, read_snapshot, drop).unwrap();
+        assert_eq!(
+            (storage.reader.get_first_height(), storage.reader.get_final_height()),
+            (112, expected_height)
+        );
+        assert!(storage.replay.map(|block| block.header.height).eq(snapshot_height + 1..=expected_height));
+        assert_eq!(storage.recovered.epoch_proofs, history.get_epoch_proofs(expected_height));
+    }
 }

@@ -11,7 +11,7 @@ use crate::{ReadError, StorageConfig, StorageError};
 
 const SNAPSHOT_HEIGHT: u64 = 80;
 
-fn restore_snapshot(config: &StorageConfig, history: &History, height: u64) -> Fixture {
+pub fn restore_snapshot(config: &StorageConfig, history: &History, height: u64) -> Fixture {
     let fixture = Fixture::open(config).unwrap();
     let checkpoint = Arc::new(Checkpoint { height, replay_from_height: height + 1, state: Bytes::new() });
     let first_index = history.get_block(height).block.summary.get_end_index();
@@ -21,7 +21,7 @@ fn restore_snapshot(config: &StorageConfig, history: &History, height: u64) -> F
 }
 
 /// Prepends the blocks from the first height down to `lowest_height`, and waits until they are readable.
-fn prepend_blocks(fixture: &Fixture, history: &History, lowest_height: u64) -> Result<(), StorageError> {
+pub fn prepend_blocks(fixture: &Fixture, history: &History, lowest_height: u64) -> Result<(), StorageError> {
     for model in
         (lowest_height..fixture.reader.get_first_height()).rev().map(|height| history.get_block(height))
     {

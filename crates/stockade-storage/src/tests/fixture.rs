@@ -90,9 +90,11 @@ pub struct Fixture {
 impl Fixture {
     pub fn open(config: &StorageConfig) -> Result<Self, StorageError> {
         let (sender, events) = mpsc::channel();
-        let Storage { recovered, replay, writer, reader } =
+        let Storage { recovered, mut replay, writer, reader } =
             open(config, move |event| drop(sender.send(event)))?;
-        Ok(Self { recovered, replayed: replay.collect(), writer, reader, events })
+        let replayed = replay.by_ref().collect();
+        replay.check_reads()?;
+        Ok(Self { recovered, replayed, writer, reader, events })
     }
 
     /// Initializes a directory and stores the whole history, with a sync after every seventh record.

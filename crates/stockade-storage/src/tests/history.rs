@@ -107,7 +107,7 @@ impl History {
         let header = BlockHeader {
             format_version: FORMAT_VERSION,
             group_id,
-            epoch: 0,
+            epoch: (height - 1) / 15,
             view: 0,
             height,
             parent: previous.map_or(group_id, |summary| summary.block),

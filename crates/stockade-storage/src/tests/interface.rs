@@ -44,8 +44,8 @@ fn refuses_a_locked_foreign_or_newer_directory() {
 
     let identity_path = directory.path().join("identity");
     let identity = fs::read(&identity_path).unwrap();
-    fs::write(&identity_path, encode_identity(2, &config, 0)).unwrap();
-    assert!(get_open_error(&config).contains("has format version 2"));
+    fs::write(&identity_path, encode_identity(3, &config, 0)).unwrap();
+    assert!(get_open_error(&config).contains("has format version 3"));
     fs::remove_file(&identity_path).unwrap();
     assert!(initialize(&config).unwrap_err().to_string().contains("identity is missing"));
     assert_eq!(Fixture::open(&config).unwrap().recovered.signing_state, None);
@@ -143,4 +143,16 @@ fn queues_appends_without_blocking_while_the_disk_is_stalled() {
     fixture.sync_state(None).unwrap();
     wait_until("the queue is empty", || fixture.writer.get_queued_bytes() == 0);
     fixture.check_all_reads(&history);
+}
+
+#[test]
+fn opens_a_directory_of_version_1_and_raises_its_version() {
+    let (history, directory) = (History::generate(0, 12), create_directory());
+    let (config, identity_path) =
+        (create_config(directory.path(), &history), directory.path().join("identity"));
+    fs::write(&identity_path, encode_identity(1, &config, 7)).unwrap();
+    drop(Fixture::create_filled(&config, &history));
+    fs::write(&identity_path, encode_identity(1, &config, 7)).unwrap();
+    Fixture::open(&config).unwrap().check_all_reads(&history);
+    assert!(fs::read(&identity_path).unwrap() == encode_identity(2, &config, 7));
 }

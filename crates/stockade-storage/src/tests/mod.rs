@@ -9,6 +9,7 @@ mod eviction;
 mod fixture;
 mod history;
 mod interface;
+mod read_errors;
 mod retention;
 
 use std::{
@@ -18,6 +19,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
+pub use read_errors::run_read_hook;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Operation {

@@ -20,8 +20,9 @@ use stockade_replica::{ServiceInput, ServiceOutput, write_replica_state};
 use stockade_storage::Reader;
 use stockade_types::Checkpoint;
 
+pub(super) use self::retention::Retention;
 use self::store::PartialSnapshot;
-pub(super) use self::{retention::Retention, store::SnapshotStore};
+pub(crate) use self::store::{SNAPSHOT_DIRECTORY, SnapshotStore};
 use super::spawn_thread;
 use crate::driver::Notifier;
 

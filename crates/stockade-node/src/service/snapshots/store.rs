@@ -6,7 +6,8 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    io::{self, Read, Seek, Write},
+    io::{self, Read, Write},
+    ops::RangeInclusive,
     os::unix::fs::FileExt,
     path::PathBuf,
     sync::{Arc, Mutex},
@@ -17,10 +18,12 @@ use stockade_replica::{
     MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, SnapshotId,
     SnapshotManifest, compute_chunk_digest,
 };
-use stockade_types::{Digest, encode};
+use stockade_types::{Checkpoint, Digest, encode};
 
 use crate::service::lock;
 
+/// Below the data directory.
+pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const CREATION_FILE_NAME: &str = "new.data";
 
 pub struct SnapshotStore {
@@ -40,11 +43,24 @@ fn get_chunk_offset(index: u32) -> u64 {
 }
 
 impl PartialSnapshot {
-    fn read_chunk(&self, index: u32) -> Option<Vec<u8>> {
-        let remaining_bytes = self.manifest.get_total_bytes().checked_sub(get_chunk_offset(index))?;
+    /// An error of the kind `InvalidData` means that the chunk is missing or damaged.
+    fn read_chunk(&self, index: u32) -> io::Result<Vec<u8>> {
+        let remaining_bytes = self.manifest.get_total_bytes().saturating_sub(get_chunk_offset(index));
         let mut chunk = vec![0; remaining_bytes.min(SNAPSHOT_CHUNK_BYTES as u64) as usize];
-        self.file.read_exact_at(&mut chunk, get_chunk_offset(index)).ok()?;
-        self.manifest.verify_chunk(index, &chunk).then_some(chunk)
+        match self.file.read_exact_at(&mut chunk, get_chunk_offset(index)) {
+            Ok(()) if self.manifest.verify_chunk(index, &chunk) => Ok(chunk),
+            Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => Err(error),
+            _ => Err(create_damage_error(self.id, index)),
+        }
+    }
+
+    fn read_replica_state(&self) -> io::Result<Bytes> {
+        let (replica_bytes, mut state) = (self.manifest.replica_bytes as usize, Vec::new());
+        for index in 0..replica_bytes.div_ceil(SNAPSHOT_CHUNK_BYTES) as u32 {
+            state.extend(self.read_chunk(index)?);
+        }
+        state.truncate(replica_bytes);
+        Ok(state.into())
     }
 
     pub fn write_chunk(&self, index: u32, chunk: &[u8]) -> io::Result<()> {
@@ -53,8 +69,30 @@ impl PartialSnapshot {
 
     pub fn list_missing_chunks(&self) -> Vec<u32> {
         (0..self.manifest.chunk_digests.len() as u32)
-            .filter(|&index| self.read_chunk(index).is_none())
+            .filter(|&index| self.read_chunk(index).is_err())
             .collect()
+    }
+}
+
+/// Reads a snapshot from `offset` to its end, and verifies each chunk.
+struct ChunkReader {
+    snapshot: PartialSnapshot,
+    offset: u64,
+    /// The rest of the current chunk, from `offset`.
+    unread: Bytes,
+}
+
+impl Read for ChunkReader {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.unread.is_empty() && self.offset < self.snapshot.manifest.get_total_bytes() {
+            let index = (self.offset / SNAPSHOT_CHUNK_BYTES as u64) as u32;
+            let chunk = Bytes::from(self.snapshot.read_chunk(index)?);
+            self.unread = chunk.slice((self.offset - get_chunk_offset(index)) as usize..);
+        }
+        let length = buffer.len().min(self.unread.len());
+        buffer[..length].copy_from_slice(&self.unread.split_to(length));
+        self.offset += length as u64;
+        Ok(length)
     }
 }
 
@@ -100,15 +138,14 @@ impl Write for ChunkWriter {
 }
 
 impl SnapshotStore {
-    /// Ignores damaged manifests, whose files are deleted with the next snapshot.
+    /// Ignores damaged manifests, whose files are deleted with the next snapshot. A failed read is an error.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
         let store = Self { directory, manifests: Mutex::default() };
         for entry in store.directory.read_dir()? {
             let path = entry?.path();
             if path.extension().is_some_and(|extension| extension == "manifest")
-                && let Some(manifest) =
-                    fs::read(&path).ok().and_then(|bytes| SnapshotManifest::decode(&bytes))
+                && let Some(manifest) = SnapshotManifest::decode(&fs::read(&path)?)
                 && path == store.get_path(manifest.compute_id(), "manifest")
             {
                 lock(&store.manifests).insert(manifest.compute_id(), Arc::new(manifest));
@@ -222,12 +259,27 @@ impl SnapshotStore {
     /// Returns the replica's state.
     pub fn finish_download(&self, download: &PartialSnapshot) -> io::Result<Bytes> {
         self.commit_snapshot(download.id, download.manifest.clone(), &download.file)?;
-        let (replica_bytes, mut state) = (download.manifest.replica_bytes as usize, Vec::new());
-        for index in 0..replica_bytes.div_ceil(SNAPSHOT_CHUNK_BYTES) as u32 {
-            state.extend(download.read_chunk(index).ok_or_else(|| create_damage_error(download.id, index))?);
+        download.read_replica_state()
+    }
+
+    /// Returns the replica's state from the newest snapshot in `heights` in which that state is intact.
+    pub fn read_checkpoint(&self, heights: RangeInclusive<u64>) -> io::Result<Option<Checkpoint>> {
+        let manifests = lock(&self.manifests).clone();
+        for (id, manifest) in manifests.into_iter().rev().filter(|(id, _)| heights.contains(&id.height)) {
+            match self.open_snapshot(id, manifest).and_then(|snapshot| snapshot.read_replica_state()) {
+                Ok(state) => {
+                    return Ok(Some(Checkpoint {
+                        height: id.height,
+                        replay_from_height: id.height + 1,
+                        state,
+                    }));
+                }
+                Err(error)
+                    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::NotFound) => {}
+                Err(error) => return Err(error),
+            }
         }
-        state.truncate(replica_bytes);
-        Ok(state.into())
+        Ok(None)
     }
 
     fn open_snapshot(&self, id: SnapshotId, manifest: Arc<SnapshotManifest>) -> io::Result<PartialSnapshot> {
@@ -236,12 +288,11 @@ impl SnapshotStore {
 
     /// Checks every chunk, and returns a reader of the service's state.
     pub fn open_service_state(&self, manifest: &Arc<SnapshotManifest>) -> io::Result<impl Read + use<>> {
-        let mut snapshot = self.open_snapshot(manifest.compute_id(), manifest.clone())?;
+        let snapshot = self.open_snapshot(manifest.compute_id(), manifest.clone())?;
         if let Some(&index) = snapshot.list_missing_chunks().first() {
             return Err(create_damage_error(snapshot.id, index));
         }
-        snapshot.file.seek(io::SeekFrom::Start(manifest.replica_bytes))?;
-        Ok(io::BufReader::new(snapshot.file.take(manifest.service_bytes.unwrap_or(0))))
+        Ok(ChunkReader { snapshot, offset: manifest.replica_bytes, unread: Bytes::new() })
     }
 
     /// Returns a verified chunk, or the manifest if `chunk_index` is `None`.
@@ -249,14 +300,15 @@ impl SnapshotStore {
         let manifests = lock(&self.manifests).clone();
         let (id, manifest) = manifests.into_iter().find(|(id, _)| id.digest == digest)?;
         match chunk_index {
-            Some(index) => self.open_snapshot(id, manifest).ok()?.read_chunk(index),
+            Some(index) => self.open_snapshot(id, manifest).ok()?.read_chunk(index).ok(),
             None => Some(encode(&manifest)),
         }
     }
 }
 
 fn create_damage_error(id: SnapshotId, index: u32) -> io::Error {
-    io::Error::other(format!("chunk {index} of the snapshot at height {} is damaged", id.height))
+    let message = format!("chunk {index} of the snapshot at height {} is damaged", id.height);
+    io::Error::new(io::ErrorKind::InvalidData, message)
 }
 
 #[cfg(test)]
@@ -308,5 +360,39 @@ mod tests {
         let served = [0, 1, 3, 4, u32::MAX].map(|index| store.read_part(id.digest, Some(index)).is_some());
         assert_eq!(served, [true, false, true, false, false]);
         assert!(store.open_service_state(&manifest).is_err());
+    }
+
+    #[test]
+    fn fails_to_restore_a_chunk_that_is_damaged_after_the_first_check() {
+        let (_directory, store, manifest) = create_store(&create_service_state());
+        let mut state = store.open_service_state(&manifest).unwrap();
+        let file = File::options().write(true).open(store.get_path(manifest.compute_id(), "data")).unwrap();
+        file.write_all_at(&[255], get_chunk_offset(1) + 5).unwrap();
+        assert_eq!(state.read_to_end(&mut Vec::new()).unwrap_err().kind(), io::ErrorKind::InvalidData);
+    }
+
+    #[test]
+    fn fails_to_open_if_the_read_of_a_manifest_fails() {
+        let (directory, store, manifest) = create_store(b"state");
+        let path = store.get_path(manifest.compute_id(), "manifest");
+        fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
+        assert!(SnapshotStore::open(directory.path().into()).is_err());
+    }
+
+    #[test]
+    fn reads_a_checkpoint_from_the_newest_intact_snapshot_in_the_range() {
+        let (_directory, store, _) = create_store(b"state");
+        let newer =
+            store.create_snapshot(128, |output| output.write_all(b"newer").map(|()| 0), None).unwrap();
+        let read_state = |heights| {
+            store
+                .read_checkpoint(heights)
+                .unwrap()
+                .map(|checkpoint| (checkpoint.replay_from_height, checkpoint.state))
+        };
+        assert_eq!(read_state(0..=128), Some((129, "newer".into())));
+        assert_eq!(read_state(65..=127), None);
+        fs::write(store.get_path(newer.compute_id(), "data"), "wrong").unwrap();
+        assert_eq!(read_state(0..=128), Some((65, "replica".into())));
     }
 }

@@ -1,0 +1,130 @@
+//! Reads that fail although no stored byte is damaged.
+
+use std::{cell::RefCell, fs, io, ops::Range, path::Path, sync::Arc};
+
+use rustix::io::Errno;
+
+use super::{
+    earlier_log::{prepend_blocks, restore_snapshot},
+    fixture::*,
+    history::History,
+};
+use crate::{
+    StorageConfig,
+    block_store::BlockStore,
+    disk::{Disk, PAGE_BYTES},
+    recovery::recover_log,
+};
+
+type ReadHook = Box<dyn FnMut(&Path, Range<u64>) -> bool>;
+
+thread_local! {
+    /// Returns whether a read fails. Background threads have none, so the order of the hooked reads is deterministic.
+    static READ_HOOK: RefCell<Option<ReadHook>> = const { RefCell::new(None) };
+}
+
+pub fn run_read_hook(path: &Path, offsets: Range<u64>) -> io::Result<()> {
+    let is_failing = READ_HOOK.with_borrow_mut(|hook| hook.as_mut().is_some_and(|hook| hook(path, offsets)));
+    if is_failing { Err(Errno::IO.into()) } else { Ok(()) }
+}
+
+fn run_with_failing_reads<T>(
+    is_failing: impl FnMut(&Path, Range<u64>) -> bool + 'static,
+    operation: impl FnOnce() -> T,
+) -> T {
+    READ_HOOK.set(Some(Box::new(is_failing)));
+    let result = operation();
+    READ_HOOK.set(None);
+    result
+}
+
+/// Starts an outage at each read of a start in turn. Every such start must fail, and the first one without a failed
+/// read is returned.
+fn open_after_outages(config: &StorageConfig) -> Fixture {
+    for successful_count in 0.. {
+        let (sender, failures) = std::sync::mpsc::channel();
+        let mut read_count = 0;
+        let is_failing = move |_: &Path, _| {
+            read_count += 1;
+            read_count > successful_count && sender.send(()).is_ok()
+        };
+        let result = run_with_failing_reads(is_failing, || Fixture::open(config));
+        if failures.try_recv().is_err() {
+            return result.unwrap();
+        }
+        let error = result.err().unwrap_or_else(|| panic!("the start ignored read {successful_count}"));
+        assert!(error.to_string().contains("Input/output error"), "{error}");
+    }
+    unreachable!("a start has finitely many reads")
+}
+
+#[test]
+fn fails_the_start_and_keeps_the_log_whichever_read_fails() {
+    let (history, directory) = (History::generate(1, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let fixture = open_after_outages(&config);
+    assert_eq!(fixture.reader.get_final_height(), 43);
+    assert_eq!(fixture.recovered.signing_state, Some(create_state(history.records.len())));
+    assert_eq!(fixture.recovered.batches, history.get_pending_batches(history.records.len(), 43));
+    fixture.check_replay(&history);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn keeps_the_earlier_log_whichever_read_fails() {
+    let (history, directory) = (History::generate(3, 40), create_directory());
+    let config = create_config(directory.path(), &history);
+    prepend_blocks(&restore_snapshot(&config, &history, 40), &history, 1).unwrap();
+    let fixture = open_after_outages(&config);
+    assert_eq!(fixture.reader.get_first_height(), 1);
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn starts_if_one_copy_of_the_identity_is_unreadable() {
+    let (history, directory) = (History::generate(1, 5), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    for bad_offset in [0, PAGE_BYTES as u64] {
+        let is_failing = move |path: &Path, offsets: Range<u64>| {
+            path.ends_with("identity") && offsets.contains(&bad_offset)
+        };
+        let fixture = run_with_failing_reads(is_failing, || Fixture::open(&config)).unwrap();
+        assert_eq!(fixture.reader.get_final_height(), 5);
+    }
+}
+
+#[test]
+fn moves_a_damaged_identity_and_the_earlier_log_with_the_log() {
+    let (history, directory) = (History::generate(3, 40), create_directory());
+    let config = create_config(directory.path(), &history);
+    prepend_blocks(&restore_snapshot(&config, &history, 40), &history, 1).unwrap();
+    let identity_path = directory.path().join("identity");
+    mutate_file(&identity_path, |content| content.chunks_mut(PAGE_BYTES).for_each(|page| page[0] ^= 1));
+    let expected_identity = fs::read(&identity_path).unwrap();
+    let expected_count = list_paths(&directory.path().join("earlier-log")).len();
+    assert_eq!(Fixture::open(&config).unwrap().reader.get_final_height(), 0);
+    let moved_directory = directory.path().join("unreadable-log-1");
+    assert!(fs::read(moved_directory.join("identity")).unwrap() == expected_identity);
+    assert_eq!(list_paths(&moved_directory.join("earlier-log")).len(), expected_count);
+}
+
+#[test]
+fn postpones_pruning_while_the_read_of_an_unordered_batch_fails() {
+    let (history, directory) = (History::generate(1, 120), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    // The first segment is that of the initialization. The second has the batch that no block orders.
+    let segment_path = list_paths(&directory.path().join("log")).remove(1);
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
+    run_with_failing_reads(move |path, _| path == segment_path, || appender.prune_below(110, false)).unwrap();
+    assert_eq!(blocks.get_extent().first_height, 1);
+    appender.prune_below(110, false).unwrap();
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.reader.get_first_height(), 110);
+    for batch in history.get_pending_batches(history.records.len(), 120) {
+        assert!(fixture.recovered.batches.contains(&batch));
+    }
+}
