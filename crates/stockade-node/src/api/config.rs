@@ -20,7 +20,7 @@ pub struct ApiConfig {
     pub max_connections: usize,
     pub client_max_connections: usize,
     /// Request bodies being received, and messages waiting for a receipt. The HTTP/2 library's state for connections
-    /// and streams has a separate budget of the same size.
+    /// and streams has a separate budget of the same size, and so have the requests of certificates that may not submit.
     pub max_in_flight_bytes: usize,
     pub client_max_in_flight_bytes: usize,
     /// Response bytes that clients have not taken yet. At the limit no read starts.
@@ -129,6 +129,10 @@ impl ApiConfig {
     pub fn get_memory_bound_bytes(&self) -> u64 {
         let connection_bytes = self.max_connections * super::connection::CONNECTION_BYTES;
         let window_bytes = super::connection::LARGE_WINDOW_POOL_BYTES;
-        (2 * self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + window_bytes) as u64
+        let has_read_only_role =
+            |tls: &TlsConfig| tls.read_client_ca_file.is_some() || tls.monitor_client_ca_file.is_some();
+        let budget_count = 2 + usize::from(self.tls.as_ref().is_some_and(has_read_only_role));
+        (budget_count * self.max_in_flight_bytes + self.max_unsent_bytes + connection_bytes + window_bytes)
+            as u64
     }
 }

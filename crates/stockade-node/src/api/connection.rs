@@ -10,7 +10,7 @@ use std::{
     future::{poll_fn, ready},
     pin::pin,
     sync::{
-        Arc, Mutex,
+        Arc, Mutex, Weak,
         atomic::{AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
@@ -64,7 +64,7 @@ pub(super) const CONNECTION_BYTES: usize = 2 * BUFFER_BYTES as usize;
 pub(super) const HTTP2_CONNECTION_BYTES: usize = RECEIVE_WINDOW_BYTES as usize;
 /// Compressed headers expand about a hundredfold, and the library decodes all that it can read before it passes on
 /// the first request.
-const READ_BYTES_PER_POLL: usize = 128 << 10;
+pub(super) const READ_BYTES_PER_POLL: usize = 128 << 10;
 const MAX_CONCURRENT_STREAMS: u32 = 1024;
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(20);
 /// Connections beyond a limit that are kept briefly to get a busy reply.
@@ -175,6 +175,8 @@ impl Server {
         let mut refused_connections = RefusedConnections::default();
         // Dropping the set closes every connection.
         let mut connections = tokio::task::JoinSet::new();
+        // The connections whose TLS handshake is incomplete, oldest first. Each task holds its marker until then.
+        let mut handshakes = VecDeque::<(Weak<()>, AbortHandle)>::new();
         let mut next_warning_at = Instant::now();
         loop {
             let (socket, address) = match listener.accept().await {
@@ -190,17 +192,34 @@ impl Server {
             };
             while connections.try_join_next().is_some() {}
             let client = self.api.quotas.get_client(ClientKey::from_address(address.ip()));
-            match client.connections.try_charge(1) {
+            handshakes.retain(|(marker, _)| marker.strong_count() > 0);
+            let mut admission = client.connections.try_charge(1);
+            // Otherwise addresses without a certificate could hold every connection.
+            if admission.is_err()
+                && client.connections.is_within_basic_share(1)
+                && let Some((_, oldest)) = handshakes.pop_front()
+            {
+                oldest.abort();
+                admission = Ok(client.connections.force_charge(1));
+            }
+            let handshake_marker = Arc::new(());
+            match admission {
                 Ok(charge) => {
-                    let server = self.clone();
-                    connections.spawn(async move {
-                        server.serve_socket(socket, client, None).await;
+                    let (server, marker) = (self.clone(), Arc::downgrade(&handshake_marker));
+                    let task = connections.spawn(async move {
+                        server.serve_socket(socket, client, None, handshake_marker).await;
                         drop(charge);
                     });
+                    handshakes.extend(self.api.tls.is_some().then_some((marker, task)));
                 }
                 Err(error) => {
                     refused_connections.make_room().await;
-                    let task = connections.spawn(self.clone().serve_socket(socket, client, Some(error)));
+                    let task = connections.spawn(self.clone().serve_socket(
+                        socket,
+                        client,
+                        Some(error),
+                        handshake_marker,
+                    ));
                     refused_connections.0.push_back((Instant::now(), task));
                 }
             }
@@ -212,6 +231,7 @@ impl Server {
         socket: TcpStream,
         address_client: Arc<ClientQuota>,
         refusal: Option<ApiError>,
+        handshake_marker: Arc<()>,
     ) {
         // This fails only for a socket that is already closed.
         let _ = socket.set_nodelay(true);
@@ -225,10 +245,12 @@ impl Server {
             Ok(Err(error)) => return tracing::debug!(%error, "TLS handshake failed"),
             Err(_) => return,
         };
+        drop(handshake_marker);
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
         let Some(role) = context.find_role(&chain) else { return };
-        let key =
-            chain.first().map(|der| ClientKey::Certificate(Digest::of_parts("stockade/client", [&der[..]])));
+        let create_key =
+            if role == ClientRole::Write { ClientKey::Certificate } else { ClientKey::ReadOnlyCertificate };
+        let key = chain.first().map(|der| create_key(Digest::of_parts("stockade/client", [&der[..]])));
         let client = key.map_or_else(|| address_client.clone(), |key| self.api.quotas.get_client(key));
         let wait_for_role_change = async {
             let expires_at_ms = find_earliest_expiry_ms(&chain).unwrap_or(0);
@@ -326,7 +348,13 @@ impl Server {
             })
             .and_then(|()| {
                 let (copy, copied_bytes) = copy_head(&head);
-                Ok((copy, client.in_flight_bytes.try_charge(REQUEST_OVERHEAD_BYTES + copied_bytes)?))
+                let buffer_bytes = grpc::get_library_buffer_bytes(head.uri.path());
+                Ok((
+                    copy,
+                    client
+                        .in_flight_bytes
+                        .try_charge(REQUEST_OVERHEAD_BYTES + copied_bytes + buffer_bytes)?,
+                ))
             });
         let timeout = Duration::from_millis(self.api.config.request_timeout_ms);
         let (head, charge) = match admission {

@@ -26,7 +26,7 @@ use super::{
     body::{BodyMeter, MessageReader, RequestBody},
     error::ApiError,
     grpc_health::HealthService,
-    history::{Evidence, History, Section},
+    history::{Evidence, History, Section, choose_page_bytes},
     json::encode_json,
     queries::Lookup,
     quota::ClientQuota,
@@ -37,6 +37,10 @@ use super::{
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// Pause of a subscription whose client has too many unsent bytes.
 const SUBSCRIPTION_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// Reflection and health requests hold only a name, which a response or its trailers may quote.
+const MAX_NAME_REQUEST_BYTES: usize = 1 << 10;
+/// Bounds the descriptors that the gRPC library queues and encodes for one reflection stream.
+const REFLECTION_BUFFER_BYTES: usize = 256 << 10;
 const SUBMIT_STREAM_PATH: &str = "/stockade.v1.Stockade/SubmitStream";
 
 /// The body of a submission stream, which bypasses the gRPC library as a request extension.
@@ -77,6 +81,11 @@ pub(super) fn is_bidirectional(path: &str) -> bool {
     path == SUBMIT_STREAM_PATH || path.starts_with("/grpc.reflection.")
 }
 
+/// Returns what to charge for the buffers of a call that no body accounts for.
+pub(super) fn get_library_buffer_bytes(path: &str) -> usize {
+    if path.starts_with("/grpc.reflection.") { REFLECTION_BUFFER_BYTES } else { 0 }
+}
+
 impl GrpcRouter {
     pub fn new(api: Arc<Api>) -> Self {
         let configure_reflection = || {
@@ -89,9 +98,21 @@ impl GrpcRouter {
                 StockadeServer::new(GrpcService(api.clone()))
                     .max_decoding_message_size(proto::MAX_REQUEST_BYTES),
             ),
-            box_service(HealthServer::new(HealthService(api))),
-            box_service(configure_reflection().build_v1().expect("the compiled descriptors are valid")),
-            box_service(configure_reflection().build_v1alpha().expect("the compiled descriptors are valid")),
+            box_service(
+                HealthServer::new(HealthService(api)).max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
+            ),
+            box_service(
+                configure_reflection()
+                    .build_v1()
+                    .expect("the compiled descriptors are valid")
+                    .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
+            ),
+            box_service(
+                configure_reflection()
+                    .build_v1alpha()
+                    .expect("the compiled descriptors are valid")
+                    .max_decoding_message_size(MAX_NAME_REQUEST_BYTES),
+            ),
         ];
         Self { services }
     }
@@ -209,14 +230,17 @@ impl Stockade for GrpcService {
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> GrpcResult<proto::Page> {
         let (caller, request) = split_request(request);
+        let max_bytes = choose_page_bytes(&caller.client);
         let read = move |history: &History, evidence: Evidence| {
-            let page = read_page(history, request)?;
+            let page = read_page(history, request, max_bytes)?;
             if page.sections.is_empty() {
                 history.check_end_of_log(request.from_index, evidence)?;
             }
             Ok(page)
         };
-        Ok(Response::new(self.0.read_large(&caller.client, read).await?))
+        let page = self.0.read_large(&caller.client, read).await?;
+        caller.client.unsent_bytes.check_shared_room(page.encoded_len())?;
+        Ok(Response::new(page))
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> GrpcResult<Self::SubscribeStream> {
@@ -352,8 +376,12 @@ impl Stockade for GrpcService {
     }
 }
 
-fn read_page(history: &History, request: proto::ReadRequest) -> Result<proto::Page, ApiError> {
-    let page = history.read_page(request.from_index, request.limit as usize)?;
+fn read_page(
+    history: &History,
+    request: proto::ReadRequest,
+    max_bytes: usize,
+) -> Result<proto::Page, ApiError> {
+    let page = history.read_page(request.from_index, request.limit as usize, max_bytes)?;
     let sections = page.sections.into_iter().map(|Section { block, first_leaf_index, messages }| {
         let leaf_indexes = first_leaf_index as u32..(first_leaf_index + messages.len()) as u32;
         let is_whole_block = messages.len() == block.messages.len();
@@ -394,9 +422,17 @@ async fn wait_for_page(
         _ = head.wait_for(|head| head.message_count > request.from_index) => {}
         () = wait_for_heartbeat => {}
     }
+    let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     loop {
-        match api.read_large(client, move |history, _| read_page(history, request)).await {
+        let max_bytes = choose_page_bytes(client);
+        match api.read_large(client, move |history, _| read_page(history, request, max_bytes)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
+            Ok(page) if client.unsent_bytes.check_shared_room(page.encoded_len()).is_err() => {
+                drop(page);
+                // Each of these attempts reads the page again.
+                retry_delay = (2 * retry_delay).min(HEARTBEAT_INTERVAL);
+                tokio::time::sleep(retry_delay).await;
+            }
             result => return result,
         }
     }

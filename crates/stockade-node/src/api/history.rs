@@ -16,7 +16,7 @@ use stockade_types::{
     BlockProof, Digest, FORMAT_VERSION, FinalBlock, Inclusion, MerkleTree, Message, Receipt,
 };
 
-use super::{error::ApiError, lock, waiters::EncodedProof};
+use super::{error::ApiError, lock, quota::ClientQuota, waiters::EncodedProof};
 use crate::NodeHandle;
 
 /// A page ends after the message that reaches this size.
@@ -64,6 +64,11 @@ pub(super) struct History {
     node: NodeHandle,
     trees: Mutex<VecDeque<(u64, Arc<MerkleTree>)>>,
     expiries: Mutex<VecDeque<(Digest, u64)>>,
+}
+
+/// Shortens a page while other clients' unread responses leave little room. JSON and proofs can double its size.
+pub(super) fn choose_page_bytes(client: &ClientQuota) -> usize {
+    (client.unsent_bytes.get_shared_room() / 4).clamp(1, MAX_PAGE_BYTES)
 }
 
 fn clamp_limit(limit: usize, maximum: usize) -> usize {
@@ -187,7 +192,7 @@ impl History {
     }
 
     /// Reads up to `limit` messages; 0 means as many as fit.
-    pub fn read_page(&self, from_index: u64, limit: usize) -> Result<Page, ApiError> {
+    pub fn read_page(&self, from_index: u64, limit: usize, max_bytes: usize) -> Result<Page, ApiError> {
         let certified_height = self.reader.get_certified_height();
         let Some(first_height) = self.find_height(from_index, certified_height)? else {
             let proof =
@@ -196,7 +201,7 @@ impl History {
         };
         let page_end_index = from_index + clamp_limit(limit, MAX_PAGE_MESSAGES) as u64;
         let end_index = page_end_index.min(self.reader.get_message_count());
-        let (mut next_index, mut remaining_bytes) = (from_index, MAX_PAGE_BYTES);
+        let (mut next_index, mut remaining_bytes) = (from_index, max_bytes);
         let (mut sections, mut summaries) = (Vec::new(), Vec::new());
         for height in (first_height..=certified_height).take(MAX_PAGE_BLOCKS) {
             let section = match self.read_section(height, next_index..end_index, remaining_bytes) {

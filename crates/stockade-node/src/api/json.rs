@@ -28,7 +28,7 @@ use super::{
     access::ClientRole,
     body::RequestBody,
     error::ApiError,
-    history::{Evidence, History, MAX_PAGE_BYTES, create_receipt},
+    history::{Evidence, History, choose_page_bytes, create_receipt},
     monitoring::{PAGE_POLICY, STATUS_PAGE, STATUS_SCRIPT},
     queries::Lookup,
     quota::ClientQuota,
@@ -454,15 +454,17 @@ async fn read_messages(api: &Api, client: &Arc<ClientQuota>, query: &Query<'_>) 
     let from_index = query.get_value("from_index")?.unwrap_or(0);
     let limit = query.get_value::<NonZeroUsize>("limit")?.map_or(DEFAULT_LIMIT, usize::from);
     let has_proofs = query.get_value("proofs")?.unwrap_or(false);
+    let max_bytes = choose_page_bytes(client);
     let read = move |history: &History, evidence: Evidence| {
-        let (json, next_index) = encode_page(history, from_index, limit, has_proofs)?;
+        let (json, next_index) = encode_page(history, from_index, limit, max_bytes, has_proofs)?;
         if next_index == from_index {
             history.check_end_of_log(from_index, evidence).map(|()| json)
         } else {
             Ok(json)
         }
     };
-    api.read_large(client, read).await
+    let json = api.read_large(client, read).await?;
+    client.unsent_bytes.check_shared_room(json.len()).map(|()| json)
 }
 
 /// Writes the document directly: no value needs escaping, and scanning payloads for escapes would double the cost.
@@ -470,11 +472,12 @@ fn encode_page(
     history: &History,
     from_index: u64,
     limit: usize,
+    max_bytes: usize,
     has_proofs: bool,
 ) -> Result<(String, u64), ApiError> {
     use std::fmt::Write;
     let (mut json, mut index) = (String::from(r#"{"messages":["#), from_index);
-    'sections: for section in history.read_page(from_index, limit)?.sections {
+    'sections: for section in history.read_page(from_index, limit, max_bytes)?.sections {
         let height = section.block.summary.height;
         let proven_tree = has_proofs.then(|| history.read_proven_tree(height)).transpose()?;
         for message in &section.messages {
@@ -496,7 +499,7 @@ fn encode_page(
             }
             json.push('}');
             index += 1;
-            if json.len() > 2 * MAX_PAGE_BYTES {
+            if json.len() > 2 * max_bytes {
                 break 'sections;
             }
         }

@@ -16,16 +16,22 @@ use std::{
 };
 
 use foldhash::HashSet;
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf};
 
 use super::{
-    connection::{Connection, HTTP2_CONNECTION_BYTES},
+    connection::{Connection, HTTP2_CONNECTION_BYTES, READ_BYTES_PER_POLL},
     error::ApiError,
     quota::Charge,
 };
 
 /// The library's tables, task and queued frames for one stream whose request is refused or finished.
 const STREAM_BYTES: usize = 3 << 10;
+/// The library closes a connection that has about 130 unconsumed DATA frames below this size.
+const SMALL_FRAME_BYTES: usize = 256;
+/// The handlers run after this many small frames.
+const SMALL_FRAMES_PER_POLL: usize = 16;
+/// How far one read extends beyond the current frame, which bounds the small frames in it.
+const MAX_READ_AHEAD_BYTES: usize = 1 << 10;
 
 const PREFACE: &[u8] = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const FRAME_HEADER_BYTES: usize = 9;
@@ -124,6 +130,12 @@ impl<S> MeteredStream<S> {
                 self.open_stream_ids.insert(stream_id);
             } else if kind == RST_STREAM && self.open_stream_ids.remove(&stream_id) {
                 self.reset_stream_count += 1;
+            } else if kind == DATA && self.received.remaining_payload_bytes < SMALL_FRAME_BYTES {
+                let allowance = &self.connection.read_allowance_bytes;
+                allowance.store(
+                    allowance.load(Relaxed).saturating_sub(READ_BYTES_PER_POLL / SMALL_FRAMES_PER_POLL),
+                    Relaxed,
+                );
             }
         }
         let stream_count = self.open_stream_ids.len() + self.reset_stream_count;
@@ -152,7 +164,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             return Poll::Pending;
         }
         let start = buffer.filled().len();
-        ready!(Pin::new(&mut this.inner).poll_read(context, buffer))?;
+        let max_bytes = match this.expected_preface {
+            Some(_) => (this.received.remaining_payload_bytes + MAX_READ_AHEAD_BYTES) as u64,
+            None => u64::MAX,
+        };
+        ready!(Pin::new(&mut (&mut this.inner).take(max_bytes)).poll_read(context, buffer))?;
         let bytes = &buffer.filled()[start..];
         this.connection.read_allowance_bytes.store(allowance_bytes.saturating_sub(bytes.len()), Relaxed);
         Poll::Ready(this.charge_received(bytes).map_err(io::Error::other))

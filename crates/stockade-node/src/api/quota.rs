@@ -32,6 +32,8 @@ const BASIC_SHARE_DIVISOR: usize = 64;
 pub(super) enum ClientKey {
     Address(IpAddr),
     Certificate(Digest),
+    /// A certificate whose role may not submit.
+    ReadOnlyCertificate(Digest),
 }
 
 impl ClientKey {
@@ -77,13 +79,42 @@ impl Budget {
         let open_limit = if used <= parent.limit.div_ceil(BASIC_SHARE_DIVISOR) {
             parent.limit
         } else {
-            // A configuration that gives one client more than the unreserved part takes precedence.
-            apply_percent((parent.limit - parent.limit / RESERVE_DIVISOR).max(self.limit).min(parent.limit))
+            apply_percent(self.get_unreserved_limit(parent))
         };
         if parent.get_used() + amount > open_limit {
             return Err(ApiError::at_limit(parent.name, parent.limit));
         }
         Ok(())
+    }
+
+    /// A configuration that gives one client more than the unreserved part takes precedence.
+    fn get_unreserved_limit(&self, parent: &Self) -> usize {
+        (parent.limit - parent.limit / RESERVE_DIVISOR).max(self.limit).min(parent.limit)
+    }
+
+    /// Returns how much more of the parent's limit is open to this client.
+    pub fn get_shared_room(&self) -> usize {
+        let Some(parent) = &self.parent else { return usize::MAX };
+        let basic_room = parent.limit.div_ceil(BASIC_SHARE_DIVISOR).saturating_sub(self.get_used());
+        let get_room = |limit: usize| limit.saturating_sub(parent.get_used());
+        get_room(self.get_unreserved_limit(parent)).max(get_room(parent.limit).min(basic_room))
+    }
+
+    /// For a response whose size is known only once it is built. It may exceed the client's own limit, but may not
+    /// take the reserve of other clients.
+    pub fn check_shared_room(&self, amount: usize) -> Result<(), ApiError> {
+        match &self.parent {
+            Some(parent) if amount.min(parent.limit / 2) > self.get_shared_room() => {
+                Err(ApiError::at_limit(parent.name, parent.limit))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns whether `amount` more is within the client's own limit and its share of the reserve.
+    pub fn is_within_basic_share(&self, amount: usize) -> bool {
+        let share = self.parent.as_ref().map_or(0, |parent| parent.limit.div_ceil(BASIC_SHARE_DIVISOR));
+        self.get_used() + amount <= share.min(self.limit)
     }
 
     pub fn try_charge(self: &Arc<Self>, amount: usize) -> Result<Charge, ApiError> {
@@ -153,6 +184,8 @@ pub(super) struct Quotas {
     config: ApiConfig,
     pub connections: Arc<Budget>,
     in_flight_bytes: Arc<Budget>,
+    /// Separate, so that clients that may not submit cannot block submissions.
+    read_only_in_flight_bytes: Arc<Budget>,
     pub lane_bytes: Arc<Budget>,
     unsent_bytes: Arc<Budget>,
     subscriptions: Arc<Budget>,
@@ -168,6 +201,7 @@ impl Quotas {
             config: config.clone(),
             connections: Budget::new("max_connections", config.max_connections, None),
             in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
+            read_only_in_flight_bytes: Budget::new("max_in_flight_bytes", config.max_in_flight_bytes, None),
             lane_bytes: Budget::new("lane_window_bytes", usize::MAX, None),
             unsent_bytes: Budget::new("max_unsent_bytes", config.max_unsent_bytes, None),
             subscriptions: Budget::new("max_subscriptions", config.max_subscriptions, None),
@@ -207,7 +241,10 @@ impl Quotas {
             in_flight_bytes: Budget::new(
                 "client_max_in_flight_bytes",
                 config.client_max_in_flight_bytes,
-                Some(&self.in_flight_bytes),
+                Some(match key {
+                    ClientKey::ReadOnlyCertificate(_) => &self.read_only_in_flight_bytes,
+                    _ => &self.in_flight_bytes,
+                }),
             ),
             lane_bytes: Budget::new("lane_window_bytes", usize::MAX, Some(&self.lane_bytes)),
             unsent_bytes: Budget::new(

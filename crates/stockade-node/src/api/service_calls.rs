@@ -62,6 +62,7 @@ impl Api {
         let complete_height = self.wait_for_complete_log().await?;
         let min_height = min_height.max(complete_height).max(self.get_delivered_height());
         let answer = gateway.query_state(query, min_height).await?;
+        client.unsent_bytes.check_shared_room(answer.result.len())?;
         client.unsent_bytes.check_room(0, 100).map(|()| answer)
     }
 }

@@ -22,13 +22,17 @@ fn write_pem(directory: &Path, name: &str, pem: &str) -> PathBuf {
 }
 
 fn create_tls_stub(server: &TestServer, own: &Pem, client: Option<&Pem>) -> StockadeClient<Channel> {
+    StockadeClient::new(create_tls_channel(server, own, client))
+}
+
+fn create_tls_channel(server: &TestServer, own: &Pem, client: Option<&Pem>) -> Channel {
     let mut tls =
         ClientTlsConfig::new().ca_certificate(Certificate::from_pem(&own.0)).domain_name("localhost");
     if let Some((certificate, key)) = client {
         tls = tls.identity(Identity::from_pem(certificate, key));
     }
     let endpoint = Endpoint::from_shared(format!("https://{}", server.address)).unwrap();
-    StockadeClient::new(endpoint.tls_config(tls).unwrap().connect_lazy())
+    endpoint.tls_config(tls).unwrap().connect_lazy()
 }
 
 /// Returns the errors of a status request, a read and a submission.
@@ -141,4 +145,44 @@ async fn connection_ends_when_its_client_certificate_expires() {
     let end = tokio::time::timeout(lifetime + Duration::from_secs(30), results.message()).await;
     assert!(matches!(end, Ok(Err(_))), "{end:?}");
     assert!(stub.submit(proto::Submission::default()).await.is_err());
+}
+
+/// Returns a server with the identities of itself, of a writer and of a monitor.
+fn start_with_roles(config: ApiConfig) -> (TestServer, [Pem; 3]) {
+    let [own, writer, monitor] = [(); 3].map(|()| create_identity());
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name, pem: &str| directory.path().join(write_pem(directory.path(), name, pem));
+    let tls = TlsConfig {
+        certificate_file: write_file("server.pem", &own.0),
+        key_file: write_file("server.key", &own.1),
+        client_ca_file: Some(write_file("writers.pem", &writer.0)),
+        read_client_ca_file: None,
+        monitor_client_ca_file: Some(write_file("monitors.pem", &monitor.0)),
+    };
+    (TestServer::start(ApiConfig { tls: Some(tls), ..config }), [own, writer, monitor])
+}
+
+#[tokio::test]
+async fn connections_without_a_certificate_do_not_exclude_a_client() {
+    let config = ApiConfig { max_connections: 32, request_timeout_ms: 600_000, ..ApiConfig::default() };
+    let (server, [own, writer, _]) = start_with_roles(config);
+    let _connections = futures_util::future::join_all((2..34).map(|host| server.connect_from(host))).await;
+    assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(&writer))).await, [None; 3]);
+}
+
+#[tokio::test]
+async fn requests_of_a_monitor_take_no_room_from_submissions() {
+    use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
+    let (server, [own, writer, monitor]) =
+        start_with_roles(ApiConfig { max_in_flight_bytes: 4 << 20, ..ApiConfig::default() });
+    let (mut health, mut calls) =
+        (HealthClient::new(create_tls_channel(&server, &own, Some(&monitor))), Vec::new());
+    let refusal = loop {
+        match health.watch(HealthCheckRequest::default()).await {
+            Ok(call) => calls.push(call),
+            Err(status) => break status,
+        }
+    };
+    assert!(refusal.message().contains("limit max_in_flight_bytes"), "{refusal}");
+    assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(&writer))).await, [None; 3]);
 }

@@ -2,6 +2,7 @@
 
 mod access;
 mod evidence;
+mod exhaustion;
 mod limits;
 mod protocols;
 mod receipts;

@@ -1,0 +1,84 @@
+//! Few clients, and clients without the role `write`, cannot take the room of the others.
+
+use stockade_client::{SubmitOptions, proto};
+use tonic_reflection::pb::v1::{
+    ServerReflectionRequest, server_reflection_client::ServerReflectionClient,
+    server_reflection_request::MessageRequest,
+};
+
+use super::*;
+
+#[tokio::test]
+async fn reflection_quotes_no_large_request() {
+    let server = TestServer::start(ApiConfig::default());
+    let name = "x".repeat(4096);
+    for (host, request) in [
+        (name.clone(), MessageRequest::ListServices(String::new())),
+        (String::new(), MessageRequest::FileContainingSymbol(name)),
+    ] {
+        let requests =
+            futures_util::stream::iter([ServerReflectionRequest { host, message_request: Some(request) }]);
+        let mut client = ServerReflectionClient::new(server.create_channel());
+        let reply = client.server_reflection_info(requests).await.unwrap().into_inner().message().await;
+        assert!(!format!("{reply:?}").contains("xxxx"));
+    }
+}
+
+#[tokio::test]
+async fn stalled_subscribers_of_several_addresses_leave_the_reserve() {
+    let server = TestServer::start(ApiConfig::default());
+    let client = server.create_client();
+    let submit =
+        |_| client.submit_message(client.create_message(&[0; 30_000]).unwrap(), SubmitOptions::default());
+    futures_util::future::try_join_all((0..100).map(submit)).await.unwrap();
+    let mut subscriptions = Vec::new();
+    for host in 2..8 {
+        let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
+        let endpoint =
+            endpoint.local_address(Some([127, 0, 0, host].into())).initial_stream_window_size(1024);
+        let mut stub = StockadeClient::new(endpoint.connect_lazy());
+        for _ in 0..8 {
+            subscriptions.push(stub.subscribe(proto::ReadRequest::default()).await.unwrap());
+        }
+        // These reads wait for those of the subscriptions.
+        for _ in 0..4 {
+            read_response(server.send_request(host, &format!("GET /v1/messages/{}", Digest::ZERO), "").await)
+                .await;
+        }
+    }
+    for target in ["GET /v1/messages", "GET /v1/epochs", "GET /v1/status"] {
+        assert_eq!(server.call_json(target, "").await.0, 200, "{target}");
+    }
+}
+
+#[tokio::test]
+async fn burst_of_small_batches_does_not_end_the_stream() {
+    let server = TestServer::start(ApiConfig::default());
+    let encode_frame = |kind: u8, flags: u8, stream_id: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream_id.to_be_bytes(), payload]
+            .concat()
+    };
+    // The first eight connections of a client have a larger window, which tolerates more frames.
+    let _connections = futures_util::future::join_all((0..8).map(|_| server.connect_from(1))).await;
+    let head = b"\x83\x86\x04\x22/stockade.v1.Stockade/SubmitStream\x0f\x10\x10application/grpc";
+    let mut bytes = [
+        b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n".to_vec(),
+        encode_frame(4, 0, 0, &[]),
+        encode_frame(1, 4, 1, head),
+    ]
+    .concat();
+    for tag in 0..2000u16 {
+        let submission = proto::Submission {
+            nonce: Some(tag.to_be_bytes().to_vec().into()),
+            expires_at_ms: Some(LATE_EXPIRY_MS),
+            tag: tag.into(),
+            ..Default::default()
+        };
+        let batch = prost::Message::encode_to_vec(&proto::SubmissionBatch { submissions: vec![submission] });
+        bytes.extend(encode_frame(0, 0, 1, &[&[0, 0, 0, 0, batch.len() as u8], &batch[..]].concat()));
+    }
+    let mut stream = server.connect_from(1).await;
+    stream.write_all(&bytes).await.unwrap();
+    tokio::spawn(async move { tokio::io::copy(&mut stream, &mut tokio::io::sink()).await });
+    wait_until(|| server.lock_replica().indexes.len() == 2000).await;
+}

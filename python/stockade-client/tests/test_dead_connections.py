@@ -1,0 +1,43 @@
+"""A firewall drops the packets of existing connections, and permits new ones."""
+
+import select
+import socket
+import threading
+from contextlib import ExitStack, suppress
+
+from stockade_client import Client, ClientOptions
+
+
+def forward_connection(inbound, port, live_connections):
+    with suppress(OSError), inbound, socket.create_connection(("127.0.0.1", port)) as outbound:
+        while content := (source := select.select([inbound, outbound], [], [])[0][0]).recv(65536):
+            if inbound in live_connections:
+                (outbound if source is inbound else inbound).sendall(content)
+        # The end of the replica's side is dropped too.
+        while inbound not in live_connections and inbound.recv(65536):
+            pass
+
+
+def accept_connections(listener, port, live_connections):
+    with suppress(OSError):
+        while True:
+            live_connections.add(inbound := listener.accept()[0])
+            threading.Thread(target=forward_connection, args=(inbound, port, live_connections), daemon=True).start()
+
+
+def test_replaces_connection_whose_packets_are_dropped(shared_group, monkeypatch):
+    for name in ("KEEPALIVE_INTERVAL_MS", "KEEPALIVE_TIMEOUT_MS"):
+        monkeypatch.setattr(f"stockade_client.connections.{name}", 2000)
+    live_connections, addresses = set(), {}
+    with ExitStack() as stack:
+        for replica in range(4):
+            listener = stack.enter_context(socket.create_server(("127.0.0.1", 0)))
+            addresses[replica] = f"127.0.0.1:{listener.getsockname()[1]}"
+            arguments = listener, shared_group.base_port + replica, live_connections
+            threading.Thread(target=accept_connections, args=arguments, daemon=True).start()
+        options = ClientOptions(api_addresses=addresses, timeout_s=90)
+        client = stack.enter_context(Client(shared_group.group_file, options))
+        for replica in range(4):
+            receipt = client.submit_message(b"before", entry=replica)
+        live_connections.clear()
+        assert client.read_messages(receipt.index, 1)[0].payload == b"before"
