@@ -18,6 +18,8 @@ pub struct Context<'a> {
     pub pending_epoch: Option<&'a Epoch>,
     /// The members that are demoted or disconnected, or that this replica has seen violate the protocol.
     pub unfit_members: MemberSet,
+    /// Those of them that are only demoted, which an honest member can be.
+    pub demoted_members: MemberSet,
     /// The members whose lanes get a minimal share, because `c` services have reported their messages.
     pub limited_members: MemberSet,
     pub peers: &'a Peers,

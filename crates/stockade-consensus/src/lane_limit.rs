@@ -23,7 +23,7 @@ impl LaneLimits {
     /// Removes the batches beyond the share from the queues of `limited_members`, and the queues that become empty.
     pub fn truncate_queues(&mut self, now: Instant, limited_members: MemberSet, queues: &mut Vec<LaneQueue>) {
         self.allowed_offsets.retain(|lane, _| limited_members.contains(lane.get_owner()));
-        queues.retain_mut(|LaneQueue { previous, batches, .. }| {
+        queues.retain_mut(|LaneQueue { previous, batches, is_indivisible, .. }| {
             if !limited_members.contains(previous.lane.get_owner()) {
                 return true;
             }
@@ -34,7 +34,8 @@ impl LaneLimits {
             *updated_at = now;
             let last_index =
                 batches.iter().position(|batch| batch.is_message_boundary() && batch.header.offset > *offset);
-            batches.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+            // Only the last signature of an indivisible queue is verified.
+            batches.truncate(last_index.filter(|_| !*is_indivisible).map_or(usize::MAX, |index| index + 1));
             previous.offset <= *offset
         });
     }
@@ -72,6 +73,19 @@ mod tests {
             previous = ordered.next_back().map_or(previous, |batch| batch.to_tip());
         }
         previous.offset
+    }
+
+    /// Only the last signature of an overdue chain is verified, so the leader would blame the owner for another one.
+    #[test]
+    fn an_overdue_chain_is_not_truncated() {
+        let (group, owner) = (TestGroup::new(4), ReplicaId::from_index(1));
+        let (group_id, tips) =
+            (group.membership.group_id, LaneId::both_of(owner).map(stockade_types::LaneTip::empty));
+        let mut writer = LaneWriter::new(group_id, group.keys[1].clone(), 0, 0, tips);
+        let batches = (0..3).map(|_| writer.seal_record(Default::default())).collect();
+        let mut queues = vec![LaneQueue::new(tips[0], batches, true)];
+        LaneLimits::default().truncate_queues(Instant(0), MemberSet::EMPTY.with(owner), &mut queues);
+        assert_eq!(queues[0].batches.len(), 3);
     }
 
     #[test]

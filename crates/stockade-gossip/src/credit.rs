@@ -69,9 +69,13 @@ impl Credit {
         self.window = limit.window;
     }
 
+    pub fn can_spend(&self, amount: u64) -> bool {
+        amount <= self.spending_limit - self.spent
+    }
+
     /// Spends `amount` if all of it is available, and returns whether it was.
     pub fn try_spend(&mut self, amount: u64) -> bool {
-        let is_available = amount <= self.spending_limit - self.spent;
+        let is_available = self.can_spend(amount);
         if is_available {
             self.spent += amount;
         }

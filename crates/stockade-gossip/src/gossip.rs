@@ -309,6 +309,13 @@ impl<A: Ord + Clone + BorshSerialize + BorshDeserialize> Gossip<A> {
         has_credit
     }
 
+    /// Returns whether [`Self::send_batch`] would send `encoding` to `peer`.
+    pub fn has_batch_credit(&self, peer: ReplicaId, encoding: &Bytes) -> bool {
+        self.links[peer.to_index()]
+            .as_ref()
+            .is_some_and(|link| link.batch_bytes.can_spend(get_charge(encoding)))
+    }
+
     /// Omits the symbols for which the peer has granted no credit.
     fn send_symbols(&mut self, peer: ReplicaId, symbols: &[Symbol]) {
         let Some(link) = &mut self.links[peer.to_index()] else { return };

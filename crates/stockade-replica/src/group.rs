@@ -42,6 +42,7 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn to_context(&self) -> Context<'_> {
+        let faulty_members = self.governance.get_disconnected() | self.violators | self.convicted;
         Context {
             now: self.now,
             id: self.id,
@@ -49,10 +50,8 @@ impl Group {
             is_draining: self.is_draining,
             membership: &self.membership,
             pending_epoch: self.governance.get_pending_epoch(),
-            unfit_members: self.governance.get_demoted()
-                | self.governance.get_disconnected()
-                | self.violators
-                | self.convicted,
+            unfit_members: self.governance.get_demoted() | faulty_members,
+            demoted_members: self.governance.get_demoted() - faulty_members,
             limited_members: self.governance.get_limited(),
             peers: &self.peers,
             timing: &self.timing,

@@ -45,6 +45,9 @@ struct OverdueChain {
     batches: Vec<Arc<Batch>>,
     /// When the chain is next sent to the leader. `None` after the second time.
     relay_at: Option<Instant>,
+    is_sent_on_link: bool,
+    lacks_credit: bool,
+    /// Since when the leader has had the chain, or has refused the credit for it. A new link does not restart it.
     relayed_at: Option<Instant>,
 }
 
@@ -123,7 +126,16 @@ impl OverdueBatches {
             let relay_at = Some(now + OVERDUE_INTERVAL.mul_f64(share));
             self.next_chain_at[owner.to_index()] =
                 now + get_chain_interval(encoding.len()).mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE);
-            self.chains.insert(owner, OverdueChain { batches, relay_at, relayed_at: None });
+            self.chains.insert(
+                owner,
+                OverdueChain {
+                    batches,
+                    relay_at,
+                    is_sent_on_link: false,
+                    lacks_credit: false,
+                    relayed_at: None,
+                },
+            );
         }
     }
 
@@ -148,18 +160,28 @@ impl OverdueBatches {
         let mut due_chains: Vec<_> = self
             .chains
             .values_mut()
-            .filter(|chain| chain.relay_at.is_some_and(|due_at| due_at <= now))
+            .filter(|chain| leader != context.id && chain.relay_at.is_some_and(|due_at| due_at <= now))
             .collect();
         due_chains.sort_by_key(|chain| chain.relay_at);
         for chain in due_chains {
             // This replica may be the only one that holds the chain, so a lost relay is repeated on a stream.
-            let is_repeated = chain.relayed_at.is_some();
+            let is_repeated = chain.is_sent_on_link;
             let channel = if is_repeated { Channel::Batch } else { Channel::Protected };
+            let encoding = encode_chain(&chain.batches);
+            chain.lacks_credit = !gossip.has_batch_credit(leader, &encoding);
             // The leader drops a chain beyond this replica's quota, so relays take at most half of an equal quota.
-            if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN)
-                && gossip.send_batch(leader, channel, &encode_chain(&chain.batches), true)
+            if chain.lacks_credit {
+                // A correct leader grants more credit with its next status.
+                chain.relayed_at.get_or_insert(now + context.timing.round_trip + OVERDUE_INTERVAL);
+            } else if gossip.charge_signature_checks(
+                now,
+                context.id,
+                CheckPurpose::Evidence,
+                2 * CHECKS_PER_CHAIN,
+            ) && gossip.send_batch(leader, channel, &encoding, true)
             {
-                chain.relayed_at.get_or_insert(now);
+                chain.relayed_at = Some(chain.relayed_at.map_or(now, |relayed_at| relayed_at.min(now)));
+                chain.is_sent_on_link = true;
                 chain.relay_at = (!is_repeated).then_some(now + OVERDUE_INTERVAL);
             }
         }
@@ -171,7 +193,20 @@ impl OverdueBatches {
         self.chains.get(&tip.lane.get_owner()).map_or(&[], |chain| chain.get_batches_after(tip))
     }
 
-    /// Call it when the leader, or the link to it, changes.
+    /// Returns whether a relay waits for credit. The own batches must then leave it, or the leader would be suspected.
+    pub fn is_waiting_for_credit(&self) -> bool {
+        self.chains.values().any(|chain| chain.lacks_credit)
+    }
+
+    /// Call it when the link to the leader changes, which may have lost a relay.
+    pub fn repeat_relays(&mut self, now: Instant) {
+        for chain in self.chains.values_mut().filter(|chain| chain.is_sent_on_link) {
+            chain.is_sent_on_link = false;
+            chain.relay_at = Some(now);
+        }
+    }
+
+    /// Call it when the leader changes.
     pub fn clear_batches(&mut self) {
         self.chains.clear();
     }

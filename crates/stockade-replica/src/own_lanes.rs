@@ -56,6 +56,9 @@ pub(crate) struct OwnLanes {
     peak_demand: (u64, u64),
     /// The main lane's proposed sequence, and when it last changed.
     advanced: (u64, Instant),
+    /// The offset at which the main lane has had its next turn, and when its last turn ended. A turn is the bytes of a
+    /// full batch, or everything that was waiting.
+    turn: (u64, Instant),
     /// Each synced batch of the main lane that is not proposed, with the time at which this leader was first sent it.
     unproposed: VecDeque<(u64, Instant)>,
     /// The bulk lane's proposed sequence, and since when its next message has waited while blocks had room.
@@ -315,9 +318,15 @@ impl OwnLanes {
             .for_each(|(sender, sequence)| sender.record_acknowledgement(now, sequence));
     }
 
-    /// Call it when the leader, or the link to it, changes.
-    pub fn restart_sending(&mut self, now: Instant) {
+    /// Call it when the link to the leader changes. The leader can cause that, so it restarts no timer.
+    pub fn resend_batches(&mut self) {
         self.senders.iter_mut().for_each(LaneSender::restart_sending);
+    }
+
+    /// Call it when the leader changes.
+    pub fn restart_sending(&mut self, now: Instant) {
+        self.resend_batches();
+        self.turn = (0, now);
         (self.queue_delay, self.bulk_waiting) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
@@ -340,13 +349,16 @@ impl OwnLanes {
     }
 
     /// Call it for each new block. If the leader keeps omitting the main lane, shows its next batches to all members.
+    ///
+    /// `fair_round` is the time within which a correct leader gives each lane a turn, if lanes may have to wait.
     pub fn record_proposed_block(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         gossip: &mut Gossip,
-        is_contended: bool,
+        fair_round: Option<Duration>,
     ) {
+        let is_contended = fair_round.is_some();
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
@@ -364,13 +376,20 @@ impl OwnLanes {
         if sequence != self.advanced.0 {
             self.advanced = (sequence, now);
         }
+        if tip.offset >= self.turn.0 {
+            let synced_offset = self.senders[0]
+                .get_batches_after(sequence)
+                .next_back()
+                .map_or(0, |batch| batch.header.offset);
+            self.turn = (synced_offset.min(tip.offset + MAX_BATCH_BODY_BYTES as u64), now);
+        }
         // A lane that advances is being served, unless it falls far behind while blocks have room. While they have none,
         // showing batches to all members would add to the load.
         let is_overdue = |&(_, published_at): &(u64, Instant)| {
             let (age, idle_time) = (now - published_at, now - self.advanced.1);
             age >= normal_wait
-                && if is_contended {
-                    idle_time >= 2 * OVERDUE_INTERVAL
+                && if let Some(fair_round) = fair_round {
+                    idle_time.max((now - self.turn.1).saturating_sub(fair_round)) >= 2 * OVERDUE_INTERVAL
                 } else {
                     idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL
                 }

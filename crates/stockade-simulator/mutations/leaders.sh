@@ -47,7 +47,7 @@ check_replacement nonvoting-successor $succession 'peer.get_voted_height() >= mi
 check_replacement replaced-successor $succession '.rev().take(context.membership.thresholds.max_faulty)' '.take(0)'
 check_replacement adjacent-successor $succession 'view % order_length + max_faulty as u64' 'view % order_length + 1 + max_faulty as u64 * 0'
 check_replacement no-return-after-shutdown $succession 'departure == Departure::ShutDown' 'false'
-check_replacement skipping-after-short-views $succession 'self.short_view_count > membership.thresholds.one_honest' 'false'
+check_replacement skipping-after-short-views $succession 'self.short_view_count > context.membership.thresholds.one_honest' 'false'
 
 # Repair and starvation.
 check_replacement no-recoded-slices $recoding '(!requesters.is_empty())' '(false)'
@@ -68,3 +68,9 @@ check_replacement only-commits-count stockade-consensus/src/peers.rs 'self.prepa
 check_replacement no-missing-votes $conduct 'observations.unvoted_block_count > MAX_VOTE_LAG_BLOCKS' 'false'
 check_replacement no-lag-excuse $conduct '|| lagging.contains(member)' '|| lagging.len() > 999'
 check_replacement reports-under-heavy-load $conduct 'orderer.is_load_heavy(&group.to_context())' 'false'
+
+# A leader that tries to restart the timers.
+check_replacement link-clears-chains stockade-replica/src/replica/ingress.rs \
+    'self.overdue.repeat_relays(self.group.now.instant);' 'self.overdue.clear_batches();'
+check_replacement untimed-withheld-credit $overdue 'chain.relayed_at.get_or_insert(' 'None.get_or_insert('
+check_replacement any-batch-is-a-turn stockade-replica/src/own_lanes.rs 'tip.offset >= self.turn.0' 'true'

@@ -73,7 +73,8 @@ impl Simulation {
         }
     }
 
-    pub(crate) fn complete_handshake(&mut self, first: HostId, second: HostId) {
+    /// Gives two hosts a new link at once, if they can reach each other.
+    pub fn complete_handshake(&mut self, first: HostId, second: HostId) {
         self.network.paths[first][second].is_connecting = false;
         if !self.is_reachable(first, second) {
             return;

@@ -109,6 +109,23 @@ impl LeaderDelays {
         self.service.record_batch(now, sequence);
     }
 
+    /// Forgets everything but the own lane's backlog.
+    pub fn discard_samples(&mut self) {
+        *self = Self { service: std::mem::take(&mut self.service), ..Self::default() };
+    }
+
+    /// Returns how much of `slack`, which the allowances contain, the oldest sample of any stage is using.
+    pub fn get_used_slack(&self, context: &Context, orderer: &Orderer, slack: Duration) -> Duration {
+        let now = context.now.instant;
+        let get_age =
+            |meter: &ExcessMeter| meter.samples.front().map_or(Duration::ZERO, |sample| now - sample.1);
+        let round_trip = context.get_round_trip(orderer.get_leader(context.membership));
+        let body_age = orderer.list_unready_block_ages(now).max().unwrap_or_default();
+        ((get_age(&self.turnaround) + slack).saturating_sub(round_trip + self.allowed.proposal))
+            .max((body_age + 2 * slack).saturating_sub(self.allowed.body) / 2)
+            .max((get_age(&self.delivery) + 2 * slack).saturating_sub(self.allowed.delivery) / 2)
+    }
+
     pub fn record_body(&mut self, block_age: Duration) {
         self.turnaround.add_excess(block_age.saturating_sub(self.allowed.body));
     }
@@ -126,7 +143,7 @@ impl LeaderDelays {
         self.observe_load(context, orderer);
         self.allowed = self.compute_allowed_delays(context, orderer, slack);
         let round_trip = context.get_round_trip(orderer.get_leader(context.membership));
-        self.service.update_backlog(context, orderer, round_trip + self.allowed.proposal);
+        self.service.update_backlog(context, orderer, round_trip + self.allowed.proposal, facts.is_current);
         if self.may_own_lane_wait(context, orderer, facts) {
             self.turnaround.samples.iter_mut().for_each(|sample| sample.1 = now);
         }

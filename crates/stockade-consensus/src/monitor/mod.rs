@@ -104,12 +104,15 @@ pub struct LeaderMonitor {
     grace_until: Instant,
     /// When the cause may change, if that should not wait for the next tick.
     review_at: Option<Instant>,
+    watched_at: Instant,
     progress_at: Instant,
     /// Since when the replica has known of work that should lead to a certificate.
     waiting_since: Option<Instant>,
     has_view_progress: bool,
+    /// A timeout or a limit on delays has expired here in this view. A leader can bring about any other cause at once.
+    has_timed_out: bool,
     closing_since: Option<Instant>,
-    /// Views that ended recently. Timeouts grow with it, and each second of progress takes one off.
+    /// Views that timed out recently. Timeouts grow with it, and each second of progress takes one off.
     failed_view_count: u32,
     failed_view_decay_at: Instant,
     /// For how long each member has recently accused the leader, indexed by replica id, and when that was updated.
@@ -126,9 +129,11 @@ impl LeaderMonitor {
             succession: Succession::default(),
             grace_until: now,
             review_at: None,
+            watched_at: now,
             progress_at: now,
             waiting_since: Some(now),
             has_view_progress: false,
+            has_timed_out: false,
             closing_since: None,
             failed_view_count: 0,
             failed_view_decay_at: now,
@@ -141,9 +146,9 @@ impl LeaderMonitor {
         self.suspicion
     }
 
-    /// Returns whether blocks are so large or slow that a correct leader may make lanes wait.
-    pub fn is_contended(&self, context: &Context) -> bool {
-        self.delays.get_contended_rate(context).is_some()
+    /// Returns how long a correct leader may make a lane wait for its turn, if blocks are so large or slow that lanes wait.
+    pub fn get_fair_round(&self, context: &Context) -> Option<Duration> {
+        self.delays.get_contended_rate(context).map(|bytes_per_s| get_round_duration(context, bytes_per_s))
     }
 
     /// Returns what the previous leader was suspected of when its view ended.
@@ -158,7 +163,7 @@ impl LeaderMonitor {
 
     /// Call it at the start of each view and epoch.
     pub fn start_view(&mut self, now: Instant) {
-        (self.suspicion, self.delays) = Default::default();
+        (self.suspicion, self.delays, self.has_timed_out) = Default::default();
         (self.progress_at, self.waiting_since, self.closing_since) = (now, Some(now), None);
         (self.has_view_progress, self.accusing_times) = (false, [Duration::ZERO; MAX_MEMBERS]);
         self.failed_view_decay_at = now + PEAK_LIFETIME;
@@ -166,13 +171,17 @@ impl LeaderMonitor {
 
     /// Records that `view` has ended. Call it before [`Self::start_view`].
     pub fn record_view_end(&mut self, context: &Context, view: u64) {
-        self.succession.record_replaced_leader(context, context.membership.get_leader(view));
-        self.failed_view_count += 1;
+        let leader = context.membership.get_leader(view);
+        self.failed_view_count +=
+            u32::from(self.succession.record_replaced_leader(context, leader, self.has_timed_out));
         self.view_change_cause = self.suspicion.cause;
     }
 
     /// Only a commit certificate counts as progress.
     pub fn record_progress(&mut self, now: Instant) {
+        if self.suspicion.cause.is_none() {
+            self.succession.record_service((now - self.progress_at).min(IDLE_BLOCK_INTERVAL));
+        }
         (self.progress_at, self.waiting_since, self.has_view_progress) = (now, None, true);
         if now >= self.failed_view_decay_at {
             self.failed_view_count = self.failed_view_count.saturating_sub(1);
@@ -215,6 +224,9 @@ impl LeaderMonitor {
             (context.now.instant, orderer.get_view(), orderer.get_leader(context.membership));
         self.succession.expire_entries(context);
         self.review_at = None;
+        // A leader has no timeout for itself, but it notices a pause that exceeds the others' timeout.
+        let pause = now - std::mem::replace(&mut self.watched_at, now);
+        self.has_timed_out |= leader == context.id && pause + MIN_LEADER_HEARTBEAT > SILENCE_TIMEOUT;
         let is_connected = context.is_voter
             && now >= self.grace_until
             && context.select_responsive_members().len() + 1 >= context.membership.thresholds.quorum;
@@ -223,11 +235,29 @@ impl LeaderMonitor {
             self.find_own_cause(context, orderer, facts)
         } else {
             // The replica is itself cut off or behind, so what it measured says nothing about the leader.
-            (self.progress_at, self.waiting_since, self.delays) = (now, None, LeaderDelays::default());
+            (self.progress_at, self.waiting_since) = (now, None);
+            // A burst of blocks and the colluders' claims make a replica lag for a moment.
+            if is_connected {
+                self.delays.discard_samples()
+            } else {
+                self.delays = LeaderDelays::default()
+            }
             None
         };
         let cause = own_cause
             .or_else(|| is_connected.then(|| self.find_indirect_cause(context, orderer, facts)).flatten());
+        let is_voting = context.peers[leader].is_linked && context.peers[leader].position.is_voter;
+        self.has_timed_out |= cause.is_some_and(|cause| match cause {
+            Cause::AlmostSilent | Cause::Silent => is_voting,
+            Cause::NoProgress
+            | Cause::SlowTurnaround
+            | Cause::SlowDelivery
+            | Cause::OmittedLane
+            | Cause::UnclosedEpoch => true,
+            Cause::Unfit | Cause::Draining | Cause::InvalidBlock | Cause::StaleTimestamp | Cause::Joined => {
+                false
+            }
+        });
         if cause != self.suspicion.cause {
             tracing::debug!(view, ?cause, "suspicion changed");
         }
@@ -258,10 +288,9 @@ impl LeaderMonitor {
 
     /// Returns whether the leader was not heard for the silence timeout less `lead`, and else notes when to check again.
     fn check_silence(&mut self, context: &Context, leader: ReplicaId, lead: Duration) -> bool {
-        let margin = context.timing.get_host_delay() + self.succession.get_slack(context);
-        let silence_timeout =
-            SILENCE_TIMEOUT.mul_f64(context.get_leader_heartbeat().div_duration_f64(MIN_LEADER_HEARTBEAT));
-        let timeout = self.scale_timeout(context, silence_timeout + margin) - lead;
+        let timeout = self
+            .scale_timeout(context, get_silence_timeout(context) + self.succession.get_slack(context))
+            - lead;
         let peer = &context.peers[leader];
         let is_heard = peer.is_heard_within(context.now.instant, timeout)
             && (peer.position.is_voter || peer.position.epoch < context.membership.epoch.number);
@@ -284,12 +313,17 @@ impl LeaderMonitor {
             context,
             PROGRESS_TIMEOUT + 2 * (allowed.delivery + context.timing.voter_round_trip),
         ) + 2 * orderer.get_paced_interval(context);
-        // In one round of fair queueing, each lane sends a batch within the least budget.
-        let round_bytes = (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
+        if self.has_view_progress {
+            let heard_at = context.peers[leader].heard_at.filter(|_| leader != context.id).unwrap_or(now);
+            let used_slack = self.delays.get_used_slack(context, orderer, self.succession.get_slack(context));
+            self.succession.record_used_slack(
+                used_slack.max((now - heard_at).saturating_sub(get_silence_timeout(context))),
+            );
+        }
         let full_rate = orderer.is_pipeline_full(context).then(|| get_min_budget_rate(parameters));
         let omission_timeout =
             if let Some(bytes_per_s) = self.delays.get_contended_rate(context).or(full_rate) {
-                progress_timeout + Duration::from_millis(1_000 * round_bytes / bytes_per_s)
+                progress_timeout + get_round_duration(context, bytes_per_s)
             } else {
                 context.get_round_trip(leader).min(get_max_link_round_trip(context)) + allowed.proposal
             };
@@ -303,7 +337,7 @@ impl LeaderMonitor {
         });
         let grounds = [
             (Cause::Silent, self.check_silence(context, leader, Duration::ZERO)),
-            (Cause::Unfit, context.unfit_members.contains(leader)),
+            (Cause::Unfit, self.succession.select_unfit_members(context).contains(leader)),
             (Cause::Draining, self.succession.find_handover_view(context, orderer).is_some()),
             (Cause::InvalidBlock, orderer.has_invalid_block()),
             (Cause::SlowTurnaround, self.delays.is_turnaround_slow(context, orderer)),
@@ -355,6 +389,18 @@ impl LeaderMonitor {
         };
         context.membership.members.iter().filter(is_persistent).collect()
     }
+}
+
+/// Returns the silence timeout without slack.
+fn get_silence_timeout(context: &Context) -> Duration {
+    SILENCE_TIMEOUT.mul_f64(context.get_leader_heartbeat().div_duration_f64(MIN_LEADER_HEARTBEAT))
+        + context.timing.get_host_delay()
+}
+
+/// Returns the time of one round of fair queueing, in which each lane sends a batch.
+fn get_round_duration(context: &Context, bytes_per_s: u64) -> Duration {
+    let round_bytes = (context.membership.thresholds.member_count * MAX_BATCH_BODY_BYTES) as u64;
+    Duration::from_millis(1_000 * round_bytes / bytes_per_s)
 }
 
 fn select_accusers(context: &Context, view: u64) -> MemberSet {

@@ -5,6 +5,8 @@
 //!   and links, because all of them may be colluders.
 //! - After a run of short views no connected member is skipped. One honest leave vote lets colluders name any view up
 //!   to its target, so while honest members skip candidates, the colluders can keep every honest one from leading.
+//!   Only sustained service ends such a run.
+//! - The slack grows only after a timeout has expired at this replica, and shrinks to what the next leader uses.
 //!
 //! Memory: one entry per member.
 
@@ -23,8 +25,14 @@ pub(super) enum Departure {
 
 #[derive(Debug, Default)]
 pub(super) struct Succession {
-    /// Views in a row that ended within [`FAILURE_MEMORY`] of the previous one.
+    /// Views that have ended since one last served for [`FAILURE_MEMORY`].
     short_view_count: usize,
+    /// For how long the current view has certified blocks without a suspicion.
+    served_duration: Duration,
+    /// The leaders that last raised `failed_leader_count`, newest first; at most `f`.
+    counted_leaders: VecDeque<ReplicaId>,
+    /// The most slack that the current view has used since the last decay. `None` until it makes progress.
+    used_slack: Option<Duration>,
     /// Leaders that failed in short succession, and when that number next falls.
     failed_leader_count: u32,
     failed_leader_decay_at: Instant,
@@ -35,9 +43,7 @@ pub(super) struct Succession {
 impl Succession {
     /// Failed leaders suggest that the group itself is slow. `f + 1` of them include an honest one, which proves it.
     pub fn get_slack(&self, context: &Context) -> Duration {
-        let proved_count =
-            self.failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty as u32);
-        let proved_slack = BASE_SLACK.saturating_mul(2u32.saturating_pow(proved_count) - 1);
+        let proved_slack = get_proved_slack(context, self.failed_leader_count);
         let measured_slack = context.timing.get_host_delay() * self.failed_leader_count.saturating_sub(1);
         (measured_slack + proved_slack).min(MAX_TIMEOUT)
     }
@@ -46,31 +52,69 @@ impl Succession {
         self.replaced_leaders.back().is_some_and(|entry| now - entry.1 < FAILURE_MEMORY)
     }
 
-    pub fn record_replaced_leader(&mut self, context: &Context, leader: ReplicaId) {
-        let now = context.now.instant;
-        let has_failed = (leader == context.id || context.peers[leader].is_linked)
-            && !context.is_member_draining(leader)
-            && !context.unfit_members.contains(leader);
+    /// Returns whether the leader counts as failed, which lengthens the timeouts.
+    pub fn record_replaced_leader(
+        &mut self,
+        context: &Context,
+        leader: ReplicaId,
+        has_timed_out: bool,
+    ) -> bool {
+        let (now, max_faulty) = (context.now.instant, context.membership.thresholds.max_faulty);
+        // Colluders that take turns count once each. A short leader order may have no other honest entry to wait for.
+        let distinct_count = max_faulty.min(count_fit_entries(context).saturating_sub(max_faulty + 1));
+        self.counted_leaders.truncate(distinct_count.min(self.failed_leader_count as usize));
+        let has_failed = has_timed_out && !self.counted_leaders.contains(&leader);
+        (self.served_duration, self.used_slack) = Default::default();
         self.replaced_leaders.retain(|entry| entry.0 != leader);
         self.replaced_leaders.push_back((leader, now));
         self.short_view_count += 1;
         if has_failed {
+            self.counted_leaders.push_front(leader);
             self.failed_leader_count += 1;
             self.failed_leader_decay_at = now + FAILURE_MEMORY;
         }
+        has_failed
+    }
+
+    pub fn record_service(&mut self, duration: Duration) {
+        self.served_duration += duration;
+    }
+
+    pub fn record_used_slack(&mut self, used_slack: Duration) {
+        self.used_slack = self.used_slack.max(Some(used_slack));
+    }
+
+    fn follows_plain_order(&self, context: &Context) -> bool {
+        self.short_view_count > context.membership.thresholds.one_honest
+    }
+
+    /// Returns the members that must not lead. A demotion ends by block time, so it must not exclude the last honest entry.
+    pub fn select_unfit_members(&self, context: &Context) -> MemberSet {
+        let needs_demoted = self.follows_plain_order(context)
+            && count_fit_entries(context) <= context.membership.thresholds.max_faulty;
+        if needs_demoted { context.unfit_members - context.demoted_members } else { context.unfit_members }
     }
 
     pub fn expire_entries(&mut self, context: &Context) {
         let now = context.now.instant;
         self.replaced_leaders.retain(|entry| now - entry.1 < AVOID_DURATION);
-        if !self.has_recent_predecessor(now) {
+        // With proved slack, a leader that serves badly is not suspected.
+        if self.served_duration >= FAILURE_MEMORY
+            && get_proved_slack(context, self.failed_leader_count).is_zero()
+        {
             self.short_view_count = 0;
         }
         if now >= self.failed_leader_decay_at {
-            // The slack halves. A count that does not exceed `f` has proved nothing, and adds only measured delays.
+            // The slack at least halves. A count that does not exceed `f` has proved nothing, and adds only measured delays.
             let count = self.failed_leader_count;
             let is_proved = count as usize > context.membership.thresholds.max_faulty;
             self.failed_leader_count = if is_proved { count - 1 } else { count / 2 };
+            let is_sufficient = |&count: &u32| {
+                self.used_slack.is_some_and(|used| get_proved_slack(context, count) >= 2 * used)
+            };
+            let mut lower_counts = context.membership.thresholds.max_faulty as u32..self.failed_leader_count;
+            self.failed_leader_count = lower_counts.find(is_sufficient).unwrap_or(self.failed_leader_count);
+            self.used_slack = None;
             self.failed_leader_decay_at = now + FAILURE_MEMORY;
         }
     }
@@ -92,9 +136,12 @@ impl Succession {
                 .map(|index| find_view_of(view, index, order_length));
             views.into_iter().find(|&view| candidates.contains(membership.get_leader(view)))
         };
-        let next_view = if self.short_view_count > membership.thresholds.one_honest {
+        let next_view = if self.follows_plain_order(context) {
             // Colluders cannot make these conditions false for an honest member.
-            find_view(view % order_length + 1, select_available_members(context))
+            find_view(
+                view % order_length + 1,
+                select_undrained_voters(context) - self.select_unfit_members(context),
+            )
         } else if let Some(handover_view) = self.find_handover_view(context, orderer) {
             Some(handover_view)
         } else if departure == Departure::ShutDown {
@@ -134,12 +181,31 @@ fn find_view_of(view: u64, index: u64, order_length: u64) -> u64 {
     view + 1 + (index + order_length - (view + 1) % order_length) % order_length
 }
 
+fn get_proved_slack(context: &Context, failed_leader_count: u32) -> Duration {
+    let proved_count = failed_leader_count.saturating_sub(context.membership.thresholds.max_faulty as u32);
+    BASE_SLACK.saturating_mul(2u32.saturating_pow(proved_count) - 1)
+}
+
+fn count_fit_entries(context: &Context) -> usize {
+    context
+        .membership
+        .epoch
+        .leader_order
+        .iter()
+        .filter(|&&entry| !context.unfit_members.contains(entry))
+        .count()
+}
+
 fn select_available_members(context: &Context) -> MemberSet {
+    select_undrained_voters(context) - context.unfit_members
+}
+
+/// Returns the responsive voters that are not draining.
+fn select_undrained_voters(context: &Context) -> MemberSet {
     let voters = context
         .peers
         .select_members(|peer| peer.is_responsive(context.now.instant) && peer.position.is_voter);
-    let fit = voters.with(context.id) - context.unfit_members;
-    fit.iter().filter(|&member| !context.is_member_draining(member)).collect()
+    voters.with(context.id).iter().filter(|&member| !context.is_member_draining(member)).collect()
 }
 
 /// Returns the members that state a longer round trip to their quorum than a leader is allowed. The reference is the

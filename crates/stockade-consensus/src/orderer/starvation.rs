@@ -137,6 +137,7 @@ mod tests {
             membership: &group.membership,
             pending_epoch: None,
             unfit_members: MemberSet::EMPTY,
+            demoted_members: MemberSet::EMPTY,
             limited_members: MemberSet::EMPTY,
             peers: &Default::default(),
             timing: &timing,

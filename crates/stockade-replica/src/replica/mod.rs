@@ -386,7 +386,7 @@ impl Replica {
                         &context,
                         &self.orderer,
                         &mut self.gossip,
-                        self.monitor.is_contended(&context),
+                        self.monitor.get_fair_round(&context),
                     );
                     self.monitor.measure_delays(&context, &self.orderer, &facts);
                     relay_proposal(&context, &self.orderer, &mut self.gossip, &proposal);
@@ -652,8 +652,9 @@ impl Protocol for Replica {
         if self.group.is_in_newest_epoch(&self.orderer) {
             self.send_view_frames();
         }
-        let resend_deadline =
-            self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip);
+        let resend_deadline = (!self.overdue.is_waiting_for_credit())
+            .then(|| self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip))
+            .flatten();
         self.send_statuses();
         self.group.request_wake_up(resend_deadline);
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
