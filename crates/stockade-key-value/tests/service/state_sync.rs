@@ -1,10 +1,7 @@
 //! State sync while `f` holders withhold or corrupt chunks.
 
 use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex},
     time::{Duration, Instant},
 };
 
@@ -21,33 +18,56 @@ enum Conduct {
     Corrupt,
 }
 
-/// The first members behave as `conducts` says, and the last one syncs. Returns the duration of its download, and
-/// how many chunk requests got no correct response.
+/// The holders that were asked for a chunk, in the order of their first request, each with its request count.
+#[derive(Default)]
+struct ChunkRequests(Mutex<Vec<(usize, u64)>>);
+
+impl ChunkRequests {
+    /// Returns the position of `holder` in that order.
+    fn record_request(&self, holder: usize) -> usize {
+        let mut counts = self.0.lock().unwrap();
+        let position = counts.iter().position(|(asked, _)| *asked == holder).unwrap_or_else(|| {
+            counts.push((holder, 0));
+            counts.len() - 1
+        });
+        counts[position].1 += 1;
+        position
+    }
+
+    fn get_count(&self, position: usize) -> u64 {
+        self.0.lock().unwrap().get(position).map_or(0, |(_, count)| *count)
+    }
+}
+
+/// The last member syncs. It selects holders by measured cost, so `conducts` apply to the first holders that it asks
+/// for a chunk. Returns the duration of its download, and how many chunk requests each conduct handled.
 fn run_state_sync(
     replica_count: usize,
     conducts: &[Conduct],
     size_mib: usize,
     interval_blocks: u64,
-) -> (Duration, u64) {
+) -> (Duration, Vec<u64>) {
     let group = Group::create(replica_count, |config| {
         enable_retention(config);
         config.snapshots.interval_blocks = Some(interval_blocks);
     });
-    let (late, attack_count) = (replica_count - 1, Arc::new(AtomicU64::new(0)));
+    let (late, requests) = (replica_count - 1, Arc::new(ChunkRequests::default()));
     let start_holder = |replica| {
-        let (conduct, attack_count) =
-            (conducts.get(replica).map_or(Conduct::Correct, |conduct| *conduct), attack_count.clone());
+        let (conducts, requests) = (conducts.to_vec(), requests.clone());
         group.start_filtered_node(replica, Arc::new(KeyValueStore::default()), move |output| match output {
             Output::ServeHistory {
                 peer,
                 request_id,
                 request: SyncRequest::History(HistoryRequest::SnapshotPart { chunk_index: Some(_), .. }),
-            } if conduct != Conduct::Correct => {
-                attack_count.fetch_add(1, Ordering::Relaxed);
-                let frame =
-                    Frame::Response { request_id, body: Some(vec![7; SNAPSHOT_CHUNK_BYTES].into()) }.encode();
-                (conduct == Conduct::Corrupt).then_some(Output::Send { peer, channel: Channel::Sync, frame })
-            }
+            } => match conducts.get(requests.record_request(replica)) {
+                Some(Conduct::Withhold) => None,
+                Some(Conduct::Corrupt) => {
+                    let body = Some(vec![7; SNAPSHOT_CHUNK_BYTES].into());
+                    let frame = Frame::Response { request_id, body }.encode();
+                    Some(Output::Send { peer, channel: Channel::Sync, frame })
+                }
+                Some(Conduct::Correct) | None => Some(output),
+            },
             output => Some(output),
         })
     };
@@ -56,6 +76,7 @@ fn run_state_sync(
     let saved =
         (0..size_mib).map(|key| group.save_message(key % late, &format!("set {key} {}", create_value(key))));
     group.write_until_pruned(0..late, saved.map(|reply| reply["index"].as_u64().unwrap()).max().unwrap());
+    assert_eq!(requests.get_count(0), 0, "a chunk was requested before the last member started");
 
     let (store, (sender, instants)) = (Arc::new(KeyValueStore::default()), std::sync::mpsc::channel());
     let _late = group.start_filtered_node(late, store.clone(), move |output| {
@@ -70,21 +91,24 @@ fn run_state_sync(
         (0..size_mib).all(|key| store.get_value(&key.to_string()).as_deref() == Some(&create_value(key)))
     );
     let instants: Vec<_> = instants.try_iter().collect();
-    (instants[instants.len() - 1] - instants[0], attack_count.load(Ordering::Relaxed))
+    let request_counts = (0..conducts.len()).map(|position| requests.get_count(position)).collect();
+    (instants[instants.len() - 1] - instants[0], request_counts)
 }
 
 #[test]
 fn restores_a_snapshot_while_f_holders_withhold_and_corrupt_chunks() {
-    let (_, attack_count) = run_state_sync(7, &[Conduct::Withhold, Conduct::Corrupt], 6, 32);
-    assert!(attack_count > 0);
+    let (_, attack_counts) = run_state_sync(7, &[Conduct::Withhold, Conduct::Corrupt], 6, 32);
+    assert!(attack_counts.iter().all(|count| *count > 0), "withheld and corrupted: {attack_counts:?}");
 }
 
 #[test]
 #[ignore = "a measurement; run it with --release --nocapture"]
 fn measures_the_download_rate() {
     for conduct in [Conduct::Correct, Conduct::Withhold, Conduct::Corrupt].repeat(3) {
-        let (duration, attack_count) = run_state_sync(7, &[conduct; 2], 128, 512);
+        let (duration, request_counts) = run_state_sync(7, &[conduct; 2], 128, 512);
         let rate = f64::from(128 << 20) / duration.as_secs_f64() / 1e6;
-        println!("{conduct:?}: {duration:.2?}, {rate:.1} MB/s, {attack_count} chunk requests attacked");
+        println!(
+            "{conduct:?}: {duration:.2?}, {rate:.1} MB/s, {request_counts:?} chunk requests to those holders"
+        );
     }
 }
