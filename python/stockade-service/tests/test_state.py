@@ -34,9 +34,7 @@ def apply_statements(state, height, *statements):
 
 
 def encode_snapshot(state):
-    output = io.BytesIO()
-    state.write_snapshot(output)
-    return output.getvalue()
+    return b"".join(state.stream_snapshot())
 
 
 def test_digest_and_snapshot_depend_only_on_the_rows(tmp_path):

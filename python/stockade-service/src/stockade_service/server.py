@@ -1,7 +1,9 @@
 """The gRPC service `stockade.v1.Application`, which the replica calls."""
 
 import contextlib
+import fcntl
 import itertools
+import logging
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -13,18 +15,33 @@ import grpc
 
 from . import service_pb2 as proto
 from .service import Message, RejectionError, Service
-from .state import State
+from .state import MAX_QUERY_COUNT, MAX_RESULT_BYTES, State
 
 CHUNK_BYTES = 1 << 20
 # One each for the state, admission and a snapshot that is being read, and one for a replica that has restarted.
-THREAD_COUNT = 4
+THREAD_COUNT = 4 + MAX_QUERY_COUNT
+
+
+def format_rejection(error: Exception) -> str:
+    """The text may quote a payload, so it may be long or hold a surrogate, which a protobuf string refuses."""
+    return str(error).encode(errors="replace")[:MAX_RESULT_BYTES].decode(errors="ignore")
+
+
+@contextlib.contextmanager
+def lock_path(path: Path) -> Iterator[None]:
+    with open(f"{path.resolve()}.lock", "w") as lock_file:
+        try:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise OSError(f"another service process uses {path}; stop it first") from None
+        yield
 
 
 class Application:
     def __init__(self, service: Service, database_path: Path) -> None:
         self._service = service
         self._state = State(service, database_path)
-        # Snapshots are staged beside the database, because the default temporary directory may be in memory.
+        # A restored snapshot is staged beside the database, because the default temporary directory may be in memory.
         self._directory = database_path.parent
         # Each connection starts with GetAppliedHeight, which sets it.
         self._group_id = b""
@@ -39,28 +56,46 @@ class Application:
             try:
                 self._service.admit_payload(self._group_id, message.payload)
             except RejectionError as error:
-                rejections[index] = str(error)
+                rejections[index] = format_rejection(error)
+            except Exception as error:
+                # A failed call would refuse the other clients' messages too.
+                logging.getLogger(__name__).exception("admit_payload failed")
+                rejections[index] = f"the service's admit_payload raised {type(error).__name__}"
         return proto.AdmitMessagesResponse(rejections=rejections)
 
     def apply_block(self, block: proto.ServiceBlock, _context: object) -> proto.ApplyBlockResponse:
         messages = [
-            Message(self._group_id, index, entry.message_id, entry.payload, block.timestamp_ms, entry.entry_replica)
+            Message(
+                self._group_id,
+                index,
+                entry.message_id,
+                entry.payload,
+                block.timestamp_ms,
+                entry.entry_replica,
+                entry.nonce,
+                entry.expires_at_ms,
+            )
             for index, entry in enumerate(block.messages, block.first_index)
         ]
         return proto.ApplyBlockResponse(**self._state.apply_block(block.height, messages)._asdict())
 
-    def query_state(self, request: proto.QueryStateRequest, _context: object) -> proto.QueryStateResponse:
+    def query_state(self, request: proto.QueryStateRequest, context: grpc.ServicerContext) -> proto.QueryStateResponse:
         try:
-            return proto.QueryStateResponse(result=self._state.answer_query(request.query))
+            return proto.QueryStateResponse(result=self._state.answer_query(request.query, context.is_active))
         except RejectionError as error:
-            return proto.QueryStateResponse(rejection=str(error))
+            return proto.QueryStateResponse(rejection=format_rejection(error))
 
     def create_snapshot(self, _request: proto.CreateSnapshotRequest, _context: object) -> Iterator[proto.SnapshotChunk]:
-        with tempfile.TemporaryFile(dir=self._directory) as snapshot:
-            self._state.write_snapshot(snapshot)
-            snapshot.seek(0)
-            while chunk := snapshot.read(CHUNK_BYTES):
-                yield proto.SnapshotChunk(data=chunk)
+        lines = self._state.stream_snapshot()
+        # The replica applies no block until the first chunk.
+        yield proto.SnapshotChunk(data=next(lines))
+        pending = bytearray()
+        for line in lines:
+            pending += line
+            while len(pending) >= CHUNK_BYTES:
+                yield proto.SnapshotChunk(data=bytes(pending[:CHUNK_BYTES]))
+                del pending[:CHUNK_BYTES]
+        yield proto.SnapshotChunk(data=bytes(pending))
 
     def restore_snapshot(
         self, requests: Iterator[proto.RestoreSnapshotRequest], _context: object
@@ -79,7 +114,13 @@ def run_service(service: Service, socket_path: Path, database_path: Path) -> Non
     """Serve the replica whose `service.socket_path` is `socket_path`, until the process is interrupted or ended.
 
     The database is created if it does not exist. Deleting it resets the service, which the replica then refills.
+    Raises `OSError` if another service process uses either path.
     """
+    with lock_path(socket_path), lock_path(database_path):
+        serve_replica(service, socket_path, database_path)
+
+
+def serve_replica(service: Service, socket_path: Path, database_path: Path) -> None:
     application, encode = Application(service, database_path), methodcaller("SerializeToString")
     unary = grpc.unary_unary_rpc_method_handler
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {

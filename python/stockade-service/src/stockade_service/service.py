@@ -29,6 +29,10 @@ class Message:
     timestamp_ms: int
     # The member whose lane ordered the message.
     entry_replica: int
+    # With the payload they identify the message, which the log holds at most once. Anyone can submit the same payload
+    # with other values, so a signed payload should cover them.
+    nonce: bytes = b""
+    expires_at_ms: int = 0
 
 
 class Service(ABC):
@@ -42,7 +46,7 @@ class Service(ABC):
 
     @abstractmethod
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
-        """Apply one message without committing, and return its result of at most 64 KiB.
+        """Apply one message, and return its result of at most 64 KiB.
 
         A hostile member can order any payload. `RejectionError` undoes the message's writes and makes its result
         `REJECTION_PREFIX` and the text. Any other exception fails the block, which the replica then retries.
@@ -52,5 +56,5 @@ class Service(ABC):
         """Raise `RejectionError` to refuse a client's message before it is ordered. It runs beside other methods."""
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
-        """Return at most 1 MiB, or raise `RejectionError`. Writes are undone."""
+        """Return at most 1 MiB, or raise `RejectionError`. Writes are undone. It can run beside other methods."""
         raise NotImplementedError

@@ -1,25 +1,28 @@
 """A service's SQLite database, with the applied height, the group and a digest of all rows.
 
-Invariant: the rows, the height and the digest change in one transaction. The digest is the sum of the rows' hashes,
-which triggers maintain, so a block costs time only for the rows that it writes.
+Invariant: the schema, the rows, the height and the digest change in one transaction.
 """
 
 import contextlib
-import hashlib
-import json
+import itertools
+import queue
 import sqlite3
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import IO, NamedTuple
 
+from . import schema
+from .connection import MESSAGE_SAVEPOINT, PROGRESS_TABLE, SCHEMA_TABLE, Connection
+from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
+from .rows import decode_row, encode_table, insert_row, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
-DIGEST_BYTES = 32
-PROGRESS_TABLE = "stockade_progress"
-
-Value = int | float | str | bytes | None
+MAX_RESULT_BYTES = 64 << 10
+# The replica sends one query at a time. The others are queries that it has abandoned, and that have not yet returned.
+MAX_QUERY_COUNT = 4
+CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
 
 
 class BlockOutcome(NamedTuple):
@@ -28,143 +31,202 @@ class BlockOutcome(NamedTuple):
     reported_replicas: set[int]
 
 
-def encode_row(table: str, *values: Value) -> bytes:
-    return json.dumps(
-        [table, *({"hex": value.hex()} if isinstance(value, bytes) else value for value in values)]
-    ).encode()
-
-
-def add_row_hash(digest: bytes, sign: int, table: str, *values: Value) -> bytes:
-    row_hash = int.from_bytes(hashlib.sha256(encode_row(table, *values)).digest())
-    return ((int.from_bytes(digest) + sign * row_hash) % (1 << 8 * DIGEST_BYTES)).to_bytes(DIGEST_BYTES)
-
-
-def quote_name(name: str, quote: str = '"') -> str:
-    return quote + name.replace(quote, 2 * quote) + quote
-
-
 class State:
     def __init__(self, service: Service, path: Path) -> None:
-        self._service = service
+        self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
         self._lock = threading.Lock()
-        self._database = database = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-        # A power loss may undo the newest transactions; the replica then replays their blocks. Without recursive
-        # triggers, a row that REPLACE deletes would stay in the digest.
-        database.executescript("PRAGMA journal_mode = WAL; PRAGMA synchronous = NORMAL; PRAGMA recursive_triggers = ON")
-        is_new = not database.execute("SELECT 1 FROM sqlite_schema WHERE name = ?", (PROGRESS_TABLE,)).fetchone()
-        if is_new:
-            database.executescript(f"BEGIN; {service.schema}\n;")
-            database.execute(f"CREATE TABLE {PROGRESS_TABLE} AS SELECT 0 AS height, x'' AS group_id")
-            service.initialize_state(database)
-        self._columns = self._read_columns()
-        database.commit()
-        self._install_digest()
+        self._database = database = self._open_connection(is_read_only=False)
+        install_digest(database)
+        with database:
+            database.run_statement("BEGIN IMMEDIATE")
+            self._create_tables()
+            schema.check_schema(database, self._pragmas)
+            refresh_digest(database)
+            self._data_version = database.read_pragma("data_version")
+        self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
+        for _ in range(MAX_QUERY_COUNT):
+            self._readers.put(self._open_connection(is_read_only=True))
 
-    def _read_columns(self) -> dict[str, list[str]]:
-        """Return the quoted column names of each of the service's tables, in order of table name."""
-        query = "SELECT name, wr FROM pragma_table_list WHERE schema = 'main' AND type != 'view' ORDER BY name"
-        columns = {}
-        for table, is_without_rowid in self._database.execute(query).fetchall():
-            if table == PROGRESS_TABLE or table.startswith("sqlite_"):
-                continue
-            if not is_without_rowid:
-                raise ValueError(f"table {table!r} must be WITHOUT ROWID, because snapshots do not keep row ids")
-            names = self._database.execute("SELECT name FROM pragma_table_info(?)", (table,))
-            columns[table] = [quote_name(name) for (name,) in names]
-        return columns
+    def _open_connection(self, is_read_only: bool) -> Connection:
+        database = Connection(self._path, is_read_only)
+        schema.apply_pragmas(database, self._pragmas)
+        return database
 
-    def _list_rows(self) -> Iterator[tuple[str, tuple[Value, ...]]]:
-        for table, columns in self._columns.items():
-            names = ", ".join(columns)
-            for row in self._database.execute(f"SELECT {names} FROM {quote_name(table)} ORDER BY {names}"):
-                yield table, row
-
-    def _install_digest(self) -> None:
-        database, digest = self._database, bytes(DIGEST_BYTES)
-        for table, row in self._list_rows():
-            digest = add_row_hash(digest, 1, table, *row)
-        database.create_function("stockade_add_row", -1, add_row_hash, deterministic=True)
-        database.execute("CREATE TEMP TABLE stockade_digest (digest BLOB)")
-        database.execute("INSERT INTO stockade_digest VALUES (?)", (digest,))
-        for table, columns in self._columns.items():
-            for event, sign, row_name in [
-                ("INSERT", 1, "NEW"),
-                ("UPDATE", 1, "NEW"),
-                ("UPDATE", -1, "OLD"),
-                ("DELETE", -1, "OLD"),
-            ]:
-                arguments = ", ".join([quote_name(table, "'"), *(f"{row_name}.{column}" for column in columns)])
-                database.execute(
-                    f"CREATE TEMP TRIGGER {quote_name(f'stockade {table} {event} {row_name}')} "
-                    f"AFTER {event} ON main.{quote_name(table)} "
-                    f"BEGIN UPDATE stockade_digest SET digest = stockade_add_row(digest, {sign}, {arguments}); END"
-                )
+    def _create_tables(self) -> None:
+        database = self._database
+        tables = {name for (name,) in database.run_statement("SELECT name FROM main.sqlite_schema")}
+        if SCHEMA_TABLE in tables:
+            return
+        if is_new := PROGRESS_TABLE not in tables:
+            schema.initialize_database(database, self._service)
+            database.run_statement(f"CREATE TABLE {PROGRESS_TABLE} AS SELECT 0 AS height, x'' AS group_id")
+        elif database.read_pragma("foreign_keys"):
+            raise ValueError(
+                f"{self._path} was written by a version that ignored PRAGMA foreign_keys. Remove the pragma from "
+                "`schema` on every replica, because it would change the results of the stored messages"
+            )
+        columns = read_columns(database)
+        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (position PRIMARY KEY, type, statement) WITHOUT ROWID")
+        if not is_new:
+            with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
+                if columns != read_columns(initial):
+                    schema.record_schema(database)
 
     @contextlib.contextmanager
-    def _open_transaction(self) -> Iterator[sqlite3.Connection]:
-        with self._lock, self._database:
-            self._database.execute("BEGIN")
-            yield self._database
+    def _open_transaction(self) -> Iterator[Connection]:
+        """The caller holds the lock."""
+        database = self._database
+        with database:
+            database.run_statement("BEGIN IMMEDIATE")
+            # The triggers miss the writes of another process.
+            if (data_version := database.read_pragma("data_version")) != self._data_version:
+                drop_digest_triggers(database)
+                refresh_digest(database)
+            yield database
+            is_committed = database.in_transaction
+        if is_committed:
+            self._data_version = data_version
 
     def bind_group(self, group_id: bytes) -> tuple[int, bytes]:
         """Store `group_id` unless the state has a group, and return the applied height and the state's group."""
-        with self._open_transaction() as database:
-            database.execute(f"UPDATE {PROGRESS_TABLE} SET group_id = ? WHERE group_id = x''", (group_id,))
-            height, stored_group_id = database.execute(f"SELECT height, group_id FROM {PROGRESS_TABLE}").fetchone()
-            return height, stored_group_id
+        with self._lock, self._open_transaction() as database:
+            database.run_statement(f"UPDATE {PROGRESS_TABLE} SET group_id = ? WHERE group_id = x''", group_id)
+            height, stored_id = database.run_statement(f"SELECT height, group_id FROM {PROGRESS_TABLE}").fetchone()
+            return height, stored_id
 
     def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
+        rejections: dict[int, RejectionError] = {}
+        with self._lock:
+            # Each repetition has one more rejection.
+            while (outcome := self._attempt_block(height, messages, rejections)) is None:
+                pass
+            return outcome
+
+    def _attempt_block(
+        self, height: int, messages: Sequence[Message], rejections: dict[int, RejectionError]
+    ) -> BlockOutcome | None:
+        """Skips the messages in `rejections` and adds to it. Returns `None` if a message rolled the others back."""
         with self._open_transaction() as database:
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
-            if not database.execute(statement, (height, height - 1)).rowcount:
+            if not database.run_statement(statement, height, height - 1).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
-            reported_replicas: set[int] = set()
-            results = [self._apply_message(message, reported_replicas) for message in messages]
-            (state_digest,) = database.execute("SELECT digest FROM stockade_digest").fetchone()
-            return BlockOutcome(results, state_digest, reported_replicas)
+            schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
+            results = []
+            for position, message in enumerate(messages):
+                result = rejections.get(position) or self._apply_message(message)
+                if isinstance(result, RejectionError):
+                    rejections[position] = result
+                    result = (REJECTION_PREFIX + str(result).encode(errors="replace"))[:MAX_RESULT_BYTES]
+                if not database.in_transaction:
+                    return None
+                results.append(result)
+            if database.read_pragma("schema_version") != schema_version:
+                schema.check_schema(database, self._pragmas)
+                refresh_digest(database)
+                schema.record_schema(database)
+            elif database.read_pragma("temp.schema_version") != trigger_version:
+                refresh_digest(database)
+            reported = (position for position, error in rejections.items() if isinstance(error, InadmissibleError))
+            return BlockOutcome(results, get_digest(database), {messages[index].entry_replica for index in reported})
 
-    def _apply_message(self, message: Message, reported_replicas: set[int]) -> bytes:
-        self._database.execute("SAVEPOINT message")
+    def _apply_message(self, message: Message) -> bytes | RejectionError:
+        database = self._database
+        database.run_statement(f"SAVEPOINT {MESSAGE_SAVEPOINT}")
+        result: bytes | RejectionError
         try:
-            result = self._service.apply_message(self._database, message)
+            with database.restrict_to_service():
+                result = self._service.apply_message(database, message)
         except RejectionError as error:
-            self._database.execute("ROLLBACK TO message")
-            result = REJECTION_PREFIX + str(error).encode(errors="replace")
-            if isinstance(error, InadmissibleError):
-                reported_replicas.add(message.entry_replica)
-        if not isinstance(result, bytes):
+            result = error
+        except sqlite3.Error:
+            if database.in_transaction:
+                raise
+            result = b""
+        if not database.in_transaction:
+            # A constraint fails on every replica, unlike a disk.
+            if not isinstance(cause := database.rollback_cause, sqlite3.IntegrityError):
+                raise sqlite3.OperationalError(f"SQLite has rolled the block back: {cause}")
+            return result if isinstance(result, RejectionError) else RejectionError(str(cause))
+        if isinstance(result, RejectionError):
+            database.run_statement(f"ROLLBACK TO {MESSAGE_SAVEPOINT}")
+        elif not isinstance(result, bytes):
             raise TypeError(f"apply_message returned {type(result).__name__} instead of bytes")
-        self._database.execute("RELEASE message")
+        database.run_statement(f"RELEASE {MESSAGE_SAVEPOINT}")
         return result
 
-    def answer_query(self, query: bytes) -> bytes:
-        with self._open_transaction() as database:
-            answer = self._service.answer_query(database, query)
-            database.rollback()
-            return answer
+    def answer_query(self, query: bytes, is_active: Callable[[], bool] = lambda: True) -> bytes:
+        """A query that only reads never delays a block. Its statements are interrupted once `is_active` is false."""
+        if self._readers.empty():
+            raise TimeoutError(f"{MAX_QUERY_COUNT} earlier queries have not returned")
+        reader = self._readers.get()
+        try:
+            reader.run_statement("BEGIN")
+            answer = self._run_query(reader, query, is_active)
+            if not reader.has_refused_write:
+                return answer
+        except Exception:
+            if not reader.has_refused_write:
+                raise
+        finally:
+            self._readers.put(reader)
+        with self._lock, self._open_transaction() as database:
+            return self._run_query(database, query, is_active)
 
-    def write_snapshot(self, output: IO[bytes]) -> None:
-        """Write one sorted line per row, since the database file itself differs between replicas."""
-        with self._lock:
-            output.write(SNAPSHOT_HEADER)
-            output.writelines(encode_row(table, *row) + b"\n" for table, row in self._list_rows())
+    def _run_query(self, database: Connection, query: bytes, is_active: Callable[[], bool]) -> bytes:
+        database.set_progress_handler(lambda: not is_active(), CANCELLATION_INTERVAL_INSTRUCTIONS)
+        try:
+            with database.restrict_to_service():
+                return self._service.answer_query(database, query)
+        finally:
+            database.set_progress_handler(None, 0)
+            database.rollback()
+
+    def stream_snapshot(self) -> Iterator[bytes]:
+        """Yield the header once the state is captured, and then one line per row. Blocks are applied meanwhile."""
+        with contextlib.closing(self._open_connection(is_read_only=True)) as database:
+            database.run_statement("BEGIN")
+            columns = read_columns(database)
+            yield SNAPSHOT_HEADER
+            for table in columns:
+                yield from (row + b"\n" for row in encode_table(database, table, columns[table]))
 
     def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
             raise ValueError(f"the snapshot starts with {header!r} instead of {SNAPSHOT_HEADER!r}")
-        with self._open_transaction() as database:
-            # The snapshot already has the rows that the service's own triggers wrote.
-            triggers = database.execute(
-                "SELECT name, sql FROM sqlite_schema WHERE type = 'trigger' ORDER BY rowid"
-            ).fetchall()
-            for name, _ in triggers:
-                database.execute(f"DROP TRIGGER {quote_name(name)}")
-            for table in self._columns:
-                database.execute(f"DELETE FROM {quote_name(table)}")
-            for line in snapshot:
-                table, *values = json.loads(line, object_hook=lambda value: bytes.fromhex(value["hex"]))
-                database.execute(f"INSERT INTO {quote_name(table)} VALUES ({', '.join('?' * len(values))})", values)
-            for _, statement in triggers:
-                database.execute(statement)
-            database.execute(f"UPDATE {PROGRESS_TABLE} SET height = ?", (height,))
+        with self._lock:
+            # Rows arrive in order of table name, and already reflect every foreign key action.
+            has_foreign_keys = self._database.read_pragma("foreign_keys")
+            self._database.run_statement("PRAGMA foreign_keys = OFF")
+            try:
+                with self._open_transaction() as database:
+                    self._restore_rows(snapshot)
+                    database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
+            finally:
+                self._database.run_statement(f"PRAGMA foreign_keys = {has_foreign_keys}")
+
+    def _restore_rows(self, snapshot: IO[bytes]) -> None:
+        database, rows = self._database, map(decode_row, snapshot)
+        leading_rows = []
+        for table, values in rows:
+            leading_rows.append((table, values))
+            if table != SCHEMA_TABLE:
+                break
+        objects = [(str(values[1]), str(values[2])) for table, values in leading_rows if table == SCHEMA_TABLE]
+        if not objects:
+            with contextlib.ExitStack() as stack:
+                source = database
+                if database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone():
+                    source = schema.create_initial_database(self._service, self._pragmas)
+                    stack.callback(source.close)
+                objects = [(kind, statement) for kind, _, statement in schema.list_objects(source)]
+        drop_digest_triggers(database)
+        database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
+        # The snapshot already has the rows that the service's own triggers wrote.
+        schema.replace_schema(database, [statement for kind, statement in objects if kind not in ("", "trigger")])
+        for table, values in itertools.chain(leading_rows, rows):
+            insert_row(database, table, values)
+        for kind, statement in objects:
+            if kind == "trigger":
+                database.run_statement(statement)
+        refresh_digest(database)

@@ -1,0 +1,150 @@
+"""The SQLite connection that a service's code receives.
+
+Invariant: every statement of the service runs inside the library's transaction, and changes only what snapshots cover.
+"""
+
+import contextlib
+import sqlite3
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any, Self
+
+PROGRESS_TABLE = "stockade_progress"
+SCHEMA_TABLE = "stockade_schema"
+DIGEST_TABLE = "stockade_digest"
+MESSAGE_SAVEPOINT = "stockade_message"
+DIGEST_TRIGGER_PREFIX = "stockade "
+
+RESERVED_NAMES = {PROGRESS_TABLE, SCHEMA_TABLE, DIGEST_TABLE, MESSAGE_SAVEPOINT}
+READ_ACTIONS = {
+    sqlite3.SQLITE_FUNCTION,
+    sqlite3.SQLITE_PRAGMA,
+    sqlite3.SQLITE_READ,
+    sqlite3.SQLITE_RECURSIVE,
+    sqlite3.SQLITE_SELECT,
+    sqlite3.SQLITE_TRANSACTION,
+}
+REFUSED_ACTIONS = {
+    sqlite3.SQLITE_ANALYZE: "ANALYZE",
+    sqlite3.SQLITE_ATTACH: "ATTACH",
+    sqlite3.SQLITE_CREATE_TEMP_TABLE: "CREATE TEMP TABLE",
+    sqlite3.SQLITE_CREATE_TEMP_TRIGGER: "CREATE TEMP TRIGGER",
+    sqlite3.SQLITE_CREATE_TEMP_VIEW: "CREATE TEMP VIEW",
+    sqlite3.SQLITE_CREATE_VTABLE: "CREATE VIRTUAL TABLE",
+}
+CREATE_ACTIONS = {sqlite3.SQLITE_CREATE_TABLE, sqlite3.SQLITE_CREATE_TRIGGER, sqlite3.SQLITE_CREATE_VIEW}
+# Their argument selects what to read. That of any other pragma is a new value.
+READ_PRAGMAS = {
+    "foreign_key_check",
+    "foreign_key_list",
+    "index_info",
+    "index_list",
+    "index_xinfo",
+    "integrity_check",
+    "quick_check",
+    "table_info",
+    "table_list",
+    "table_xinfo",
+}
+
+
+def describe_unsupported_action(action: int, first: str, second: str | None, database_name: str | None) -> str | None:
+    """The parameters are those of SQLite's authorizer."""
+    if action in CREATE_ACTIONS and database_name == "temp":
+        return f"creating temp.{first}"
+    if action == sqlite3.SQLITE_PRAGMA and second is not None and first.lower() not in READ_PRAGMAS:
+        return f"PRAGMA {first} = {second} outside `schema`"
+    if action == sqlite3.SQLITE_TRANSACTION and first == "ROLLBACK":
+        return "ROLLBACK instead of RejectionError"
+    if action not in READ_ACTIONS and (names := RESERVED_NAMES & {first.lower(), (second or "").lower()}):
+        return f"changing {min(names)}"
+    return REFUSED_ACTIONS.get(action)
+
+
+class Cursor(sqlite3.Cursor):
+    connection: "Connection"
+
+    def execute(self, *arguments: Any) -> Self:
+        self.connection.run_in_transaction(super().execute, arguments)
+        return self
+
+    def executemany(self, *arguments: Any) -> Self:
+        self.connection.run_in_transaction(super().executemany, arguments)
+        return self
+
+    def executescript(self, *arguments: Any) -> Self:
+        self.connection.run_in_transaction(super().executescript, arguments)
+        return self
+
+
+class Connection(sqlite3.Connection):
+    def __init__(self, path: Path | str, is_read_only: bool = False) -> None:
+        super().__init__(path, isolation_level=None, check_same_thread=False)
+        self._is_read_only = is_read_only
+        self._is_service_running = self._ignores_pragmas = False
+        self._refusal: str | None = None
+        # The error with which SQLite ended the transaction while the service ran.
+        self.rollback_cause: sqlite3.Error | None = None
+        # Whether the service tried to write although `is_read_only` is set.
+        self.has_refused_write = False
+        self.set_authorizer(self._authorize_action)
+
+    def _authorize_action(
+        self, action: int, first: str | None, second: str | None, database_name: str | None, trigger: str | None
+    ) -> int:
+        if not self._is_service_running or (trigger or "").startswith(DIGEST_TRIGGER_PREFIX):
+            return sqlite3.SQLITE_OK
+        if refusal := describe_unsupported_action(action, first or "", second, database_name):
+            if action == sqlite3.SQLITE_PRAGMA and self._ignores_pragmas:
+                return sqlite3.SQLITE_IGNORE
+            self._refusal = refusal
+            return sqlite3.SQLITE_DENY
+        # SQLite reports the first use of a table-valued function as an update of its schema table.
+        is_read = action in READ_ACTIONS or (action, first) == (sqlite3.SQLITE_UPDATE, "sqlite_master")
+        if self._is_read_only and not is_read:
+            self.has_refused_write = True
+            return sqlite3.SQLITE_DENY
+        # BEGIN and COMMIT, which `executescript` also issues, become part of the enclosing transaction.
+        return sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_TRANSACTION else sqlite3.SQLITE_OK
+
+    def run_statement(self, statement: str, *parameters: object) -> sqlite3.Cursor:
+        """Run a statement of the library. The comment keeps it apart from the service's in the statement cache."""
+        return sqlite3.Cursor(self).execute(f"/* stockade */ {statement}", parameters)
+
+    def read_pragma(self, name: str) -> object:
+        return self.run_statement(f"PRAGMA {name}").fetchone()[0]
+
+    @contextlib.contextmanager
+    def restrict_to_service(self, ignores_pragmas: bool = False) -> Iterator[None]:
+        self._is_service_running, self._ignores_pragmas = True, ignores_pragmas
+        self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
+        try:
+            yield
+        except sqlite3.Error as error:
+            if self._refusal:
+                raise sqlite3.NotSupportedError(f"stockade-service does not support {self._refusal}") from error
+            raise
+        finally:
+            self._is_service_running = False
+
+    def run_in_transaction(self, method: Callable[..., object], arguments: Iterable[object]) -> None:
+        if not self.in_transaction:
+            raise sqlite3.OperationalError(f"SQLite has rolled the transaction back: {self.rollback_cause}")
+        try:
+            method(*arguments)
+        except sqlite3.Error as error:
+            if not self.in_transaction:
+                self.rollback_cause = error
+            raise
+
+    def cursor(self, factory: Any = Cursor) -> Any:
+        return super().cursor(factory if issubclass(factory, Cursor) else type(factory.__name__, (Cursor, factory), {}))
+
+    def execute(self, *arguments: Any) -> Any:
+        return self.cursor().execute(*arguments)
+
+    def executemany(self, *arguments: Any) -> Any:
+        return self.cursor().executemany(*arguments)
+
+    def executescript(self, *arguments: Any) -> Any:
+        return self.cursor().executescript(*arguments)

@@ -1,0 +1,216 @@
+"""Whatever SQL a service runs, its block is applied whole, and snapshots and the digest cover the result."""
+
+import contextlib
+import io
+import shutil
+import sqlite3
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from test_state import StatementRunner, apply_statements, encode_snapshot
+
+from stockade_service import RejectionError
+from stockade_service.state import State
+
+RELEASED_DIRECTORY = Path(__file__).parent / "data/66b9789"
+CASCADE_SCHEMA = """
+    PRAGMA foreign_keys = ON;
+    CREATE TABLE owners (key PRIMARY KEY) WITHOUT ROWID;
+    CREATE TABLE cards (key PRIMARY KEY REFERENCES owners ON DELETE CASCADE) WITHOUT ROWID;
+"""
+
+
+class ScriptRunner(StatementRunner):
+    def __init__(self, schema=StatementRunner.schema):
+        self.schema = schema
+
+    def apply_message(self, database, message):
+        try:
+            database.executescript(message.payload.decode())
+        except sqlite3.IntegrityError:
+            if b"ignore" not in message.payload:
+                raise RejectionError("conflict") from None
+            database.execute("INSERT INTO items VALUES ('after the conflict', 0)")
+        if b"fail" in message.payload:
+            raise OSError("as requested")
+        return b"done"
+
+
+def check_copies(directory, service, state, height):
+    """A restarted, a new and an outdated replica agree with `state`, which has applied `height`."""
+    snapshot, digest = encode_snapshot(state), apply_statements(state, height + 1).state_digest
+    assert apply_statements(State(service, directory / "state"), height + 2).state_digest == digest
+    copy = State(service, directory / "copy")
+    for statement in ["SELECT 1", "CREATE TABLE outdated (key PRIMARY KEY) WITHOUT ROWID"]:
+        apply_statements(copy, copy.bind_group(b"")[0] + 1, statement)
+        copy.restore_snapshot(height, io.BytesIO(snapshot))
+        assert encode_snapshot(copy) == snapshot
+        assert apply_statements(copy, height + 1).state_digest == digest
+    return copy
+
+
+@pytest.mark.parametrize("script", ["DELETE FROM items", "BEGIN; DELETE FROM items; COMMIT"])
+def test_commit_of_a_service_does_not_end_the_block(tmp_path, script):
+    state = State(ScriptRunner(), tmp_path / "state")
+    with pytest.raises(OSError):
+        apply_statements(state, 1, script, "INSERT INTO items VALUES (1, 'fail')")
+    assert state.bind_group(b"")[0] == 0
+    assert apply_statements(state, 1, script, "INSERT INTO items VALUES (2, 2)").results == [b"done"] * 2
+    assert state.answer_query(b"SELECT * FROM items") == b"[(2, 2)]"
+
+
+def test_rollback_conflict_rejects_only_its_message(tmp_path):
+    service = ScriptRunner("CREATE TABLE items (key PRIMARY KEY, value) WITHOUT ROWID")
+    state = State(service, tmp_path / "state")
+    insert = "INSERT OR ROLLBACK INTO items VALUES ({}, '{}')".format
+    outcome = apply_statements(state, 1, insert(1, "a"), insert(1, "b"), insert(2, "c"), insert(2, "ignore"))
+    assert outcome.results == [
+        b"done",
+        b"rejected: conflict",
+        b"done",
+        b"rejected: UNIQUE constraint failed: items.key",
+    ]
+    assert state.answer_query(b"SELECT * FROM items") == b"[(1, 'a'), (2, 'c')]"
+    check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize(
+    ("script", "query", "expected"),
+    [
+        ("CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO new VALUES (7)", "new", [(7,)]),
+        ("ALTER TABLE items ADD COLUMN extra; UPDATE items SET extra = 3", "items", [(1, 2, 3)]),
+        ("ALTER TABLE items RENAME TO new; INSERT INTO new VALUES (3, 4)", "new", [(1, 2), (3, 4)]),
+        ("DROP TABLE items; CREATE TABLE items (key PRIMARY KEY, value) WITHOUT ROWID", "items", []),
+        ("CREATE VIEW new AS SELECT value FROM items; CREATE INDEX by_value ON items (value)", "new", [(2,)]),
+        ('DROP TABLE items; DROP TABLE "odd ""name\'"', "pragma_table_info('items')", []),
+        ('DROP TRIGGER "stockade items INSERT NEW"; INSERT INTO items VALUES (3, 4)', "items", [(1, 2), (3, 4)]),
+    ],
+)
+def test_schema_change_of_a_message_is_part_of_the_state(tmp_path, script, query, expected):
+    state = State(ScriptRunner(), tmp_path / "state")
+    first_digest = apply_statements(state, 1, "INSERT INTO items VALUES (1, 2)").state_digest
+    assert apply_statements(state, 2, script).state_digest != first_digest
+    copy = check_copies(tmp_path, ScriptRunner(), state, 2)
+    assert copy.answer_query(f"SELECT * FROM {query}".encode()) == repr(expected).encode()
+
+
+@pytest.mark.parametrize(
+    ("script", "cause"),
+    [
+        ("ROLLBACK", "ROLLBACK instead of RejectionError"),
+        ("RELEASE stockade_message", "changing stockade_message"),
+        ("UPDATE stockade_progress SET height = 9", "changing stockade_progress"),
+        ("CREATE TEMP TABLE new (key)", "CREATE TEMP TABLE"),
+        ("CREATE TABLE temp.new (key)", "creating temp.new"),
+        ("ATTACH ':memory:' AS other", "ATTACH"),
+        ("PRAGMA user_version = 3", "PRAGMA user_version"),
+        ("CREATE TABLE new (key)", "'new' must be WITHOUT ROWID"),
+    ],
+)
+def test_state_that_snapshots_would_omit_fails_the_block(tmp_path, script, cause):
+    state = State(ScriptRunner(), tmp_path / "state")
+    with pytest.raises((sqlite3.NotSupportedError, ValueError), match=cause):
+        apply_statements(state, 1, "INSERT INTO items VALUES (1, 2)", script)
+    assert (state.bind_group(b"")[0], state.answer_query(b"SELECT * FROM items")) == (0, b"[]")
+
+
+def test_every_value_survives_a_snapshot(tmp_path):
+    types = ["", "TEXT", "REAL", "INTEGER", "NUMERIC", "BLOB"]
+    service = ScriptRunner(
+        f"CREATE TABLE items (key PRIMARY KEY, {', '.join(f'c{t} {t}' for t in types)}) WITHOUT ROWID"
+    )
+    values = ["CAST(x'61eda0bd' AS TEXT)", "CAST(x'610062' AS TEXT)", "x'ff00'", "x''", "''"]
+    values += ["'é😀'", "'12'", "3", "3.0", "-0.0", "0.1", "9e999", "9223372036854775807", "NULL"]
+    state = State(service, tmp_path / "state")
+    rows = (f"INSERT INTO items VALUES ({key}{f', {value}' * len(types)})" for key, value in enumerate(values))
+    apply_statements(state, 1, *rows, "UPDATE items SET key = key + 100")
+    query = f"SELECT {', '.join(f'typeof(c{t}), hex(c{t})' for t in types)} FROM items".encode()
+    assert check_copies(tmp_path, service, state, 1).answer_query(query) == state.answer_query(query)
+
+
+@pytest.mark.parametrize("statement", ["DELETE FROM owners WHERE key = 1", "DROP TABLE owners"])
+def test_pragma_of_the_schema_holds_after_a_restart_and_a_restore(tmp_path, statement):
+    service = ScriptRunner(CASCADE_SCHEMA)
+    state = State(service, tmp_path / "state")
+    apply_statements(state, 1, "INSERT INTO owners VALUES (1); INSERT INTO cards VALUES (1)")
+    copy, state = check_copies(tmp_path, service, state, 1), State(service, tmp_path / "state")
+    for replica, height in [(state, 4), (copy, 3)]:
+        apply_statements(replica, height, statement)
+        assert replica.answer_query(b"SELECT * FROM cards") == b"[]"
+    check_copies(tmp_path, service, state, 4)
+
+
+@pytest.mark.parametrize(
+    ("schema", "cause"),
+    [
+        ("PRAGMA recursive_triggers = OFF", "the library needs ON"),
+        (CASCADE_SCHEMA.replace("CASCADE", "CASCADE DEFERRABLE INITIALLY DEFERRED"), "deferred foreign key"),
+        (
+            StatementRunner.schema
+            + "; CREATE TRIGGER count AFTER UPDATE ON items BEGIN UPDATE items SET value = 1; END",
+            "trigger 'count' fires itself",
+        ),
+    ],
+)
+def test_schema_whose_meaning_would_change_is_refused(tmp_path, schema, cause):
+    with pytest.raises(ValueError, match=cause):
+        State(ScriptRunner(schema), tmp_path / "state")
+
+
+def test_digest_covers_the_blocks_of_another_process(tmp_path):
+    first, second = (State(ScriptRunner(), tmp_path / "state") for _ in range(2))
+    digest = apply_statements(first, 1, "INSERT INTO items VALUES (1, 2)").state_digest
+    second.answer_query(b"DELETE FROM items")
+    assert apply_statements(second, 2).state_digest == digest
+
+
+def test_blocks_are_applied_while_a_snapshot_is_read(tmp_path):
+    state = State(ScriptRunner(), tmp_path / "state")
+    apply_statements(state, 1, "INSERT INTO items VALUES (1, 2)")
+    expected, lines = encode_snapshot(state), state.stream_snapshot()
+    header = next(lines)
+    apply_statements(state, 2, "DELETE FROM items")
+    assert header + b"".join(lines) == expected
+
+
+def test_query_delays_no_block_and_ends_when_it_is_cancelled(tmp_path):
+    state, has_started, is_cancelled = State(ScriptRunner(), tmp_path / "state"), threading.Event(), threading.Event()
+
+    def check_activity():
+        has_started.set()
+        return not is_cancelled.is_set()
+
+    endless = b"WITH n(i) AS (SELECT 1 UNION ALL SELECT i FROM n, json_each('[1]')) SELECT count(*) FROM n"
+    with ThreadPoolExecutor() as executor:
+        query = executor.submit(state.answer_query, endless, check_activity)
+        try:
+            assert has_started.wait(60)
+            executor.submit(apply_statements, state, 1).result(60)
+        finally:
+            is_cancelled.set()
+        with pytest.raises(sqlite3.OperationalError, match="interrupted"):
+            query.result(60)
+
+
+def test_released_database_and_snapshot_keep_their_digest(tmp_path):
+    snapshot = (RELEASED_DIRECTORY / "snapshot").read_bytes()
+    state = State(ScriptRunner(), shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state"))
+    assert encode_snapshot(state) == snapshot
+    assert apply_statements(state, 2).state_digest.hex() == (RELEASED_DIRECTORY / "digest").read_text()
+    check_copies(tmp_path, ScriptRunner(), state, 2)
+
+
+def test_table_that_a_message_created_in_a_released_database_is_kept(tmp_path):
+    path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript("CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO new VALUES (7)")
+    copy = check_copies(tmp_path, ScriptRunner(), State(ScriptRunner(), path), 1)
+    assert copy.answer_query(b"SELECT * FROM new") == b"[(7,)]"
+
+
+def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
+    path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+    with pytest.raises(ValueError, match="ignored PRAGMA foreign_keys"):
+        State(ScriptRunner("PRAGMA foreign_keys = ON;" + StatementRunner.schema), path)
