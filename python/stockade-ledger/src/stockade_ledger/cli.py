@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from stockade_client import Client, ClientOptions, Profile, StockadeError
 from stockade_service import REJECTION_PREFIX, run_service
 
-from .ledger import ACCOUNT_BYTES, SUPPLY, Ledger, sign_transfer
+from .ledger import ACCOUNT_BYTES, SUPPLY, Ledger, create_transfer
 
 KEY_PREFIX = "stockade-ledger-key:"
 
@@ -69,10 +69,12 @@ def submit_transfer(arguments: argparse.Namespace) -> None:
     with create_client(arguments) as client:
         if sequence is None:
             sequence = json.loads(client.query_service(bytes(key.verify_key)).result)["next_sequence"]
-        receipt = client.submit_message(
-            sign_transfer(client.group.group_id, key, arguments.to, arguments.amount, sequence)
-        )
-        result = client.wait_for_result(receipt)
+        try:
+            receipt = client.submit_message(create_transfer(client, key, arguments.to, arguments.amount, sequence))
+            result = client.wait_for_result(receipt)
+        except (StockadeError, KeyboardInterrupt):
+            print(f"the transfer may have been made; repeat it only with --sequence {sequence}", file=sys.stderr)
+            raise
     print(f"sequence {sequence} at index {receipt.index}: {result.decode()}")
     sys.exit(result.startswith(REJECTION_PREFIX))
 

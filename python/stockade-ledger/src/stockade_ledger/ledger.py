@@ -1,16 +1,25 @@
-"""The ledger's rules. An account is an Ed25519 public key, and numbers its transfers from 0, so each is spent once."""
+"""The ledger's rules. An account is an Ed25519 public key, and numbers its transfers from 0, so each is spent once.
 
+A transfer of version 2 signs the nonce and the expiry of its message, which the log holds at most once. So that
+message's result is final. Stored logs also have version 1, which anyone can submit again after a rejection.
+"""
+
+import hashlib
 import json
 import sqlite3
 import struct
 from typing import NamedTuple
 
+import stockade_client
 from nacl.exceptions import BadSignatureError
 from nacl.signing import SigningKey, VerifyKey
 from stockade_service import InadmissibleError, Message, RejectionError, Service
 
 SIGNATURE_DOMAIN = b"stockade-ledger/transfer/1"
 TRANSFER_FORMAT = struct.Struct("<32s32sQQ")
+BOUND_SIGNATURE_DOMAIN = b"stockade-ledger/transfer/2"
+# The SHA-256 hash of the message's expiry and nonce follows the fields of version 1.
+BINDING_BYTES = 32
 ACCOUNT_BYTES = 32
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
@@ -23,19 +32,40 @@ class Transfer(NamedTuple):
     sequence: int
 
 
-def sign_transfer(group_id: bytes, key: SigningKey, recipient: bytes, amount: int, sequence: int) -> bytes:
+def compute_binding(nonce: bytes, expires_at_ms: int) -> bytes:
+    return hashlib.sha256(expires_at_ms.to_bytes(8, "little") + nonce).digest()
+
+
+def get_signed_bytes(group_id: bytes, body: bytes) -> bytes:
     """The signature covers the group, so another group's ledger rejects the payload."""
-    body = TRANSFER_FORMAT.pack(bytes(key.verify_key), recipient, amount, sequence)
-    return body + key.sign(SIGNATURE_DOMAIN + group_id + body).signature
+    return (SIGNATURE_DOMAIN if len(body) == TRANSFER_FORMAT.size else BOUND_SIGNATURE_DOMAIN) + group_id + body
+
+
+def sign_transfer(
+    group_id: bytes, key: SigningKey, recipient: bytes, amount: int, sequence: int, binding: bytes = b""
+) -> bytes:
+    """Return a payload of version 1, or with `binding` of version 2. New code calls `create_transfer`."""
+    body = TRANSFER_FORMAT.pack(bytes(key.verify_key), recipient, amount, sequence) + binding
+    return body + key.sign(get_signed_bytes(group_id, body)).signature
+
+
+def create_transfer(
+    client: stockade_client.Client, key: SigningKey, recipient: bytes, amount: int, sequence: int
+) -> stockade_client.Message:
+    empty = client.create_message(b"")
+    binding = compute_binding(empty.nonce, empty.expires_at_ms)
+    payload = sign_transfer(client.group.group_id, key, recipient, amount, sequence, binding)
+    return stockade_client.Message(payload, empty.nonce, empty.expires_at_ms)
 
 
 def verify_transfer(group_id: bytes, payload: bytes) -> Transfer:
-    if len(payload) != (expected_bytes := TRANSFER_FORMAT.size + SIGNATURE_BYTES):
+    expected_bytes = TRANSFER_FORMAT.size + BINDING_BYTES + SIGNATURE_BYTES
+    if len(payload) not in (expected_bytes, expected_bytes - BINDING_BYTES):
         raise InadmissibleError(f"a transfer has {expected_bytes} bytes, but the payload has {len(payload)}")
-    body, signature = payload[: TRANSFER_FORMAT.size], payload[TRANSFER_FORMAT.size :]
-    transfer = Transfer(*TRANSFER_FORMAT.unpack(body))
+    body, signature = payload[:-SIGNATURE_BYTES], payload[-SIGNATURE_BYTES:]
+    transfer = Transfer(*TRANSFER_FORMAT.unpack_from(body))
     try:
-        VerifyKey(transfer.sender).verify(SIGNATURE_DOMAIN + group_id + body, signature)
+        VerifyKey(transfer.sender).verify(get_signed_bytes(group_id, body), signature)
     except BadSignatureError:
         raise InadmissibleError("the signature is not the sender's") from None
     return transfer
@@ -63,6 +93,9 @@ class Ledger(Service):
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
         # A hostile member bypasses admission, and is then reported. A double spend is not its entry replica's fault.
         sender, recipient, amount, sequence = verify_transfer(message.group_id, message.payload)
+        binding = message.payload[TRANSFER_FORMAT.size : -SIGNATURE_BYTES]
+        if binding and binding != compute_binding(message.nonce, message.expires_at_ms):
+            raise RejectionError("the transfer was signed for another message")
         balance, next_sequence = read_account(database, sender)
         if sequence < next_sequence:
             raise RejectionError(f"sequence {sequence} is already spent")

@@ -20,8 +20,9 @@ class Application:
         self._counts = counts
         self._digests = digests
 
-    def get_applied_height(self, _request: proto.AppliedHeightRequest, _context: object) -> proto.AppliedHeightResponse:
-        return proto.AppliedHeightResponse(height=self._counts.get_height())
+    def get_applied_height(self, request: proto.AppliedHeightRequest, _context: object) -> proto.AppliedHeightResponse:
+        group_id = self._counts.bind_group(request.group_id)
+        return proto.AppliedHeightResponse(height=self._counts.get_height(), group_id=group_id)
 
     def admit_messages(self, request: proto.AdmitMessagesRequest, _context: object) -> proto.AdmitMessagesResponse:
         empty_indexes = [index for index, message in enumerate(request.messages) if not message.payload.split()]

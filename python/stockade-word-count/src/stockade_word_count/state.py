@@ -13,6 +13,7 @@ PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS counts (word TEXT PRIMARY KEY, count INTEGER NOT NULL);
 CREATE TABLE IF NOT EXISTS progress (id INTEGER PRIMARY KEY, height INTEGER NOT NULL);
 INSERT OR IGNORE INTO progress VALUES (0, 0);
+CREATE TABLE IF NOT EXISTS binding (id INTEGER PRIMARY KEY, group_id BLOB NOT NULL);
 """
 
 
@@ -21,6 +22,12 @@ class WordCounts:
         self._lock = threading.Lock()
         self._database = sqlite3.connect(path, check_same_thread=False)
         self._database.executescript(SCHEMA)
+
+    def bind_group(self, group_id: bytes) -> bytes:
+        """Store `group_id` unless the state has a group, and return the state's group."""
+        with self._lock, self._database:
+            self._database.execute("INSERT OR IGNORE INTO binding VALUES (0, ?)", (group_id,))
+            return bytes(self._database.execute("SELECT group_id FROM binding").fetchone()[0])
 
     def get_height(self) -> int:
         with self._lock:

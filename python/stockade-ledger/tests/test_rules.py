@@ -1,0 +1,99 @@
+"""The ledger's rules and the transfer command, without a replica."""
+
+import contextlib
+import dataclasses
+import json
+import os
+import sys
+from types import SimpleNamespace
+
+import pytest
+import stockade_client
+from nacl.signing import SigningKey
+from stockade_service import Message
+from stockade_service.state import State
+
+from stockade_ledger import cli
+from stockade_ledger.ledger import Ledger, sign_transfer
+
+GROUP_ID = bytes(32)
+ISSUER, SENDER = SigningKey(bytes([1]) * 32), SigningKey(bytes([2]) * 32)
+RECIPIENT = bytes([3]) * 32
+
+
+class LocalGroup:
+    """Stands for the client and the log. It applies each message in a block of its own."""
+
+    def __init__(self, directory):
+        self.state = State(Ledger(bytes(ISSUER.verify_key)), directory / "ledger.db")
+        self.group, self.log, self.results = SimpleNamespace(group_id=GROUP_ID), [], []
+
+    def create_message(self, payload):
+        return stockade_client.Message(payload, os.urandom(16), 1000)
+
+    def submit_message(self, message):
+        message = self.create_message(message) if isinstance(message, bytes) else message
+        self.log.append(message)
+        entry = Message(GROUP_ID, 0, b"", message.payload, 0, 0, message.nonce, message.expires_at_ms)
+        outcome = self.state.apply_block(len(self.log), [entry])
+        assert not outcome.reported_replicas
+        self.results += outcome.results
+        return SimpleNamespace(index=len(self.log) - 1)
+
+    def wait_for_result(self, receipt):
+        return self.results[receipt.index]
+
+    def query_service(self, account):
+        return SimpleNamespace(result=self.state.answer_query(account))
+
+    def get_balance(self, account):
+        return json.loads(self.query_service(account).result)["balance"]
+
+
+@pytest.fixture
+def group(tmp_path, monkeypatch):
+    group = LocalGroup(tmp_path)
+    monkeypatch.setattr(cli, "create_client", lambda _: contextlib.nullcontext(group))
+    monkeypatch.setattr(cli, "read_key", lambda _: SENDER)
+    monkeypatch.setattr(sys, "argv", f"ledger transfer --key-file key --to {RECIPIENT.hex()} --amount 500".split())
+    return group
+
+
+def fund_sender(group):
+    group.submit_message(sign_transfer(GROUP_ID, ISSUER, bytes(SENDER.verify_key), 1000, 0))
+
+
+def run_transfer():
+    with pytest.raises(SystemExit) as exit_info:
+        cli.main()
+    return exit_info.value.code
+
+
+@pytest.mark.parametrize("change", [{"nonce": b"x" * 16}, {"expires_at_ms": 1001}])
+def test_copy_of_a_rejected_transfer_moves_no_money(group, change):
+    assert run_transfer() == 1
+    fund_sender(group)
+    group.submit_message(dataclasses.replace(group.log[0], **change))
+    assert group.get_balance(RECIPIENT) == 0
+
+
+def test_copy_that_is_ordered_first_does_not_take_the_result(group):
+    fund_sender(group)
+    submit_message = group.submit_message
+
+    def submit_after_copy(message):
+        submit_message(getattr(message, "payload", message))
+        return submit_message(message)
+
+    group.submit_message = submit_after_copy
+    assert (run_transfer(), group.get_balance(RECIPIENT)) == (0, 500)
+
+
+def test_unknown_outcome_names_the_sequence(group, capsys):
+    def fail_wait(_receipt):
+        raise stockade_client.StockadeError("no answer")
+
+    fund_sender(group)
+    group.wait_for_result = fail_wait
+    assert run_transfer() == 2
+    assert "repeat it only with --sequence 0" in capsys.readouterr().err
