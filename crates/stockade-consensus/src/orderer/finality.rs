@@ -111,6 +111,7 @@ impl Orderer {
         self.bodies.enter_epoch(self.get_final_height());
         self.pipeline = Pipeline::new(&self.ledger);
         self.certificates.clear();
+        self.unsynced_proposals.clear();
         self.views = Default::default();
         self.reset_view_state();
     }

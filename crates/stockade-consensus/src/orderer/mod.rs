@@ -12,7 +12,7 @@ mod views;
 mod voting;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     sync::Arc,
     time::Duration,
 };
@@ -139,8 +139,26 @@ pub struct Orderer {
     proposed_at: Option<Instant>,
     views: views::ViewState,
     proposer: proposing::Proposer,
+    /// The blocks of the own proposals that wait for their sync. The bound on the pipeline limits their number.
+    unsynced_proposals: Vec<Digest>,
     /// Drained by the caller after each call.
     events: VecDeque<OrderEvent>,
+}
+
+/// Returns those of `tips` and of their ancestors for which `get_parent` has a value.
+fn collect_ancestors(
+    tips: impl Iterator<Item = Digest>,
+    get_parent: impl Fn(&Digest) -> Option<Digest>,
+) -> BTreeSet<Digest> {
+    let mut ancestors = BTreeSet::new();
+    for mut digest in tips {
+        while let Some(parent) = get_parent(&digest)
+            && ancestors.insert(digest)
+        {
+            digest = parent;
+        }
+    }
+    ancestors
 }
 
 impl Orderer {
@@ -165,6 +183,7 @@ impl Orderer {
             proposed_at: None,
             views: Default::default(),
             proposer: Default::default(),
+            unsynced_proposals: Vec::new(),
             events: VecDeque::new(),
             ledger,
         };
@@ -175,22 +194,42 @@ impl Orderer {
 
     /// Restores what the log holds above the final block.
     ///
-    /// A crash can leave an own proposal in the log that the signing state does not cover. It was never sent, and its
-    /// height is signed again, so it is skipped.
+    /// A stop can leave own proposals and batches in the log that the signing state does not cover. They were never sent,
+    /// and their heights and sequences are signed again, so they are skipped. Only a hash chain from the state shows
+    /// coverage: a later signature outranks such a record without covering it.
     pub fn restore_unfinalized(
         &mut self,
         context: &Context,
         proposals: Vec<Arc<Proposal>>,
         batches: Vec<Arc<Batch>>,
     ) {
+        let state = self.voter.get_state();
+        let headers: BTreeMap<_, _> =
+            proposals.iter().map(|proposal| (proposal.digest, &proposal.header)).collect();
+        let voted = [state.last_prepare.map(BlockId::from), self.get_prepared_block()];
+        let covered_blocks = collect_ancestors(voted.iter().flatten().map(|block| block.digest), |digest| {
+            Some(headers.get(digest)?.parent)
+        });
+        let parents: BTreeMap<_, _> =
+            batches.iter().map(|batch| (batch.digest, batch.header.parent)).collect();
+        let ordered_tips = covered_blocks.iter().flat_map(|digest| &headers[digest].cut);
+        let covered_batches =
+            collect_ancestors(ordered_tips.chain(&state.lane_tips).map(|tip| tip.digest), |digest| {
+                parents.get(digest).copied()
+            });
         for proposal in proposals {
-            let is_uncovered = context.membership.get_leader(proposal.view) == context.id
-                && Some(proposal.to_block_ref()) > self.voter.get_state().last_prepare;
-            if proposal.header.epoch == context.membership.epoch.number && !is_uncovered {
+            let is_own = context.membership.get_leader(proposal.view) == context.id;
+            if proposal.header.epoch == context.membership.epoch.number
+                && (!is_own || covered_blocks.contains(&proposal.digest))
+            {
                 self.store_proposal(proposal);
             }
         }
-        batches.into_iter().for_each(|batch| self.bodies.restore_batch(batch));
+        for batch in batches {
+            if batch.header.lane.get_owner() != context.id || covered_batches.contains(&batch.digest) {
+                self.bodies.restore_batch(batch);
+            }
+        }
     }
 
     /// Runs every rule that the inputs since the last call have enabled, except finality and proposing.
@@ -212,6 +251,9 @@ impl Orderer {
 
     fn push_statement(&mut self, statement: Signed) {
         let SigningState { epoch, view, .. } = *self.voter.get_state();
+        if let Signed::Proposal(signed, _) = &statement {
+            self.unsynced_proposals.push(signed.proposal.digest);
+        }
         self.events.push_back(OrderEvent::Signed { epoch, view, statement });
     }
 
@@ -224,6 +266,12 @@ impl Orderer {
     ) -> bool {
         let is_current = epoch == self.voter.get_state().epoch
             && (view == self.get_view() || matches!(statement, Signed::Leave(_)));
+        if let Signed::Proposal(signed, _) = statement
+            && let Some(index) =
+                self.unsynced_proposals.iter().position(|&digest| digest == signed.proposal.digest)
+        {
+            self.unsynced_proposals.remove(index);
+        }
         match statement {
             _ if !is_current => {}
             Signed::Vote(vote) => _ = self.votes.insert_vote(id, *vote, true),

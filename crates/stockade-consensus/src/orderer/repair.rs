@@ -215,8 +215,9 @@ impl Orderer {
         Some(is_any_stored)
     }
 
-    /// Returns the response to a request, or `None` if nothing of it is held.
+    /// Returns the response to a request, or `None` if nothing of it is held. It has no unsynced own signature.
     pub fn read_artifact(&self, context: &Context, artifact: &BlockArtifact) -> Option<Bytes> {
+        let is_synced = |digest| !self.unsynced_proposals.contains(&digest);
         match *artifact {
             BlockArtifact::Proposals { height, digest, count } => {
                 let chain =
@@ -226,9 +227,13 @@ impl Orderer {
                             digest: child.header.parent,
                         })
                     });
-                let proposals: Vec<_> = chain.take(usize::from(count).min(MAX_PIPELINE_DEPTH)).collect();
+                // The leader of an earlier view can sign a child of a block that it has only predicted.
+                let synced = chain.take_while(|proposal| is_synced(proposal.digest));
+                let proposals: Vec<_> = synced.take(usize::from(count).min(MAX_PIPELINE_DEPTH)).collect();
                 (!proposals.is_empty()).then(|| encode(&proposals).into())
             }
+            // The body may have own batches that wait for the same sync.
+            BlockArtifact::Batches { digest, .. } if !is_synced(digest) => None,
             // A final block has other honest holders.
             BlockArtifact::Batches { height, .. }
                 if height <= self.get_final_height() && self.get_leader(context.membership) == context.id =>

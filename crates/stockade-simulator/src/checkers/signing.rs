@@ -3,7 +3,7 @@
 //! Invariants: the synced signing state covers a statement when it is first sent; a key signs one digest per slot,
 //! also across crashes and lost disks; and a report covers the key's earlier commit votes and ends its old views.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
@@ -26,6 +26,8 @@ enum Slot {
 #[derive(Default)]
 struct Signer {
     digests: HashMap<Slot, Digest>,
+    /// The batches that a synced signing state has covered, on any disk and in any incarnation.
+    covered_batches: HashSet<Digest>,
     highest_commit: Option<BlockRef>,
     /// Epoch and view of the newest report.
     reported_view: (u64, u64),
@@ -55,8 +57,14 @@ impl SigningChecker {
         let frame = Frame::decode(frame.clone()).map_err(|_| {
             Violation::new(Invariant::Contract, format!("host {host_id} sent a malformed frame"))
         })?;
-        let mut check =
-            FrameCheck { host, epochs, signer, synced, is_response: matches!(frame, Frame::Response { .. }) };
+        // A leader's own batches first leave inside the symbols of a body, which are not decoded here.
+        for tip in &synced.lane_tips {
+            let mut digest = tip.digest;
+            while host.disk.is_batch_synced(digest) && signer.covered_batches.insert(digest) {
+                digest = host.disk.get_batch(digest).map_or(digest, |batch| batch.header.parent);
+            }
+        }
+        let mut check = FrameCheck { host, epochs, signer, synced };
         check.check_frame(frame).map_err(|violation| Violation {
             message: format!("host {host_id} {}; its synced state is {synced:?}", violation.message),
             ..violation
@@ -69,7 +77,6 @@ struct FrameCheck<'a> {
     epochs: &'a EpochChain,
     signer: &'a mut Signer,
     synced: &'a SigningState,
-    is_response: bool,
 }
 
 impl FrameCheck<'_> {
@@ -189,40 +196,19 @@ impl FrameCheck<'_> {
         else {
             return Ok(());
         };
-        // A hostile leader's body may hold a batch in this host's lane that the host never signed. A batch of an
-        // incarnation that has ended was first sent inside a body.
-        let (statement, own_member) =
-            (batch.to_statement(), self.epochs.get_newest().epoch.get_member(self.host.replica));
-        let slot = Slot::Batch {
-            lane: statement.lane,
-            incarnation: statement.incarnation,
-            sequence: statement.sequence,
-        };
-        if self.signer.digests.get(&slot) == Some(&batch.digest)
-            || (self.is_response && self.synced.incarnation != Some(statement.incarnation))
-            || own_member.is_some_and(|member| member.incarnation > statement.incarnation)
-            || !self.host.public_key.verify_statement(
-                self.epochs.get_group_id(),
-                &statement,
-                &batch.signature,
-            )
+        // A hostile leader's body may hold a batch in this host's lane that the host never signed.
+        let (statement, group_id) = (batch.to_statement(), self.epochs.get_group_id());
+        if self.signer.covered_batches.contains(&batch.digest)
+            || self.host.public_key.verify_statement(group_id, &statement, &batch.signature)
         {
-            return Ok(());
+            self.check_batch_statement(&statement)?;
         }
-        self.check_batch_statement(&statement)
+        Ok(())
     }
 
     fn check_batch_statement(&mut self, statement: &BatchStatement) -> Result<(), Violation> {
         let BatchStatement { lane, incarnation, sequence, digest, .. } = *statement;
-        if self.record_statement(Slot::Batch { lane, incarnation, sequence }, digest)? {
-            let is_covered = self.synced.incarnation == Some(incarnation)
-                && self.synced.lane_tips.iter().any(|tip| tip.lane == lane && tip.sequence >= sequence);
-            require!(
-                is_covered && self.host.disk.is_batch_synced(digest),
-                Signing,
-                "sent the unsynced {statement:?}"
-            );
-        }
-        Ok(())
+        require!(self.signer.covered_batches.contains(&digest), Signing, "sent the unsynced {statement:?}");
+        self.record_statement(Slot::Batch { lane, incarnation, sequence }, digest).map(drop)
     }
 }

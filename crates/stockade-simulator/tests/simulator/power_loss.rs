@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use stockade_replica::{
     Role,
-    wire::{Control, Frame},
+    wire::{Artifact, BatchRange, BlockArtifact, Control, Frame},
 };
-use stockade_simulator::{Config, Fault, HostId, Simulation};
-use stockade_types::LogRecord;
+use stockade_simulator::{Config, Fault, HostId, Simulation, adversaries::LeaderBlock};
+use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LogRecord};
 
 use crate::script::*;
 
@@ -221,5 +221,93 @@ fn backup_is_exposed_by_a_batch_that_only_a_hostile_leader_received() -> TestRes
     simulation.apply_fault(Fault::Restart(1))?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().role != Role::Recovering)?;
     assert_eq!(simulation.get_status(1).unwrap().role, Role::Observer);
+    Ok(())
+}
+
+/// Returns whether `holder` answers a request of `requester` with a body.
+fn is_served(
+    simulation: &mut Simulation,
+    (requester, holder): (HostId, HostId),
+    artifact: BlockArtifact,
+) -> Result<bool, stockade_simulator::Violation> {
+    const REQUEST_ID: u64 = u64::MAX;
+    let frames = FrameLog::install(simulation, |_, _, _| true);
+    let artifact = Artifact::Block(artifact);
+    let request = Frame::Request { credit: Default::default(), request_id: REQUEST_ID, artifact };
+    simulation.inject_frame(requester, holder, request.encode());
+    simulation.run_for(Duration::from_millis(5))?;
+    let has_body = frames.find_frame(|_, frame| match frame {
+        Frame::Response { request_id: REQUEST_ID, body } => Some(body.is_some()),
+        _ => None,
+    });
+    Ok(has_body.expect("the holder has responded"))
+}
+
+/// The signing checker fails the test if the response to the request for the child has the parent.
+#[test]
+fn unsynced_proposal_is_not_served_as_the_ancestor_of_a_hostile_one() -> TestResult {
+    let mut simulation =
+        start_group(Config { disk: create_slow_disk_config(0).disk, ..create_idle_config(4) })?;
+    simulation.mark_hostile(0);
+    FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || is_passive_frame(frame));
+    simulation.run_until(TIMEOUT, |simulation| get_highest_view(simulation) == 1)?;
+    let find_unsynced_header = |simulation: &Simulation| {
+        let disk = simulation.get_disk(1);
+        let last_prepare = disk.signing_state.as_ref()?.last_prepare;
+        disk.get_records().iter().find_map(|record| match record {
+            LogRecord::Proposal(proposal) if Some(proposal.to_block_ref()) > last_prepare => {
+                Some(proposal.header.clone())
+            }
+            _ => None,
+        })
+    };
+    simulation.run_until(TIMEOUT, |simulation| find_unsynced_header(simulation).is_some())?;
+    let child = create_child(&find_unsynced_header(&simulation).unwrap(), 0, &[]);
+    let request = BlockArtifact::Proposals { height: child.height, digest: child.compute_digest(), count: 4 };
+    let signed = LeaderBlock::new(simulation.get_key(0), 0, child, &[]).signed;
+    simulation.inject_frame(0, 1, create_control_frame(Control::Proposal(signed)).encode());
+    assert!(is_served(&mut simulation, (0, 1), request)?);
+    assert!(find_unsynced_header(&simulation).is_some());
+    Ok(())
+}
+
+#[test]
+fn own_batch_that_the_signing_state_does_not_cover_is_not_served_after_a_restart() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    simulation.apply_fault(Fault::Crash(1))?;
+    let state = simulation.get_disk(1).signing_state.clone().unwrap();
+    let (group_id, previous) = (simulation.get_epochs().get_group_id(), state.lane_tips[1]);
+    let content = BatchContent::Fragment { bytes: vec![0].into(), is_last: true };
+    let batch = Batch::seal(group_id, simulation.get_key(1), 0, previous, content);
+    let range = BatchRange { tip: batch.to_tip(), previous_sequence: previous.sequence, stated_bytes: 0 };
+    simulation.write_disk(1, vec![LogRecord::Batch(batch.into())], state);
+    simulation.apply_fault(Fault::Restart(1))?;
+    wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
+    let request = BlockArtifact::Batches { height: u64::MAX, digest: Digest::ZERO, ranges: vec![range] };
+    assert!(!is_served(&mut simulation, (3, 1), request)?);
+    Ok(())
+}
+
+/// The state names another block at the same height, which was signed after an earlier restart.
+#[test]
+fn own_proposal_that_a_later_one_outranks_is_not_served_after_a_restart() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, frame| !is_block_frame(frame));
+    let find_header = || frames.find_frame(|_, frame| Some(get_proposal(frame)?.header.clone()));
+    simulation.run_until(TIMEOUT, |_| find_header().is_some())?;
+    simulation.apply_fault(Fault::Crash(0))?;
+    let sent = find_header().unwrap();
+    let unsent = BlockHeader { timestamp_ms: sent.timestamp_ms - 1, ..sent.clone() };
+    let proposal = LeaderBlock::new(simulation.get_key(0), 0, unsent.clone(), &[]).signed.proposal;
+    let state = simulation.get_disk(0).signing_state.clone().unwrap();
+    simulation.write_disk(0, vec![LogRecord::Proposal(proposal)], state);
+    simulation.apply_fault(Fault::Restart(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().peers[2].is_connected)?;
+    simulation.run_for(Duration::from_millis(100))?;
+    for (header, expected) in [(unsent, false), (sent, true)] {
+        let request =
+            BlockArtifact::Proposals { height: header.height, digest: header.compute_digest(), count: 1 };
+        assert_eq!(is_served(&mut simulation, (3, 0), request)?, expected);
+    }
     Ok(())
 }
