@@ -24,7 +24,7 @@ use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotCon
 const GROUP_WINDOW_BYTES: usize = 12 << 20;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
-const MIN_DISK_BYTES: u64 = 512 << 20;
+const MIN_DISK_BYTES: u64 = if cfg!(feature = "testing") { 16 << 20 } else { 512 << 20 };
 /// The log prunes whole segments, and keeps the active one, a preallocated one and a reserve.
 const MIN_SEGMENT_COUNT: u64 = 8;
 const MAX_API_THREADS: usize = 256;

@@ -1,7 +1,8 @@
 //! The event loop: one thread that connects a [`Protocol`] to the transport, storage and the API.
 //!
-//! Invariant: the loop never waits for a disk or a client. When storage is full, or it or the API falls behind, it refuses
-//! submissions and takes no other input, which peers cannot distinguish from a paused process.
+//! Invariant: the loop never waits for a disk or a client. When storage or the API falls behind, it refuses
+//! submissions and takes no other input, which peers cannot distinguish from a paused process. On a full disk it runs
+//! only the state sync.
 //! Memory: the bounds of the storage and API queues, plus the output of one iteration.
 
 use std::{
@@ -157,11 +158,12 @@ impl<P: Protocol> Driver<P> {
                     Notification::Stop(result) => return result,
                 }
             }
-            if self.state.is_space_exhausted
-                || self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES
-                || self.api.is_event_queue_full()
-            {
+            if self.writer.get_queued_bytes() > BACK_PRESSURE_BYTES || self.api.is_event_queue_full() {
                 self.wait_for_queues(now);
+                continue;
+            }
+            if self.state.is_space_exhausted {
+                self.wait_for_space(now);
                 continue;
             }
             self.handle_submissions(now, self.state.health.get_refusal(now));
@@ -186,6 +188,20 @@ impl<P: Protocol> Driver<P> {
             self.api.defer_wakeups(self.protocol.has_unsealed_messages() && !self.service.has_service());
             self.transport.wait(self.clock.to_system_instant(deadline));
         }
+    }
+
+    fn wait_for_space(&mut self, now: Now) {
+        self.handle_submissions(now, Some(Admission::Busy { retry_after: BACK_PRESSURE_RETRY_AFTER }));
+        self.protocol.run_state_sync(now);
+        while let Some(output) = self.protocol.poll_output() {
+            self.execute_output(now, output);
+        }
+        self.history.start_reads(now.instant, &self.transport, self.state.max_frame_bytes);
+        self.transport.flush(time::Instant::now());
+        if now.instant >= self.state.snapshot_deadline {
+            self.publish_snapshot(now);
+        }
+        self.transport.wait(self.clock.to_system_instant(now.instant + FULL_DISK_POLL_INTERVAL));
     }
 
     fn wait_for_queues(&mut self, now: Now) {

@@ -154,6 +154,10 @@ pub trait Protocol {
     /// Runs timers and every rule that the inputs since the last call have enabled.
     fn make_progress(&mut self, now: Now);
 
+    /// Replaces [`Self::make_progress`] while the disk is full. The replica neither votes nor stores fetched blocks,
+    /// but it confirms and restores snapshots, which frees space. By default a protocol only waits.
+    fn run_state_sync(&mut self, _now: Now) {}
+
     fn poll_output(&mut self) -> Option<Output>;
 
     /// Returns when [`Self::make_progress`] is next due if no input arrives.

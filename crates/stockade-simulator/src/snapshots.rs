@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_replica::{
     Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SnapshotId,
-    SnapshotManifest, StoredHistory, compute_chunk_digest, write_replica_state,
+    SnapshotManifest, SnapshotStanding, StoredHistory, compute_chunk_digest, write_replica_state,
 };
 use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
 
@@ -23,6 +23,7 @@ struct Snapshot {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct SnapshotStore {
     complete: BTreeMap<SnapshotId, Snapshot>,
+    standings: BTreeMap<SnapshotId, SnapshotStanding>,
     download: Option<Snapshot>,
 }
 
@@ -74,7 +75,11 @@ impl Simulation {
         );
         self.prune_history(host);
         for id in self.hosts[host].disk.snapshots.complete.keys().copied().collect::<Vec<_>>() {
-            self.push_service_input(host, ServiceInput::SnapshotStored(id));
+            let standing = self.hosts[host].disk.snapshots.standings.get(&id).cloned();
+            self.push_service_input(
+                host,
+                standing.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded),
+            );
         }
     }
 
@@ -86,7 +91,13 @@ impl Simulation {
         let snapshots = &mut self.hosts[host].disk.snapshots;
         match output {
             ServiceOutput::CreateSnapshot(checkpoint) => self.create_snapshot(host, &checkpoint)?,
-            ServiceOutput::DeleteSnapshot(id) => _ = snapshots.complete.remove(&id),
+            ServiceOutput::DeleteSnapshot(id) => {
+                snapshots.complete.remove(&id);
+                snapshots.standings.remove(&id);
+            }
+            ServiceOutput::StoreStanding(standing) => {
+                _ = snapshots.standings.insert(standing.offer.id, standing)
+            }
             ServiceOutput::AllowPruning { height } => {
                 self.hosts[host].process.as_mut().expect("the host has a process").prunable_height = height;
             }
@@ -176,7 +187,13 @@ impl Simulation {
         host.disk.prune_below(expired_height.min(process.prunable_height));
         let (first_height, final_height) = (host.disk.get_first_height(), host.disk.get_height());
         let covers_retention = first_height <= expired_height;
-        let stored = StoredHistory { first_height, final_height, covers_retention, is_space_low: false };
+        let stored = StoredHistory {
+            first_height,
+            final_height,
+            stored_height: final_height,
+            covers_retention,
+            is_space_low: false,
+        };
         self.push_service_input(host_id, ServiceInput::StoredHistory(stored));
     }
 

@@ -69,6 +69,7 @@ pub struct CatchUp {
     backfill: Backfill,
     snapshot_interval_blocks: Option<u64>,
     certifier: Certifier,
+    is_group_space_low: bool,
     state_sync: StateSync,
     artifacts: ArtifactPool,
     divergence: DivergenceMonitor,
@@ -93,6 +94,7 @@ impl CatchUp {
             backfill: Backfill::default(),
             snapshot_interval_blocks: None,
             certifier: Certifier::default(),
+            is_group_space_low: false,
             state_sync: StateSync::default(),
             artifacts: ArtifactPool::new(replica),
             divergence: DivergenceMonitor::default(),
@@ -132,6 +134,12 @@ impl CatchUp {
     /// Returns `false` while the replica lacks blocks that the group retains. It may vote, but must not be ready.
     pub fn has_retained_history(&self) -> bool {
         self.state_sync.get_blocker().is_none() && self.backfill.is_complete()
+    }
+
+    /// Returns whether `f + 1` peers state that their disk space is low, as of the last tick. The group has no quorum
+    /// without them, so the replica must not admit messages.
+    pub fn is_group_space_low(&self) -> bool {
+        self.is_group_space_low
     }
 
     /// Returns whether the replica should output [`crate::ServiceOutput::CreateSnapshot`] for `block`, which it has
@@ -193,11 +201,15 @@ impl CatchUp {
                 self.state_sync.set_retention(has_retention);
                 self.certifier.set_takes_snapshots(interval_blocks.is_some());
             }
-            ServiceInput::StoredHistory(stored) => self.backfill.set_stored_history(stored),
+            ServiceInput::StoredHistory(stored) => {
+                self.backfill.set_stored_history(stored);
+                self.certifier.set_space_low(stored.is_space_low);
+            }
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
             ServiceInput::SnapshotStored(id) => self.certifier.add_snapshot(id),
+            ServiceInput::StandingLoaded(standing) => self.certifier.load_standing(standing),
             ServiceInput::DownloadOpened { digest, missing_chunks } => {
                 self.state_sync.set_missing_chunks(now, digest, missing_chunks);
             }
@@ -305,7 +317,10 @@ impl CatchUp {
         self.certifier.set_first_height(self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
-        let output = self.state_sync.select_snapshot(context, &self.certifier);
+        let has_stored_blocks = self.backfill.has_stored_blocks(context.position.height);
+        let output = self.state_sync.select_snapshot(context, &self.certifier, has_stored_blocks);
+        self.is_group_space_low =
+            (self.certifier.select_low_space_peers() & newest.members).len() >= newest.thresholds.one_honest;
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.divergence.compare_samples(context.peers, newest.thresholds);
         let status = self.build_status(newest.thresholds.one_honest);

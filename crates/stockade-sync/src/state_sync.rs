@@ -1,7 +1,7 @@
 //! Downloads a certified snapshot when the replica's peers have pruned the blocks that it or its service needs.
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
-//! deletes the stored blocks, so a replica that keeps the complete history never does it.
+//! deletes the stored blocks, so a replica without retention does it only while it stores none.
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
@@ -71,7 +71,12 @@ impl StateSync {
     }
 
     /// Starts, replaces, cancels or completes the download.
-    pub fn select_snapshot(&mut self, context: &SyncContext, certifier: &Certifier) -> Option<ServiceOutput> {
+    pub fn select_snapshot(
+        &mut self,
+        context: &SyncContext,
+        certifier: &Certifier,
+        has_stored_blocks: bool,
+    ) -> Option<ServiceOutput> {
         let (now, height, newest) =
             (context.now, context.position.height, context.position.epochs.get_newest());
         let threshold = newest.thresholds.one_honest;
@@ -82,7 +87,7 @@ impl StateSync {
         let previous_blocker = self.blocker.take();
         let min_height = if !is_stalled {
             self.service_height
-        } else if self.has_retention || height == 0 || certifier.get_first_height() > 1 {
+        } else if self.has_retention || !has_stored_blocks {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
             Some(height + 1)
         } else {

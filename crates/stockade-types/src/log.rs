@@ -124,6 +124,8 @@ pub enum HistoryRequest {
     FinalBlock { height: u64 },
     /// A chunk of the snapshot with this manifest digest; without `chunk_index`, the manifest.
     SnapshotPart { digest: Digest, chunk_index: Option<u32> },
+    /// A part of a final block's record that is too large for a `FinalBlock` response.
+    RecordPart { height: u64, part_index: u32 },
 }
 
 /// Read access to final blocks. Each method returns `None` for data that is absent, pruned or damaged.

@@ -232,6 +232,10 @@ impl<F: FnMut(Output) -> Option<Output>> Protocol for FilteredReplica<F> {
         self.replica.make_progress(now);
     }
 
+    fn run_state_sync(&mut self, now: Now) {
+        self.replica.run_state_sync(now);
+    }
+
     fn poll_output(&mut self) -> Option<Output> {
         std::iter::from_fn(|| self.replica.poll_output()).find_map(&mut self.filter_output)
     }

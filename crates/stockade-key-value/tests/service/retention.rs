@@ -4,7 +4,7 @@ use std::{fs, sync::Arc};
 
 use stockade_key_value::KeyValueStore;
 
-use crate::harness::{Group, Node, create_request, enable_retention, wait_until};
+use crate::harness::{Group, Node, create_request, decode_result, enable_retention, wait_until};
 
 fn start_nodes(group: &Group) -> Vec<Node> {
     (0..4).map(|replica| group.start_node(replica, Arc::new(KeyValueStore::default()))).collect()
@@ -64,4 +64,48 @@ fn idle_group_prunes_without_reaching_the_snapshot_interval() {
     }
     wait_until("the replica has pruned", || group.get_status(0)["first_index"].as_u64() > Some(0));
     assert!(group.get_status(0)["height"].as_u64() < Some(INTERVAL_BLOCKS));
+}
+
+const SMALL_DISK_BYTES: u64 = 16 << 20;
+
+/// Returns a group that prunes nothing, in which the replicas from `first_small_replica` have small disks.
+fn create_group_with_small_disks(first_small_replica: usize) -> Group {
+    let mut group = Group::create(4, enable_retention);
+    for (replica, config) in group.configs.iter_mut().enumerate() {
+        config.snapshots.retention_s = Some(3_600);
+        config.max_disk_bytes = (replica >= first_small_replica).then_some(SMALL_DISK_BYTES);
+    }
+    group
+}
+
+#[test]
+fn replica_that_a_full_disk_has_paused_becomes_ready_once_its_blocks_expire() {
+    let mut group = create_group_with_small_disks(3);
+    let nodes = start_nodes(&group);
+    wait_until("the small disk is full", || {
+        group.save_message(0, &format!("set large {}", "x".repeat(500_000)));
+        group.get_status(3)["disk_used_bytes"].as_u64() > Some(SMALL_DISK_BYTES - SMALL_DISK_BYTES / 32)
+    });
+    let saved = group.save_message(0, "set key value");
+    drop(nodes);
+    group.configs.iter_mut().for_each(|config| config.snapshots.retention_s = Some(0));
+    let _nodes = start_nodes(&group);
+    wait_until("the replica is ready", || {
+        group.save_message(0, &format!("set filler {}", "x".repeat(10_000)));
+        group.get(3, "/readyz").0 == 200
+    });
+    let reply = group.query_until_answered(3, "key", saved["height"].as_u64().unwrap()).1;
+    assert_eq!(decode_result(&reply), "value");
+}
+
+#[test]
+fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
+    let group = create_group_with_small_disks(2);
+    let _nodes = start_nodes(&group);
+    let post_message = |payload: &str| group.post_message(0, &create_request(payload, 2_000)).0;
+    wait_until("the small disks are down to their reserves", || {
+        post_message(&format!("set large {}", "x".repeat(200_000)));
+        (2..4).all(|replica| group.get_status(replica)["is_space_low"] == true)
+    });
+    wait_until("the member replies busy", || (0..20).all(|_| post_message("set key value") == 429));
 }

@@ -130,8 +130,9 @@ impl ServiceHost {
             (None, embedded) => embedded,
         };
         let path = config.data_directory.join(SNAPSHOT_DIRECTORY);
-        let store = SnapshotStore::open(path.clone());
-        let store = Arc::new(store.map_err(|cause| ServiceSetupError::SnapshotDirectory { path, cause })?);
+        let (stored_snapshots, store) = SnapshotStore::open(path.clone())
+            .and_then(|store| Ok((store.describe_snapshots()?, Arc::new(store))))
+            .map_err(|cause| ServiceSetupError::SnapshotDirectory { path, cause })?;
         let retention_s = config.snapshots.retention_s;
         let jobs = SnapshotJobs::start(store.clone(), reader.clone(), notifier.clone())?;
         let start_retention = |retention_s| Retention::start(reader.clone(), retention_s, notifier.clone());
@@ -141,10 +142,7 @@ impl ServiceHost {
             interval_blocks,
             has_retention: retention_s.is_some(),
         });
-        store
-            .list_ids()
-            .into_iter()
-            .for_each(|id| notifier.send_service_input(ServiceInput::SnapshotStored(id)));
+        stored_snapshots.into_iter().for_each(|input| notifier.send_service_input(input));
 
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
@@ -189,6 +187,7 @@ impl ServiceHost {
         StoredHistory {
             first_height,
             final_height,
+            stored_height: self.reader.get_stored_height(),
             covers_retention: self
                 .retention
                 .as_ref()

@@ -4,10 +4,10 @@ use std::{cell::Cell, sync::Arc};
 
 use stockade_accountability::Governance;
 use stockade_consensus::{GroupClock, LeaderMonitor, Orderer, Peer};
-use stockade_sync::{CatchUp, ServiceOutput, SyncEvent, SyncedBlock};
+use stockade_sync::{CatchUp, ServiceOutput, SyncEvent, SyncRequest, SyncedBlock};
 use stockade_types::{
-    Channel, Checkpoint, DeliveredBlock, FinalBlock, LogRecord, MAX_MEMBERS, Member, MemberSet, Now,
-    RecoveredState, ReplicaId,
+    Channel, Checkpoint, DeliveredBlock, FinalBlock, HistoryRequest, LogRecord, MAX_MEMBERS, Member,
+    MemberSet, Now, RecoveredState, ReplicaId,
 };
 
 use super::Replica;
@@ -24,7 +24,7 @@ use crate::{
     statements::StatementTable,
     status_sender::StatusSender,
     tuning::*,
-    wire::{Control, Gossip},
+    wire::{Artifact, Control, Gossip},
 };
 
 impl Replica {
@@ -204,6 +204,30 @@ impl Replica {
                 is_snapshot_due.then_some(Output::Service(ServiceOutput::CreateSnapshot(checkpoint))),
             );
         }
+    }
+
+    /// Runs the rules that free disk space and append no block: certification and the download of a snapshot.
+    pub(super) fn sync_snapshots(&mut self, now: Now) {
+        self.group.now = now;
+        self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
+        self.handle_sync_events();
+        let needs = self.catch_up.collect_needs(&self.group.to_sync_context(&self.orderer));
+        self.handle_sync_events();
+        let needs = needs.into_iter().filter_map(|(request, spec)| match request {
+            SyncRequest::History(HistoryRequest::SnapshotPart { .. }) | SyncRequest::EpochProof { .. } => {
+                Some((Artifact::Sync(request), spec))
+            }
+            _ => None,
+        });
+        self.gossip.request_artifacts(now.instant, needs.collect(), self.group.to_context().unfit_members);
+        self.send_sync_frames();
+    }
+
+    pub(super) fn send_sync_frames(&mut self) {
+        let now = self.group.now.instant;
+        self.catch_up.send_frames(now, |peer, frame| {
+            self.gossip.send_control(now, peer, Channel::Control, &Control::Sync(frame))
+        });
     }
 
     pub(super) fn handle_sync_events(&mut self) {

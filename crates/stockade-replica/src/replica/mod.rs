@@ -487,9 +487,7 @@ impl Replica {
             block_needs.chain(sync_needs.into_iter().map(|(request, spec)| (Artifact::Sync(request), spec)));
         self.gossip.request_artifacts(now, needs.collect(), self.group.to_context().unfit_members);
         self.group.request_wake_up(self.gossip.get_request_deadline());
-        self.catch_up.send_frames(now, |peer, frame| {
-            self.gossip.send_control(now, peer, Channel::Control, &Control::Sync(frame))
-        });
+        self.send_sync_frames();
     }
 
     /// Sends the report to the leader, or the view's start to the voters, until they show that they have started.
@@ -607,7 +605,7 @@ impl Protocol for Replica {
     fn submit_message(&mut self, now: Now, message: Message) -> Admission {
         self.group.now = now;
         let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
-        let has_room = !self.exceeds_lane_limit(&message);
+        let has_room = !self.exceeds_lane_limit(&message) && !self.catch_up.is_group_space_low();
         match self.own_lanes.admit_message(
             &self.group.to_context(),
             &self.orderer,
@@ -658,6 +656,10 @@ impl Protocol for Replica {
         self.send_statuses();
         self.group.request_wake_up(resend_deadline);
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
+    }
+
+    fn run_state_sync(&mut self, now: Now) {
+        self.sync_snapshots(now);
     }
 
     fn poll_output(&mut self) -> Option<Output> {

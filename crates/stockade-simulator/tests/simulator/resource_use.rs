@@ -40,8 +40,12 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
     let mut simulation = start_group(create_idle_config(4))?;
     let id = SnapshotId { height: 1, digest: Digest::ZERO };
     let offer = SnapshotOffer { id, signatures: vec![(to_replica(3), Signature([0; 64])); 128] };
-    let inventory =
-        SyncFrame::Inventory(Inventory { first_height: 1, takes_snapshots: true, offers: vec![offer; 3] });
+    let inventory = SyncFrame::Inventory(Inventory {
+        first_height: 1,
+        takes_snapshots: true,
+        is_space_low: false,
+        offers: vec![offer; 3],
+    });
     let frame = create_control_frame(Control::Sync(inventory));
     for step in 0..4 {
         broadcast_frame(&mut simulation, 3, &frame);

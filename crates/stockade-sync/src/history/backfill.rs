@@ -16,8 +16,9 @@ use stockade_types::{Batch, Certificate, Digest, EpochChain, FinalBlock, Instant
 
 use super::encoding::{
     BLOCKS_PER_CERTIFICATE, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS, RETAINED_BLOCKS_PER_CHUNK, RecordDigests,
-    RetainedItem, compute_record_digest, get_chunk_heights,
+    RetainedItem, get_chunk_heights,
 };
+use super::record_parts::RecordAssembler;
 use crate::tuning::backfill::{
     DIGEST_TIMEOUT, EXPECTED_DIGEST_BYTES, MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_UNSTORED_BYTES,
     MIN_BLOCK_CHARGE_BYTES, PROGRESS_TIMEOUT,
@@ -34,7 +35,7 @@ pub(crate) struct Availability {
 #[derive(Debug)]
 struct PendingBlock {
     height: u64,
-    record_digest: Digest,
+    assembler: RecordAssembler,
     certificate: Option<Arc<Certificate>>,
     record: Option<FinalBlock>,
     batches: Vec<Arc<Batch>>,
@@ -43,7 +44,7 @@ struct PendingBlock {
 
 impl PendingBlock {
     fn count_items(&self) -> u32 {
-        (usize::from(self.record.is_some()) + self.batches.len()) as u32
+        self.assembler.get_part_count() + self.batches.len() as u32
     }
 
     fn is_complete(&self) -> bool {
@@ -54,11 +55,7 @@ impl PendingBlock {
     fn append_item(&mut self, encoding: Bytes) -> Option<()> {
         let size_bytes = encoding.len() as u64;
         match &self.record {
-            None => {
-                let record = borsh::from_slice(&encoding).ok();
-                self.record =
-                    Some(record.filter(|record| compute_record_digest(record) == self.record_digest)?);
-            }
+            None => self.record = self.assembler.append_part(&encoding).ok()?,
             Some(record) => {
                 let batch = Batch::decode(record.header.group_id, encoding).ok()?;
                 let expected_tip = record.batches.get(self.batches.len())?;
@@ -119,7 +116,7 @@ impl Transfer {
             let (record, batches, size_bytes) = Default::default();
             self.blocks.push_back(PendingBlock {
                 height,
-                record_digest,
+                assembler: RecordAssembler::new(record_digest),
                 certificate,
                 record,
                 batches,
@@ -189,6 +186,11 @@ impl Backfill {
         self.stored.map_or(1, |stored| stored.first_height)
     }
 
+    /// Returns whether the disk has a block, given that the replica has delivered up to `delivered_height`.
+    pub fn has_stored_blocks(&self, delivered_height: u64) -> bool {
+        self.get_first_height() <= delivered_height.max(self.stored.map_or(0, |stored| stored.stored_height))
+    }
+
     fn is_active(&self) -> bool {
         self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention)
     }
@@ -202,6 +204,7 @@ impl Backfill {
         let stored = StoredHistory {
             first_height: height + 1,
             final_height: height,
+            stored_height: height,
             covers_retention: false,
             is_space_low: false,
         };
@@ -247,8 +250,8 @@ impl Backfill {
         }
         let progressed_at = *self.progressed_at.get_or_insert(now);
         // This replica is one of the `f` faulty members until it has the blocks, so `f` others include a correct one.
-        self.is_exhausted |= (!can_fetch && non_holders.len() + 1 >= thresholds.quorum)
-            || (now - progressed_at >= PROGRESS_TIMEOUT && non_holders.len() >= thresholds.max_faulty.max(1));
+        // A timeout proves nothing, so the replica waits for silent holders.
+        self.is_exhausted |= !can_fetch && non_holders.len() + 1 >= thresholds.quorum;
         if !can_fetch {
             self.transfer = None;
             return Vec::new();

@@ -4,7 +4,8 @@
 //! |---|---|
 //! | `Headers` | Borsh `(Vec<BlockHeader>, Certificate)`; the certificate is of the last header |
 //! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)` |
-//! | `FinalBlock` | Borsh `FinalBlock` |
+//! | `FinalBlock` | Borsh `FinalBlock`; for a record of several parts, one with empty lists and then the record's digest |
+//! | `RecordPart` | One part; see [`super::record_parts`] |
 //! | `RecordDigests` | Borsh [`RecordDigests`] |
 //! | `RetainedBlocks` | Borsh `Vec<RetainedItem>` |
 //!
@@ -14,7 +15,7 @@ use std::{ops::RangeInclusive, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, BufMut, Bytes};
-use stockade_types::{Certificate, Digest, FinalBlock, MAX_MEMBERS};
+use stockade_types::{Certificate, Digest, MAX_MEMBERS};
 
 /// A `Headers` response normally ends at the first certified block that makes it this long.
 pub(crate) const HEADERS_PER_RANGE: u64 = 32;
@@ -54,12 +55,6 @@ pub(super) fn split_batch(body: &mut Bytes) -> Option<Bytes> {
     (length <= body.len()).then(|| body.split_to(length))
 }
 
-/// The digest leaves out the certificate, in which correct members differ.
-pub(super) fn compute_record_digest(block: &FinalBlock) -> Digest {
-    let FinalBlock { header, summary, certificate: _, batches, messages, records, next_epoch } = block;
-    Digest::of_value("stockade/block-record", &(header, summary, batches, messages, records, next_epoch))
-}
-
 /// Returns the heights that a `RetainedBlocks` request for `height` covers.
 pub(super) fn get_chunk_heights(height: u64) -> RangeInclusive<u64> {
     height - height % RETAINED_BLOCKS_PER_CHUNK..=height
@@ -83,7 +78,7 @@ impl RecordDigests {
     }
 }
 
-/// At `index` 0 a block's record without its certificate, and then each of its batches.
+/// From `index` 0 the parts of a block's record, and then each of its batches.
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
 pub(super) struct RetainedItem {
     pub height: u64,

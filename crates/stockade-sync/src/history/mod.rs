@@ -17,6 +17,7 @@ mod chunks;
 mod claims;
 pub(crate) mod encoding;
 mod headers;
+mod record_parts;
 mod repair;
 mod serving;
 #[cfg(test)]
@@ -99,7 +100,9 @@ impl HistorySync {
             HistoryRequest::Batches { height, first_entry, entry_count } => {
                 self.chunks.handle_response(position, (height, first_entry), entry_count, body)
             }
-            HistoryRequest::FinalBlock { .. } | HistoryRequest::SnapshotPart { .. } => Outcome::Missing,
+            HistoryRequest::FinalBlock { .. }
+            | HistoryRequest::RecordPart { .. }
+            | HistoryRequest::SnapshotPart { .. } => Outcome::Missing,
         }
     }
 

@@ -17,7 +17,10 @@ use stockade_types::{
     MAX_BATCH_BODY_BYTES, MemberSet, MerkleTree, ReceiptError, ReplicaId,
 };
 
-use super::encoding::{compute_record_digest, split_batch, split_entry_prefix};
+use super::{
+    encoding::{MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
+    record_parts::{RecordAssembler, compute_record_digest, decode_final_block},
+};
 use crate::tuning::repair::{EXPECTED_RECORD_BYTES, JOB_TIMEOUT, MAX_FETCHED_BYTES, MAX_JOBS};
 
 /// A final height whose record or batches cannot be read.
@@ -43,6 +46,8 @@ struct Job {
     certificate: Option<Arc<Certificate>>,
     /// The digest of each member's record, without its certificate.
     record_digests: BTreeMap<ReplicaId, Digest>,
+    /// Set while the parts of a record whose digest `f + 1` members returned are being fetched.
+    assembler: Option<RecordAssembler>,
     /// The record that `f + 1` members returned.
     block: Option<FinalBlock>,
     /// The verified batches, by index in the cut.
@@ -70,24 +75,29 @@ fn estimate_entry_bytes(block: &FinalBlock, entry_index: u16) -> u64 {
     offsets.last().unwrap_or(0).saturating_sub(first_offset) + first_offset.min(MAX_BATCH_BODY_BYTES as u64)
 }
 
-/// Checks everything in `block` that its summary determines.
-fn is_consistent(block: &FinalBlock, height: u64) -> bool {
+fn is_header_consistent(FinalBlock { header, summary, certificate, .. }: &FinalBlock, height: u64) -> bool {
+    (header.height, summary.height, summary.block) == (height, height, header.compute_digest())
+        && (header.next_epoch.is_none() || certificate.is_some())
+}
+
+/// Checks everything else in `block` that its summary determines.
+fn is_consistent(block: &FinalBlock) -> bool {
     let FinalBlock { header, summary, .. } = block;
     let ids = block.messages.iter().map(|message| message.id).collect();
     let last_tips = block.batches.chunk_by(|left, right| left.lane == right.lane).filter_map(<[_]>::last);
-    (header.height, summary.height, summary.block) == (height, height, header.compute_digest())
-        && (summary.message_count as usize, summary.root)
-            == (block.messages.len(), MerkleTree::from_leaves(ids).get_root())
+    (summary.message_count as usize, summary.root)
+        == (block.messages.len(), MerkleTree::from_leaves(ids).get_root())
         && last_tips.eq(&header.cut)
         && header.next_epoch == block.next_epoch.as_ref().map(Epoch::compute_digest)
-        && (header.next_epoch.is_none() || block.certificate.is_some())
 }
 
 impl Job {
     fn accept_record(&mut self, epochs: &EpochChain, peer: ReplicaId, height: u64, body: &[u8]) -> Outcome {
-        let block = borsh::from_slice::<FinalBlock>(body).ok().filter(|block| is_consistent(block, height));
+        let response = decode_final_block(body).filter(|(block, stated_digest)| {
+            is_header_consistent(block, height) && (stated_digest.is_some() || is_consistent(block))
+        });
         // Blamable: a correct member serves a record that it computed or verified, and whose checksum it has checked.
-        let Some(mut block) = block else { return Outcome::Invalid };
+        let Some((mut block, stated_digest)) = response else { return Outcome::Invalid };
         let summary_digest = block.summary.compute_digest();
         // Blamable: the expected digest is proven, and a height has one final summary.
         if self.summary_digest.is_some_and(|expected| expected != summary_digest) {
@@ -105,14 +115,28 @@ impl Job {
                 Err(_) => return Outcome::Invalid,
             }
         }
-        let digest = compute_record_digest(&block);
+        let digest = stated_digest.unwrap_or_else(|| compute_record_digest(&block));
         self.record_digests.insert(peer, digest);
         let membership = epochs.get_newest();
         let agreeing = (self.record_digests.iter())
             .filter(|&(&member, &other)| other == digest && membership.members.contains(member));
         if self.block.is_none() && agreeing.count() >= membership.thresholds.one_honest {
-            self.block = Some(block);
+            match stated_digest {
+                Some(digest) => _ = self.assembler.get_or_insert_with(|| RecordAssembler::new(digest)),
+                None => self.block = Some(block),
+            }
         }
+        Outcome::Delivered
+    }
+
+    fn accept_part(&mut self, part_index: u32, body: &[u8]) -> Outcome {
+        let is_next = |assembler: &&mut RecordAssembler| {
+            self.block.is_none() && assembler.get_part_count() == part_index
+        };
+        let Some(assembler) = self.assembler.as_mut().filter(is_next) else { return Outcome::Missing };
+        // Blamable: every correct member stores the agreed record.
+        let Ok(block) = assembler.append_part(body) else { return Outcome::Invalid };
+        self.block = block;
         Outcome::Delivered
     }
 
@@ -181,6 +205,12 @@ impl BlockRepair {
         jobs.sort_by_key(|(_, job)| job.entries.is_empty());
         for (&height, job) in jobs {
             let Some(block) = &job.block else {
+                if let Some(assembler) = &job.assembler {
+                    let request =
+                        HistoryRequest::RecordPart { height, part_index: assembler.get_part_count() };
+                    needs.push((request, create_spec(peers, MAX_CHUNK_BYTES)));
+                    continue;
+                }
                 let unasked = peers - job.record_digests.keys().copied().collect();
                 needs.push((
                     HistoryRequest::FinalBlock { height },
@@ -217,6 +247,11 @@ impl BlockRepair {
             HistoryRequest::FinalBlock { height } => {
                 let job = self.jobs.get_mut(&height)?;
                 let outcome = job.accept_record(epochs, peer, height, body);
+                (job, outcome)
+            }
+            HistoryRequest::RecordPart { height, part_index } => {
+                let job = self.jobs.get_mut(&height)?;
+                let outcome = job.accept_part(part_index, body);
                 (job, outcome)
             }
             HistoryRequest::Batches { height, first_entry, entry_count: 1 } => {

@@ -1,16 +1,19 @@
 //! Answers history requests from stored blocks.
 //!
 //! Bound for any request: `MAX_HEADERS_PER_RESPONSE` final blocks, or `MAX_BLOCKS_PER_CHUNK` final blocks and
-//! `MAX_CHUNK_BYTES` of batches plus one entry, or twice that size plus one record or batch.
+//! `MAX_CHUNK_BYTES` of batches plus one entry, or twice that size plus one record part or batch.
+
+use std::rc::Rc;
 
 use bytes::Bytes;
-use stockade_types::{FinalBlock, HistoryReader, HistoryRequest, encode};
+use stockade_types::{HistoryReader, HistoryRequest, encode};
 
 use super::encoding::{
     BLOCKS_PER_CERTIFICATE, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES,
     MAX_HEADERS_PER_RESPONSE, MAX_RECORD_DIGESTS, RecordDigests, RetainedItem, append_entry,
-    compute_record_digest, get_chunk_heights,
+    get_chunk_heights,
 };
+use super::record_parts::{compute_record_digest, encode_final_block, split_record};
 use crate::SyncRequest;
 
 const RESPONSE_FRAME_TAG: u8 = 2;
@@ -36,7 +39,13 @@ pub fn build_history_response(
             frame.extend(reader.read_snapshot_part(digest, chunk_index).unwrap_or_default());
         }
         SyncRequest::History(HistoryRequest::FinalBlock { height }) => {
-            frame.extend(reader.read_final_block(height).map(|block| encode(&block)).unwrap_or_default());
+            frame.extend(
+                reader.read_final_block(height).map(|block| encode_final_block(&block)).unwrap_or_default(),
+            );
+        }
+        SyncRequest::History(HistoryRequest::RecordPart { height, part_index }) => {
+            let parts = reader.read_final_block(height).map(|block| split_record(&block)).unwrap_or_default();
+            frame.extend_from_slice(parts.get(part_index as usize).map_or(&[], |part| part));
         }
         SyncRequest::RecordDigests { last_height, .. } => {
             append_record_digests(&mut frame, reader, last_height)
@@ -139,16 +148,18 @@ fn append_retained_blocks(
     let blocks = get_chunk_heights(last_height).rev().map_while(|height| reader.read_final_block(height));
     let item_ids = blocks.flat_map(|block| {
         let first_index = if block.header.height == last_height { first_item as usize } else { 0 };
-        (first_index..=block.batches.len()).map(move |index| (block.clone(), index))
+        let parts: Rc<[Bytes]> = split_record(&block).into();
+        (first_index..parts.len() + block.batches.len())
+            .map(move |index| (block.clone(), parts.clone(), index))
     });
     let (mut items, mut size_bytes) = (Vec::new(), 0);
-    for (block, index) in item_ids {
+    for (block, parts, index) in item_ids {
         let height = block.header.height;
-        let encoding = match index.checked_sub(1) {
-            None => Some(encode(&FinalBlock { certificate: None, ..FinalBlock::clone(&block) }).into()),
-            Some(batch_index) => {
-                reader.read_batches(height, batch_index..index).and_then(|mut batches| batches.pop())
-            }
+        let encoding = match index.checked_sub(parts.len()) {
+            None => Some(parts[index].clone()),
+            Some(batch_index) => reader
+                .read_batches(height, batch_index..batch_index + 1)
+                .and_then(|mut batches| batches.pop()),
         };
         let Some(encoding) = encoding else { break };
         size_bytes += encoding.len() as u64;

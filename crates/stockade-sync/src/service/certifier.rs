@@ -4,7 +4,8 @@
 //! - A snapshot is *certified* once `f + 1` members of the newest known epoch have signed its manifest digest, so a
 //!   correct replica computed it, unless it is *disputed*: `f + 1` have signed other digests for its height.
 //! - It is *confirmed* once a quorum also offers it or takes no snapshots, so that no split of the services can go
-//!   unseen. Only confirmed snapshots allow pruning, and the two newest are never deleted.
+//!   unseen. Only two confirmed snapshots allow pruning, and the two newest are never deleted.
+//! - A snapshot's standing and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download finish while its successor appears.
 //! Memory: [`MAX_HELD_SNAPSHOTS`] offers per member, with at most one signature per member in each.
@@ -12,7 +13,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature};
+use stockade_types::{
+    Digest, Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode,
+};
 
 use super::{ServiceOutput, SnapshotId};
 use crate::history::Availability;
@@ -34,11 +37,13 @@ pub struct Inventory {
     pub first_height: u64,
     /// `false` if the sender is configured to take none.
     pub takes_snapshots: bool,
+    /// Whether the sender has only its reserve of disk space left.
+    pub is_space_low: bool,
     pub offers: Vec<SnapshotOffer>,
 }
 
 /// What is known of a held snapshot, in any epoch. It never moves up this list.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 enum Standing {
     Uncertified,
     Certified,
@@ -46,10 +51,39 @@ enum Standing {
     Confirmed,
 }
 
+/// What a replica knows of a held snapshot. Its signers may have deleted theirs, so it cannot always be learned again.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SnapshotStanding {
+    pub offer: SnapshotOffer,
+    standing: Standing,
+}
+
+impl SnapshotStanding {
+    fn compute_digest(&self) -> Digest {
+        Digest::of_value("stockade/snapshot-standing", self)
+    }
+
+    /// Returns the stored form: the Borsh encoding, and then its digest.
+    pub fn encode(&self) -> Vec<u8> {
+        encode(&(self, self.compute_digest()))
+    }
+
+    /// Returns `None` if `encoding` is damaged.
+    pub fn decode(encoding: &[u8]) -> Option<Self> {
+        let (standing, digest): (Self, Digest) = borsh::from_slice(encoding).ok()?;
+        (standing.compute_digest() == digest).then_some(standing)
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Certifier {
+    /// As last passed to the driver.
+    prunable_height: u64,
+    /// Loaded at the start, and not yet verified under `epoch`.
+    loaded_offers: Vec<SnapshotOffer>,
     first_height: u64,
     takes_snapshots: bool,
+    is_space_low: bool,
     held: BTreeMap<SnapshotId, Standing>,
     /// Verified under `epoch`, for snapshots that are held or offered.
     signatures: BTreeMap<SnapshotId, BTreeMap<ReplicaId, Signature>>,
@@ -63,10 +97,6 @@ pub(crate) struct Certifier {
 }
 
 impl Certifier {
-    pub fn get_first_height(&self) -> u64 {
-        self.first_height
-    }
-
     pub fn set_first_height(&mut self, first_height: u64) {
         if std::mem::replace(&mut self.first_height, first_height) != first_height {
             self.informed = MemberSet::EMPTY;
@@ -77,9 +107,25 @@ impl Certifier {
         (self.takes_snapshots, self.informed) = (takes_snapshots, MemberSet::EMPTY);
     }
 
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        if std::mem::replace(&mut self.is_space_low, is_space_low) != is_space_low {
+            self.informed = MemberSet::EMPTY;
+        }
+    }
+
+    pub fn select_low_space_peers(&self) -> MemberSet {
+        self.select_peers(|inventory| inventory.is_space_low)
+    }
+
     pub fn add_snapshot(&mut self, id: SnapshotId) {
         self.held.entry(id).or_insert(Standing::Uncertified);
         (self.informed, self.has_work) = (MemberSet::EMPTY, true);
+    }
+
+    pub fn load_standing(&mut self, SnapshotStanding { offer, standing }: SnapshotStanding) {
+        self.held.insert(offer.id, standing);
+        self.add_snapshot(offer.id);
+        self.loaded_offers.push(offer);
     }
 
     pub fn reset_link(&mut self, peer: ReplicaId) {
@@ -112,6 +158,10 @@ impl Certifier {
         }
         if !std::mem::take(&mut self.has_work) {
             return Vec::new();
+        }
+        for SnapshotOffer { id, mut signatures } in self.loaded_offers.drain(..) {
+            signatures.retain(|(signer, signature)| membership.verify_statement(*signer, &id, signature));
+            self.signatures.entry(id).or_default().extend(signatures);
         }
         let offers = self.inventories.values().flat_map(|(inventory, _)| &inventory.offers);
         let offered: BTreeSet<_> = offers.map(|offer| offer.id).collect();
@@ -152,12 +202,15 @@ impl Certifier {
     }
 
     fn select_held_snapshots(&mut self, membership: &Membership) -> Vec<ServiceOutput> {
-        let (mut outputs, mut has_confirmed) = (Vec::new(), false);
+        let mut outputs = Vec::new();
         for (id, previous) in self.held.clone() {
             let standing = self.judge_snapshot(id, membership);
             if standing > previous {
                 self.held.insert(id, standing);
-                has_confirmed |= standing == Standing::Confirmed;
+                outputs.push(ServiceOutput::StoreStanding(SnapshotStanding {
+                    offer: self.create_offer(id),
+                    standing,
+                }));
                 match standing {
                     Standing::Disputed => tracing::error!(
                         height = id.height,
@@ -170,10 +223,14 @@ impl Certifier {
                 }
             }
         }
-        let oldest_kept = self.list_held(Standing::Confirmed).rev().take(2).last();
+        let oldest_kept = self.list_held(Standing::Confirmed).nth_back(1);
+        let best_restorable = (self.list_held(Standing::Confirmed).next_back())
+            .or_else(|| self.list_held(Standing::Certified).next_back());
         while let Some((&id, &standing)) = self.held.iter().find(|&(&id, &standing)| {
             Some(id) < oldest_kept
-                || (self.held.len() > MAX_HELD_SNAPSHOTS && standing != Standing::Confirmed)
+                || (self.held.len() > MAX_HELD_SNAPSHOTS
+                    && standing != Standing::Confirmed
+                    && Some(id) != best_restorable)
         }) {
             if standing < Standing::Disputed && self.list_held(Standing::Confirmed).all(|other| other < id) {
                 tracing::warn!(
@@ -186,8 +243,9 @@ impl Certifier {
             self.held.remove(&id);
             outputs.push(ServiceOutput::DeleteSnapshot(id));
         }
-        if let Some(oldest) = oldest_kept.filter(|_| has_confirmed) {
-            outputs.push(ServiceOutput::AllowPruning { height: oldest.height + 1 });
+        if let Some(oldest) = oldest_kept.filter(|oldest| oldest.height >= self.prunable_height) {
+            self.prunable_height = oldest.height + 1;
+            outputs.push(ServiceOutput::AllowPruning { height: self.prunable_height });
         }
         if !outputs.is_empty() {
             self.informed = MemberSet::EMPTY;
@@ -240,7 +298,7 @@ impl Certifier {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        let is_unused = self.held.is_empty() && self.first_height <= 1;
+        let is_unused = self.held.is_empty() && self.first_height <= 1 && !self.is_space_low;
         (if is_unused { peers & self.select_peers(|_| true) } else { peers }) - self.informed
     }
 
@@ -248,18 +306,20 @@ impl Certifier {
         self.informed.insert(peer);
     }
 
+    fn create_offer(&self, id: SnapshotId) -> SnapshotOffer {
+        let signatures = self.signatures.get(&id).into_iter().flatten();
+        SnapshotOffer {
+            id,
+            signatures: signatures.map(|(&signer, &signature)| (signer, signature)).collect(),
+        }
+    }
+
     pub fn create_inventory(&self) -> Inventory {
-        let create_offer = |&id| {
-            let signatures = self.signatures.get(&id).into_iter().flatten();
-            SnapshotOffer {
-                id,
-                signatures: signatures.map(|(&signer, &signature)| (signer, signature)).collect(),
-            }
-        };
         Inventory {
             first_height: self.first_height,
             takes_snapshots: self.takes_snapshots,
-            offers: self.held.keys().map(create_offer).collect(),
+            is_space_low: self.is_space_low,
+            offers: self.held.keys().map(|&id| self.create_offer(id)).collect(),
         }
     }
 

@@ -19,7 +19,7 @@ use stockade_types::{Checkpoint, Digest, EpochProof};
 
 pub use self::{
     artifacts::ArtifactContent,
-    certifier::{Inventory, MAX_HELD_SNAPSHOTS, SnapshotOffer},
+    certifier::{Inventory, MAX_HELD_SNAPSHOTS, SnapshotOffer, SnapshotStanding},
     divergence::StateSample,
     kinds::*,
     manifest::*,
@@ -34,6 +34,8 @@ pub struct StoredHistory {
     /// The lowest height that is not pruned.
     pub first_height: u64,
     pub final_height: u64,
+    /// Exceeds `final_height` after damage has set the log back.
+    pub stored_height: u64,
     /// Whether the block at `first_height` is older than the retention period. It is never so without retention.
     pub covers_retention: bool,
     pub is_space_low: bool,
@@ -72,12 +74,12 @@ pub struct SyncStatus {
 #[derive(Clone, Debug)]
 pub enum ServiceInput {
     /// `interval_blocks` enables [`ServiceOutput::CreateSnapshot`]. Unless `has_retention`, the replica does not
-    /// replace a complete history with a snapshot.
+    /// replace stored blocks with a snapshot.
     ConfigureSnapshots {
         interval_blocks: Option<u64>,
         has_retention: bool,
     },
-    /// Sent at start, and soon after each change other than that of `final_height`.
+    /// Sent at start, and soon after each change other than a new block.
     StoredHistory(StoredHistory),
     /// The service cannot continue without a snapshot of at least this height, which the disk lacks. `None` retracts
     /// the request, and so does the end of a download.
@@ -88,6 +90,8 @@ pub enum ServiceInput {
     ServiceReset,
     /// The snapshot is durable and can be served.
     SnapshotStored(SnapshotId),
+    /// Replaces [`Self::SnapshotStored`] at a start, with the snapshot's last [`ServiceOutput::StoreStanding`].
+    StandingLoaded(SnapshotStanding),
     /// Answers [`ServiceOutput::OpenDownload`] with the chunks that are not on disk yet.
     DownloadOpened {
         digest: Digest,
@@ -122,6 +126,8 @@ pub enum ServiceOutput {
     /// Precedes the delivery of the block at the checkpoint's height. The driver may skip the snapshot.
     CreateSnapshot(Arc<Checkpoint>),
     DeleteSnapshot(SnapshotId),
+    /// The driver stores it durably with the snapshot, in place of the previous one.
+    StoreStanding(SnapshotStanding),
     /// Snapshots on this disk on which a quorum agrees make the blocks below `height` unnecessary.
     AllowPruning {
         height: u64,

@@ -38,7 +38,12 @@ impl CertifierFixture {
         };
         let offers = vec![SnapshotOffer { id, signatures: signers.iter().map(sign).collect() }];
         for peer in 1..=self.2 {
-            let inventory = Inventory { first_height: 1, takes_snapshots: true, offers: Vec::clone(&offers) };
+            let inventory = Inventory {
+                first_height: 1,
+                takes_snapshots: true,
+                is_space_low: false,
+                offers: Vec::clone(&offers),
+            };
             certifier.handle_inventory(to_id(peer), inventory);
         }
         certifier.update_certificates(membership, (to_id(0), &group.keys[0]), |_| true)
@@ -66,11 +71,12 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
             match output {
                 ServiceOutput::DeleteSnapshot(id) => deleted.push(id.height),
                 ServiceOutput::AllowPruning { height } => prunable.push(height),
+                ServiceOutput::StoreStanding(_) => {}
                 output => panic!("unexpected output {output:?}"),
             }
         }
     }
-    assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 21, 31]));
+    assert_eq!((deleted, prunable), (vec![10, 40, 20], vec![21, 31]));
 }
 
 #[test]
@@ -78,13 +84,45 @@ fn certified_snapshot_allows_pruning_only_with_a_quorum_and_is_not_restored_once
     let (mut fixture, id) =
         (CertifierFixture(TestGroup::new(7), Certifier::default(), 3), create_snapshot_id(16));
     fixture.1.add_snapshot(id);
-    assert!(fixture.offer_snapshot(id, &[(1, 1), (2, 2), (3, 3)]).is_empty());
+    assert!(matches!(
+        fixture.offer_snapshot(id, &[(1, 1), (2, 2), (3, 3)])[..],
+        [ServiceOutput::StoreStanding(_)]
+    ));
     let rival = SnapshotId { digest: Digest::ZERO, ..id };
     fixture.offer_snapshot(rival, &[(4, 4), (5, 5)]);
     assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![id], None));
     fixture.offer_snapshot(rival, &[(6, 6)]);
     assert_eq!((fixture.1.list_restorable(), fixture.1.get_disputed_height()), (vec![], Some(16)));
     assert_eq!(fixture.1.list_certified_offers(3).count(), 0);
+}
+
+#[test]
+fn certificates_and_the_permission_to_prune_survive_a_restart_without_peers() {
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 4);
+    let mut restarted = CertifierFixture(TestGroup::new(7), Certifier::default(), 0);
+    let [older, newer] = [10, 20].map(create_snapshot_id);
+    for id in [older, newer] {
+        fixture.1.add_snapshot(id);
+        for output in fixture.offer_snapshot(id, &[(1, 1), (2, 2)]) {
+            if let ServiceOutput::StoreStanding(standing) = output {
+                restarted.1.load_standing(SnapshotStanding::decode(&standing.encode()).unwrap());
+            }
+        }
+    }
+    assert!(matches!(restarted.offer_snapshot(newer, &[])[..], [ServiceOutput::AllowPruning { height: 11 }]));
+    assert_eq!(restarted.1.list_restorable(), [newer, older]);
+    assert!(restarted.1.create_inventory().offers.iter().map(|offer| offer.signatures.len()).eq([3, 3]));
+}
+
+#[test]
+fn uncertified_snapshots_do_not_displace_the_only_restorable_one() {
+    let mut fixture = CertifierFixture(TestGroup::new(7), Certifier::default(), 1);
+    for id in [10, 20, 30, 40, 50].map(create_snapshot_id) {
+        fixture.1.add_snapshot(id);
+        fixture.offer_snapshot(id, if id.height == 10 { &[(1, 1), (2, 2)] } else { &[] });
+    }
+    assert_eq!(fixture.1.list_restorable(), [create_snapshot_id(10)]);
+    assert_eq!(fixture.1.create_inventory().offers.len(), MAX_HELD_SNAPSHOTS);
 }
 
 #[test]

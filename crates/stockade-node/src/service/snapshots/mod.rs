@@ -110,6 +110,11 @@ impl Worker {
     fn execute_output(&mut self, output: ServiceOutput) -> io::Result<()> {
         match output {
             ServiceOutput::DeleteSnapshot(id) => self.store.delete_snapshot(id),
+            ServiceOutput::StoreStanding(standing) => {
+                if let Err(error) = self.store.write_standing(&standing) {
+                    tracing::warn!(height = standing.offer.id.height, %error, "cannot store a snapshot's signatures");
+                }
+            }
             ServiceOutput::OpenDownload(manifest) => {
                 let download = self.download.insert(self.store.open_download(manifest)?);
                 let (digest, missing_chunks) = (download.id.digest, download.list_missing_chunks());

@@ -2,6 +2,7 @@
 //!
 //! Invariant: blocks are pruned only below a height that the replica has allowed. The newest block that is older than
 //! `retention_s` is kept, because it proves that no retained block is missing.
+//! While no block arrives, block time advances with the monotonic clock, so a replica that a full disk has paused prunes.
 
 use std::{
     io,
@@ -10,7 +11,7 @@ use std::{
         atomic::{AtomicU64, Ordering},
         mpsc,
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use stockade_storage::Reader;
@@ -34,13 +35,25 @@ pub struct Retention {
 impl Retention {
     pub fn start(reader: Reader, retention_s: u64, notifier: Notifier) -> io::Result<Self> {
         let (prunable_heights, receiver) = mpsc::channel();
-        let expired_height = Arc::new(AtomicU64::new(find_expired_height(&reader, retention_s)));
+        let expired_height = Arc::new(AtomicU64::new(find_expired_height(
+            &reader,
+            retention_s,
+            reader.get_final_height(),
+            Duration::ZERO,
+        )));
         let retention = Self { prunable_heights, expired_height: expired_height.clone() };
         spawn_thread("retention", move || {
             let mut prunable_height = 0;
+            let (mut final_height, mut final_since) = (reader.get_final_height(), Instant::now());
             loop {
+                if reader.get_final_height() != final_height {
+                    (final_height, final_since) = (reader.get_final_height(), Instant::now());
+                }
                 let first_height = reader.get_first_height();
-                expired_height.fetch_max(find_expired_height(&reader, retention_s), Ordering::Relaxed);
+                expired_height.fetch_max(
+                    find_expired_height(&reader, retention_s, final_height, final_since.elapsed()),
+                    Ordering::Relaxed,
+                );
                 let expired_height = expired_height.load(Ordering::Relaxed);
                 let height = expired_height.min(prunable_height);
                 if height > first_height {
@@ -72,10 +85,13 @@ impl Retention {
 }
 
 /// Returns the greatest stored height that is older than `retention_s`, or 0. An unreadable block counts as newer.
-fn find_expired_height(reader: &Reader, retention_s: u64) -> u64 {
+/// The block at `final_height` is at least `final_age` old.
+fn find_expired_height(reader: &Reader, retention_s: u64, final_height: u64, final_age: Duration) -> u64 {
     let read_timestamp = |height| reader.read_block(height).ok().map(|block| block.header.timestamp_ms);
-    let (mut lowest, mut highest) = (reader.get_first_height(), reader.get_final_height());
-    let oldest_ms = read_timestamp(highest).unwrap_or(0).saturating_sub(retention_s.saturating_mul(1000));
+    let (mut lowest, mut highest) = (reader.get_first_height(), final_height);
+    let now_ms = read_timestamp(highest)
+        .map_or(0, |timestamp_ms| timestamp_ms.saturating_add(final_age.as_millis() as u64));
+    let oldest_ms = now_ms.saturating_sub(retention_s.saturating_mul(1000));
     let mut expired_height = 0;
     while lowest < highest {
         let middle = lowest.midpoint(highest);

@@ -1,4 +1,5 @@
 //! The snapshot files: `HEIGHT-DIGEST.data`, and `HEIGHT-DIGEST.manifest` once the data is complete and synced.
+//! `HEIGHT-DIGEST.standing` holds a [`SnapshotStanding`] and its digest; without it the snapshot is uncertified.
 //!
 //! Invariant: every chunk is checked against the manifest when it is read, so damage is never served or restored.
 //! A download needs no record of its progress: the chunks that pass this check are the ones that it has.
@@ -15,8 +16,8 @@ use std::{
 
 use bytes::Bytes;
 use stockade_replica::{
-    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, SnapshotId,
-    SnapshotManifest, compute_chunk_digest,
+    MAX_REPLICA_STATE_BYTES, MAX_SNAPSHOT_BYTES, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput,
+    SnapshotId, SnapshotManifest, SnapshotStanding, compute_chunk_digest,
 };
 use stockade_types::{Checkpoint, Digest, encode};
 
@@ -25,6 +26,9 @@ use crate::service::lock;
 /// Below the data directory.
 pub const SNAPSHOT_DIRECTORY: &str = "snapshots";
 const CREATION_FILE_NAME: &str = "new.data";
+const NEW_STANDING_FILE_NAME: &str = "new.standing";
+/// In the order of deletion.
+const EXTENSIONS: [&str; 3] = ["manifest", "data", "standing"];
 
 pub struct SnapshotStore {
     directory: PathBuf,
@@ -169,11 +173,10 @@ impl SnapshotStore {
     /// Deletes every file that belongs neither to a complete snapshot nor to `kept`.
     fn delete_other_files(&self, kept: Option<SnapshotId>) -> io::Result<()> {
         let ids = self.list_ids().into_iter().chain(kept);
-        let kept_paths: Vec<_> =
-            ids.flat_map(|id| ["data", "manifest"].map(|name| self.get_path(id, name))).collect();
+        let kept_paths: Vec<_> = ids.flat_map(|id| EXTENSIONS.map(|name| self.get_path(id, name))).collect();
         for entry in self.directory.read_dir()? {
             let path = entry?.path();
-            if path.extension().is_some_and(|name| name == "data" || name == "manifest")
+            if path.extension().is_some_and(|name| EXTENSIONS.iter().any(|extension| name == *extension))
                 && !kept_paths.contains(&path)
             {
                 fs::remove_file(path)?;
@@ -185,10 +188,33 @@ impl SnapshotStore {
     pub fn delete_snapshot(&self, id: SnapshotId) {
         lock(&self.manifests).remove(&id);
         if let Err(error) =
-            ["manifest", "data"].into_iter().try_for_each(|name| fs::remove_file(self.get_path(id, name)))
+            EXTENSIONS.into_iter().try_for_each(|name| fs::remove_file(self.get_path(id, name)))
+            && error.kind() != io::ErrorKind::NotFound
         {
             tracing::warn!(height = id.height, %error, "cannot delete a snapshot");
         }
+    }
+
+    pub fn write_standing(&self, standing: &SnapshotStanding) -> io::Result<()> {
+        let path = self.directory.join(NEW_STANDING_FILE_NAME);
+        let mut file = File::create(&path)?;
+        file.write_all(&standing.encode())?;
+        file.sync_all()?;
+        fs::rename(path, self.get_path(standing.offer.id, "standing"))?;
+        File::open(&self.directory)?.sync_all()
+    }
+
+    /// Returns the inputs that tell a starting replica about its snapshots.
+    pub fn describe_snapshots(&self) -> io::Result<Vec<ServiceInput>> {
+        let describe_snapshot = |id| {
+            let content = match fs::read(self.get_path(id, "standing")) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+                result => result?,
+            };
+            let standing = SnapshotStanding::decode(&content).filter(|standing| standing.offer.id == id);
+            Ok(standing.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded))
+        };
+        self.list_ids().into_iter().map(describe_snapshot).collect()
     }
 
     /// Makes a snapshot whose data file is written durable and visible.

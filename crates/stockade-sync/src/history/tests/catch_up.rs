@@ -26,12 +26,21 @@ struct Fixture {
     /// In descending order.
     prepended: Vec<RepairedBlock>,
     blamed: MemberSet,
+    blocker: Option<SyncBlocker>,
 }
 
 impl Fixture {
     fn new(history: History) -> Self {
         let (catch_up, epochs) = (CatchUp::new(ReplicaId::from_index(0)), history.group.epochs.clone());
-        Self { history, catch_up, epochs, now: Instant(0), prepended: Vec::new(), blamed: MemberSet::EMPTY }
+        Self {
+            history,
+            catch_up,
+            epochs,
+            now: Instant(0),
+            prepended: Vec::new(),
+            blamed: MemberSet::EMPTY,
+            blocker: None,
+        }
     }
 
     /// The replica has restored a snapshot of the whole history. Peer `k + 1` claims `first_heights[k]`.
@@ -73,6 +82,7 @@ impl Fixture {
             let stored = StoredHistory {
                 first_height,
                 final_height: height,
+                stored_height: height,
                 covers_retention: false,
                 is_space_low: false,
             };
@@ -93,6 +103,7 @@ impl Fixture {
             while let Some(event) = self.catch_up.poll_event() {
                 match event {
                     SyncEvent::Service(ServiceOutput::PrependBlock(block)) => self.prepended.push(block),
+                    SyncEvent::Service(ServiceOutput::Status(status)) => self.blocker = status.blocker,
                     SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
                     _ => {}
                 }
@@ -185,10 +196,8 @@ fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
     assert!(!is_ready_after(&[], 100));
     assert!(!is_ready_after(&[2, 1, 1, 1, 1, 1], 100));
     assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 10));
-    assert!(
-        is_ready_after(&[2, 2, 1, 1, 1, 1], 100),
-        "false holders cannot keep the replica from being ready"
-    );
+    assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 100), "f claims and a timeout prove nothing");
+    assert!(is_ready_after(&[2, 2, 2, 2, 1, 1], 1), "false holders cannot keep the replica from being ready");
     assert!(is_ready_after(&[2, 2, 2, 2], 1));
 }
 
@@ -206,4 +215,45 @@ fn learns_newer_epochs_from_a_single_peer_that_has_pruned_its_history() {
         _ => None,
     });
     assert_eq!(fixture.epochs.get_newest().epoch.number, 3);
+}
+
+#[test]
+fn fetches_retained_records_that_fill_or_exceed_a_frame() {
+    let mut history = History::new(7);
+    history.append_blocks(3, 2, 100, 1);
+    for ((block, _), size_bytes) in
+        history.blocks.iter_mut().zip([MAX_FRAME_BYTES, MAX_FRAME_BYTES - 9_000, 900_000])
+    {
+        Arc::make_mut(block).records.push((ReplicaId::from_index(1), vec![7; size_bytes].into()));
+    }
+    let mut fixture = Fixture::from_snapshot(history, &[1; 6]);
+    fixture.run_steps(15, |_, _, body| body);
+    fixture.assert_history_is_restored();
+}
+
+#[test]
+fn refuses_a_state_sync_without_retention_once_it_stores_a_block() {
+    for stored_count in [0, 1] {
+        let mut history = History::new(7);
+        history.append_blocks(5, 0, 0, 1);
+        let block = RepairedBlock { block: history.blocks[4].0.clone(), batches: Vec::new() };
+        let mut fixture = Fixture::from_snapshot(history, &[100; 6]);
+        fixture.prepended = vec![block; stored_count];
+        fixture.run_steps(20, |_, _, _| None);
+        let expected = [SyncBlocker::NoSnapshot(5), SyncBlocker::CompleteHistory(5)][stored_count];
+        assert_eq!(fixture.blocker, Some(expected));
+    }
+}
+
+#[test]
+fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
+    let mut fixture = Fixture::new(History::new(7));
+    for (peer, is_space_low, expected) in
+        [(1, true, false), (2, true, false), (3, true, true), (1, false, false)]
+    {
+        let frame = SyncFrame::Inventory(Inventory { is_space_low, ..Inventory::default() });
+        fixture.catch_up.handle_frame(fixture.now, ReplicaId::from_index(peer), frame);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.catch_up.is_group_space_low(), expected, "peer={peer}");
+    }
 }

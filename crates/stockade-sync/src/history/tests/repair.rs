@@ -97,3 +97,22 @@ fn block_without_a_certificate_waits_for_its_successor() {
     assert_eq!(fixture.send_record(1, |block| block.summary.first_index += 1), Outcome::Invalid);
     assert_eq!(*fixture.repair.poll_block().unwrap().block, fixture.get_block());
 }
+
+#[test]
+fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
+    let mut fixture = Fixture::new(2);
+    let record = (ReplicaId::from_index(1), Bytes::from(vec![7; MAX_FRAME_BYTES]));
+    std::sync::Arc::make_mut(&mut fixture.history.blocks[1].0).records.push(record);
+    for peer in [2, 3].repeat(10) {
+        let (request, _) = fixture.repair.get_needs(Instant(0), MemberSet::EMPTY).remove(0);
+        let body =
+            fixture.history.serve_request(request, MAX_FRAME_BYTES).expect("the holder serves the request");
+        match request {
+            HistoryRequest::Batches { .. } => break,
+            HistoryRequest::FinalBlock { .. } => {}
+            _ => assert_eq!(fixture.send_response(1, request, body.slice(1..)), Outcome::Invalid),
+        }
+        assert_eq!(fixture.send_response(peer, request, body), Outcome::Delivered);
+    }
+    assert!(*fixture.fetch_batches().unwrap().block == fixture.get_block());
+}

@@ -1,0 +1,88 @@
+//! Divides the record of a final block, which can exceed a frame, into parts that are verified one by one.
+//!
+//! A part is Borsh `(Option<Digest>, Vec<u8>)`: the digest of the next part, and up to [`MAX_CHUNK_BYTES`] of the
+//! record's encoding. The record's digest is that of its first part.
+//! Invariant: the encoding leaves out the certificate, in which correct members differ.
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use stockade_types::{Digest, FinalBlock, encode};
+
+use super::encoding::MAX_CHUNK_BYTES;
+
+fn compute_part_digest(part: &[u8]) -> Digest {
+    Digest::of_parts("stockade/block-record", [part])
+}
+
+/// Returns at least one part.
+pub(super) fn split_record(block: &FinalBlock) -> Vec<Bytes> {
+    let encoding = encode(&FinalBlock { certificate: None, ..block.clone() });
+    let mut parts: Vec<Bytes> = Vec::new();
+    for content in encoding.chunks(MAX_CHUNK_BYTES as usize).rev() {
+        let next_digest = parts.last().map(|part| compute_part_digest(part));
+        parts.push(encode(&(next_digest, content)).into());
+    }
+    parts.reverse();
+    parts
+}
+
+pub(super) fn compute_record_digest(block: &FinalBlock) -> Digest {
+    compute_part_digest(&split_record(block)[0])
+}
+
+/// Returns the body of a `FinalBlock` response.
+pub(super) fn encode_final_block(block: &FinalBlock) -> Vec<u8> {
+    match &split_record(block)[..] {
+        [first_part, _, ..] => {
+            let (batches, messages, records) = Default::default();
+            encode(&(
+                FinalBlock { batches, messages, records, ..block.clone() },
+                compute_part_digest(first_part),
+            ))
+        }
+        _ => encode(block),
+    }
+}
+
+/// Returns the block of a `FinalBlock` response, and the record's digest if the block's lists are left out.
+pub(super) fn decode_final_block(mut body: &[u8]) -> Option<(FinalBlock, Option<Digest>)> {
+    let block = FinalBlock::deserialize(&mut body).ok()?;
+    Some((block, if body.is_empty() { None } else { Some(borsh::from_slice(body).ok()?) }))
+}
+
+#[derive(Debug)]
+pub(super) struct InvalidPart;
+
+/// Collects the parts of the record with a known digest, in order.
+#[derive(Debug)]
+pub(super) struct RecordAssembler {
+    /// `None` after the last part.
+    next_digest: Option<Digest>,
+    part_count: u32,
+    encoding: Vec<u8>,
+}
+
+impl RecordAssembler {
+    pub fn new(record_digest: Digest) -> Self {
+        Self { next_digest: Some(record_digest), part_count: 0, encoding: Vec::new() }
+    }
+
+    pub fn get_part_count(&self) -> u32 {
+        self.part_count
+    }
+
+    /// Returns the record after its last part. An error changes nothing.
+    pub fn append_part(&mut self, part: &[u8]) -> Result<Option<FinalBlock>, InvalidPart> {
+        if self.next_digest != Some(compute_part_digest(part)) {
+            return Err(InvalidPart);
+        }
+        let (next_digest, content): (_, Vec<u8>) = borsh::from_slice(part).map_err(|_| InvalidPart)?;
+        self.next_digest = next_digest;
+        self.part_count += 1;
+        self.encoding.extend(content);
+        if self.next_digest.is_some() {
+            return Ok(None);
+        }
+        Ok(borsh::from_slice(&std::mem::take(&mut self.encoding)).ok())
+    }
+}
