@@ -3,19 +3,20 @@
 //! Invariant: a backup holds neither a key nor a signing state, so nothing that starts from it can repeat a vote.
 
 use std::{
+    collections::BTreeMap,
     fs,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, StorageError, copy_log, open_copy};
+use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, copy_log, open_copy};
 use stockade_types::{
     Batch, Digest, EpochChain, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
 };
 
 use crate::{
-    RecoveryError,
+    BackupReport, RecoveryError,
     chain_state::ChainState,
     document::{read_document, write_document},
     snapshots::{copy_snapshots, delete_snapshots_above},
@@ -43,6 +44,11 @@ pub struct Backup {
     pub(crate) prepared: Option<Arc<PrepareCertificate>>,
     /// The epochs that the backup proves.
     pub(crate) epochs: EpochChain,
+    pub(crate) certified_height: u64,
+    /// The replacements of damaged blocks, by height.
+    pub(crate) rebuilt_blocks: BTreeMap<u64, WholeBlock>,
+    /// The result of a successful verification.
+    pub(crate) report: OnceLock<BackupReport>,
 }
 
 /// Copies the data directory of `source`, whose replica may be running, to the new or empty `output_directory`.
@@ -51,43 +57,38 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
         return Err(RecoveryError::OutputNotEmpty(output_directory.to_owned()));
     }
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
-    copy_snapshots(&source.directory, output_directory)?;
+    copy_snapshots(&source.directory, output_directory, u64::MAX)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
     let prepared = copy_log(&source.directory, &target)?.and_then(|state| state.prepared);
-    copy_snapshots(&source.directory, output_directory)?;
+    copy_snapshots(&source.directory, output_directory, u64::MAX)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
-    delete_snapshots_above(
-        output_directory,
-        reader.get_certified_height().max(reader.get_first_height() - 1),
-    )?;
+    let is_certified =
+        |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());
+    let certified_height = (reader.get_first_height()..=reader.get_stored_height()).rfind(is_certified);
+    delete_snapshots_above(output_directory, certified_height.unwrap_or(reader.get_first_height() - 1))?;
     let description =
         Description { heights: (reader.get_first_height(), reader.get_stored_height()), prepared };
     write_document(&output_directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND, &description)
 }
 
-/// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
-pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
-    let storage = stockade_storage::open(target, drop)?;
-    let (directory, stored_height) = (target.directory.clone(), storage.reader.get_stored_height());
-    if stored_height > 0 {
-        return Err(StorageError::NotEmpty { directory, stored_height }.into());
-    }
-    delete_snapshots_above(&directory, 0)?;
-    copy_snapshots(&backup.directory, &directory)?;
-    drop(storage);
-    copy_log(&backup.directory, target)?;
-    Ok(())
-}
-
 impl Backup {
-    /// Opens a backup of the group of `known_epochs`, of which only the genesis is used.
+    /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
         let Description { heights, prepared } =
             read_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND)?;
         let LogCopy { recovered, reader, .. } = open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
             .map_err(stockade_types::EpochChainError::from)?;
-        let mut backup = Self { directory: directory.to_owned(), recovered, reader, prepared, epochs };
+        let mut backup = Self {
+            directory: directory.to_owned(),
+            certified_height: reader.get_certified_height(),
+            rebuilt_blocks: BTreeMap::new(),
+            report: OnceLock::new(),
+            recovered,
+            reader,
+            prepared,
+            epochs,
+        };
         let actual_heights = (backup.reader.get_first_height(), backup.reader.get_stored_height());
         if actual_heights != heights {
             let cause = format!(
@@ -99,7 +100,20 @@ impl Backup {
             let height = proof.closing_header.height;
             backup.epochs.append_proof(proof).map_err(|error| backup.report_invalid(height, error))?;
         }
+        if backup.reader.get_final_height() < backup.reader.get_stored_height() {
+            backup.rebuild_damaged_blocks();
+        }
+        backup.check_history(known_epochs)?;
         Ok(backup)
+    }
+
+    fn check_history(&self, known_epochs: &EpochChain) -> Result<(), RecoveryError> {
+        let newest_block = self.read_block(self.certified_height).ok();
+        let closing_headers = self.epochs.get_proofs().iter().map(|proof| &proof.closing_header);
+        closing_headers.chain(newest_block.as_ref().map(|block| &block.header)).try_for_each(|header| {
+            (known_epochs.check_header(header))
+                .map_err(|cause| RecoveryError::AbandonedBackup { directory: self.directory.clone(), cause })
+        })
     }
 
     pub(crate) fn report_invalid(&self, height: u64, cause: impl ToString) -> RecoveryError {
@@ -113,15 +127,33 @@ impl Backup {
 
     /// Returns the height of the newest block that has a certificate; 0 if none.
     pub fn get_certified_height(&self) -> u64 {
-        self.reader.get_certified_height()
+        self.certified_height
+    }
+
+    pub(crate) fn read_block(&self, height: u64) -> Result<Arc<FinalBlock>, ReadError> {
+        let rebuilt = self.rebuilt_blocks.get(&height);
+        rebuilt.map_or_else(|| self.reader.read_block(height), |(block, _)| Ok(block.clone()))
+    }
+
+    /// Returns the block at `height` with those of its batches that are intact.
+    pub(crate) fn read_intact_parts(&self, height: u64) -> Result<WholeBlock, ReadError> {
+        if let Some(rebuilt) = self.rebuilt_blocks.get(&height) {
+            return Ok(rebuilt.clone());
+        }
+        let block = self.reader.read_block(height)?;
+        let read_batch = |index| {
+            let encoding = self.reader.read_batches(height, index..index + 1)?.pop()?;
+            Batch::decode(block.header.group_id, encoding).ok().map(Arc::new)
+        };
+        let batches = (0..block.batches.len()).filter_map(read_batch).collect();
+        Ok((block, batches))
     }
 
     pub(crate) fn read_whole_block(&self, height: u64) -> Result<WholeBlock, ReadError> {
-        let block = self.reader.read_block(height)?;
-        let decode_batch = |encoding| Batch::decode(block.header.group_id, encoding).ok().map(Arc::new);
-        let batches = (self.reader.read_batches(height, 0..block.batches.len()))
-            .and_then(|encodings| encodings.into_iter().map(decode_batch).collect());
-        Ok((block, batches.ok_or(ReadError::Damaged { height })?))
+        let (block, batches) = self.read_intact_parts(height)?;
+        (batches.len() == block.batches.len())
+            .then_some((block, batches))
+            .ok_or(ReadError::Damaged { height })
     }
 
     /// Returns the state after the newest certified block.
@@ -129,7 +161,7 @@ impl Backup {
         let (genesis, height) = (self.epochs.get_genesis(), self.get_certified_height());
         let first_height =
             self.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height.max(1));
-        let blocks = (first_height..=height).map_while(|height| self.reader.read_block(height).ok());
+        let blocks = (first_height..=height).map_while(|height| self.read_block(height).ok());
         let state = ChainState::replay(genesis, &self.recovered, blocks)
             .map_err(|cause| self.report_invalid(height, cause))?;
         let expected_summary: Digest = match height {

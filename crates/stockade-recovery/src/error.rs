@@ -2,12 +2,13 @@
 
 use std::{
     io,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
 };
 
 use stockade_accountability::ChangeError;
 use stockade_storage::{ReadError, StorageError};
-use stockade_types::{Digest, EpochChainError, ReplicaId};
+use stockade_types::{Digest, EpochChainError, ReceiptError, ReplicaId};
 
 /// Why a backup or a recovery step failed.
 #[derive(Debug, thiserror::Error)]
@@ -77,6 +78,20 @@ pub enum RecoveryError {
          directory away, so that the backup replaces it"
     )]
     LogGap { directory: PathBuf, height: u64, first_height: u64 },
+    #[error(
+        "no block at heights {heights:?} is readable both in data directory {directory} and in the backup, so the logs \
+         cannot be compared; repeat the command, or move the directory away"
+    )]
+    IncomparableLog { directory: PathBuf, heights: RangeInclusive<u64> },
+    #[error(
+        "backup {directory} and the group file are on different histories, of which a recovery abandoned one: {cause}"
+    )]
+    AbandonedBackup { directory: PathBuf, cause: ReceiptError },
+    #[error(
+        "the plan's timestamp is {ahead_ms} ms ahead of this host's clock, and the group would save nothing for that \
+         long; correct the clock that is wrong, and plan again if it is the planner's"
+    )]
+    FuturePlan { ahead_ms: u64 },
 }
 
 /// Adds the operation and the path to an I/O error.

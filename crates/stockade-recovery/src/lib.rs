@@ -13,18 +13,23 @@ mod backup;
 mod chain_state;
 mod document;
 mod error;
+mod import;
+mod locked_disk;
 mod member;
 mod plan;
+mod rebuild;
 mod recovery;
 mod snapshots;
+mod state_check;
 mod tail;
 #[cfg(test)]
 mod tests;
 mod verification;
 
-pub use backup::{Backup, create_backup, restore_backup};
+pub use backup::{Backup, create_backup};
 pub use error::RecoveryError;
-pub use member::{LocalMember, adopt_key, apply_plan, sign_plan};
+pub use import::restore_backup;
+pub use member::{ApplyOutcome, LocalMember, adopt_key, apply_plan, sign_plan};
 pub use plan::{Plan, create_plan};
 pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
 pub use verification::BackupReport;

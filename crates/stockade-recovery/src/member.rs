@@ -4,15 +4,20 @@
 //! state before it signs a closing block, so that a complete plan leaves no quorum in the old epoch. A disk gets a new
 //! signing state only together with the closing block, and only while it has no block of the new epoch.
 
-use std::sync::mpsc;
+use std::sync::Arc;
 
-use stockade_storage::{Storage, StorageConfig, StorageEvent};
-use stockade_types::{Digest, EpochChain, LogRecord, Member, ReplicaId, SecretKey, SigningState};
+use stockade_storage::{Storage, StorageConfig, delete_id_runs_above};
+use stockade_types::{
+    BlockRef, Digest, EpochChain, EpochProof, Member, RECOVERY_VIEW, ReplicaId, SecretKey, SigningState,
+};
 
 use crate::{
-    Backup, Recovery, RecoveryError, backup::WholeBlock, plan::PlanSignature, recovery::RECOVERY_VIEW,
-    restore_backup, snapshots::copy_snapshots,
+    Backup, Recovery, RecoveryError, import::import_backup, locked_disk::LockedDisk, plan::PlanSignature,
+    snapshots::delete_snapshots_above,
 };
+
+/// By how much a plan's timestamp may exceed a signer's clock. The recovered group pauses for at most this time.
+const MAX_CLOCK_LEAD_MS: u64 = 5_000;
 
 /// A member whose replica is stopped.
 pub struct LocalMember {
@@ -24,6 +29,8 @@ pub struct LocalMember {
     pub storage: StorageConfig,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
+    /// The time of the member's host, in milliseconds since the Unix epoch.
+    pub clock_ms: u64,
 }
 
 impl LocalMember {
@@ -42,87 +49,6 @@ impl LocalMember {
         let former_keys: Vec<_> =
             epochs.filter_map(|epoch| Some(epoch.get_member(self.replica)?.public_key)).collect();
         Ok(stockade_storage::rebind_key(&self.storage, &former_keys)?)
-    }
-}
-
-struct LockedDisk {
-    storage: Storage,
-    events: mpsc::Receiver<StorageEvent>,
-    directory: std::path::PathBuf,
-}
-
-impl LockedDisk {
-    fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
-        let (sender, events) = mpsc::channel();
-        let storage = stockade_storage::open(config, move |event| drop(sender.send(event)))?;
-        Ok(Self { storage, events, directory: config.directory.clone() })
-    }
-
-    fn sync_state(&self, signing_state: Option<SigningState>) -> Result<(), RecoveryError> {
-        self.storage.writer.sync(0, signing_state);
-        loop {
-            match self.events.recv().expect("the open storage holds the sender") {
-                StorageEvent::Synced { .. } => return Ok(()),
-                StorageEvent::Failed(error) => return Err(error.into()),
-                _ => {}
-            }
-        }
-    }
-
-    fn append_block(&self, (block, batches): WholeBlock) {
-        batches.into_iter().for_each(|batch| self.storage.writer.append(LogRecord::Batch(batch)));
-        self.storage.writer.append(LogRecord::Final(block));
-    }
-
-    /// Fills an empty log block by block, for a backup that also holds blocks which the recovery replaces: those
-    /// without a certificate, or above a damaged one. Earlier history is imported down to the next damaged block.
-    fn import_certified_blocks(&self, backup: &Backup) -> Result<(), RecoveryError> {
-        let (writer, base_height) = (&self.storage.writer, backup.get_certified_height());
-        copy_snapshots(&backup.directory, &self.directory)?;
-        let mut first_height = 1;
-        if let Some(checkpoint) = &backup.recovered.checkpoint {
-            first_height = checkpoint.replay_from_height.max(1);
-            let first_index = match first_height > base_height {
-                true => backup.reader.read_block(base_height)?.summary.get_end_index(),
-                false => backup.reader.read_block(first_height)?.summary.first_index,
-            };
-            writer.install_checkpoint(checkpoint.clone(), backup.epochs.get_proofs().to_vec(), first_index);
-        }
-        for height in first_height..=base_height {
-            self.append_block(backup.read_whole_block(height)?);
-        }
-        for (block, batches) in
-            (1..first_height).rev().map_while(|height| backup.read_whole_block(height).ok())
-        {
-            writer.prepend_block(block, batches);
-        }
-        self.sync_state(None)
-    }
-
-    /// Checks that the stored blocks up to `last_height` are a prefix of the backup and `later_digests`.
-    fn check_prefix(
-        &self,
-        backup: &Backup,
-        later_digests: &[Digest],
-        last_height: u64,
-    ) -> Result<(), RecoveryError> {
-        let (reader, base_height) = (&self.storage.reader, backup.get_certified_height());
-        // Each block covers its ancestors, so the newest one that both logs can read decides.
-        for height in (reader.get_first_height().max(backup.reader.get_first_height())..=last_height).rev() {
-            let Ok(block) = reader.read_block(height) else { continue };
-            let expected_digest = match height.checked_sub(base_height + 1) {
-                Some(index) => later_digests.get(index as usize).copied(),
-                None => match backup.reader.read_block(height) {
-                    Ok(expected) => Some(expected.summary.block),
-                    Err(_) => continue,
-                },
-            };
-            let error = RecoveryError::UncoveredBlock { directory: self.directory.clone(), height };
-            return (expected_digest == Some(block.summary.block)).then_some(()).ok_or(error);
-        }
-        // A log that holds only a restored snapshot has no block to compare.
-        let error = RecoveryError::UncoveredBlock { directory: self.directory.clone(), height: last_height };
-        (last_height <= base_height).then_some(()).ok_or(error)
     }
 }
 
@@ -150,13 +76,17 @@ pub fn sign_plan(
     if epoch > plan_epoch {
         return Err(RecoveryError::NewerGroupFile { epoch, plan_epoch });
     }
+    let ahead_ms = recovery.get_plan().content.timestamp_ms.saturating_sub(member.clock_ms);
+    if ahead_ms > MAX_CLOCK_LEAD_MS {
+        return Err(RecoveryError::FuturePlan { ahead_ms });
+    }
 
     let disk = LockedDisk::open(&member.storage)?;
-    let Storage { recovered, reader, .. } = &disk.storage;
+    let recovered = &disk.storage.recovered;
     let state = recovered.signing_state.clone().unwrap_or_default();
     let kept_digests: Vec<_> =
         recovery.get_tail().iter().map(|(header, _)| header.compute_digest()).collect();
-    disk.check_prefix(backup, &kept_digests, reader.get_stored_height())?;
+    let has_unusable_blocks = disk.check_coverage(backup, &kept_digests)?;
     let own_tail =
         recovery.reselect_tail(|candidates| candidates.add_disk(recovered, state.prepared.clone()));
     let mut own_headers = own_tail.blocks.iter().map(|(header, _)| header);
@@ -165,14 +95,19 @@ pub fn sign_plan(
     }
     let base_epoch = &recovery.get_base_membership().epoch;
     signature.has_intact_disk = own_tail.is_complete
+        && !has_unusable_blocks
         && state.epoch <= base_epoch.number
         && base_epoch.get_member(signer).is_some_and(|member| state.incarnation == Some(member.incarnation));
 
     if let Some(block) = recovery.get_closing_block() {
-        let signed_block =
-            state.last_prepare.filter(|signed| (signed.epoch, signed.view) == (block.epoch, RECOVERY_VIEW));
-        if signed_block.is_some_and(|signed| signed != block) && !is_forced {
-            return Err(RecoveryError::OtherPlanSigned(block.epoch));
+        let proofs = recovery.get_epochs().get_proofs();
+        let is_of_other_plan = |signed: &BlockRef| {
+            signed.view >= RECOVERY_VIEW
+                && signed.digest != block.digest
+                && proofs.iter().all(|proof| proof.certificate.block.digest != signed.digest)
+        };
+        if let Some(signed) = state.last_prepare.filter(is_of_other_plan).filter(|_| !is_forced) {
+            return Err(RecoveryError::OtherPlanSigned(signed.epoch));
         }
         let (rejoin_nonce, last_prepare) = (Some(nonce), Some(block));
         disk.sync_state(Some(SigningState {
@@ -186,55 +121,83 @@ pub fn sign_plan(
     recovery.add_signature(signature)
 }
 
-/// Brings the member's log to the closing block of a complete plan, from `backup` as far as needed, and lets the disk
-/// vote in the new epoch. Returns `false`, and changes nothing, if the replica has already run in that epoch.
-pub fn apply_plan(recovery: &Recovery, backup: &Backup, member: &LocalMember) -> Result<bool, RecoveryError> {
+/// What [`apply_plan`] did to a data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ApplyOutcome {
+    /// The log ends with the plan's closing block, and the disk votes in the new epoch unless its member is convicted.
+    Recovered,
+    /// The log ends with that block, but the member must rejoin: its group file already has the new epoch, so its key
+    /// may have voted in that epoch on another disk.
+    RecoveredWithoutSigningState,
+    /// The replica has already run in the new epoch.
+    Unchanged,
+}
+
+/// Brings the member's log to the closing block of a complete plan, from `backup` as far as needed.
+pub fn apply_plan(
+    recovery: &Recovery,
+    backup: &Backup,
+    member: &LocalMember,
+) -> Result<ApplyOutcome, RecoveryError> {
     if let Some(round) = recovery.get_round() {
         return Err(RecoveryError::Incomplete { signer_count: round.signers.len(), quorum: round.quorum });
     }
     let (epoch, entry) =
         (&recovery.get_epochs().get_newest().epoch, member.require_entry(recovery.get_epochs())?);
     member.rebind_directory(recovery.get_epochs())?;
-    let mut disk = LockedDisk::open(&member.storage)?;
-    if disk.storage.reader.get_stored_height() == 0 && backup.reader.get_stored_height() > 0 {
-        if backup.reader.get_stored_height() == backup.get_certified_height() {
-            drop(disk);
-            restore_backup(backup, &member.storage)?;
-        } else {
-            disk.import_certified_blocks(backup)?;
-            drop(disk);
-        }
-        disk = LockedDisk::open(&member.storage)?;
-    }
+    let disk = LockedDisk::open(&member.storage)?;
     let Storage { recovered, reader, .. } = &disk.storage;
-    let (base_height, height) = (backup.get_certified_height(), reader.get_final_height());
-    let closing_height = base_height + recovery.get_blocks().len() as u64;
+    let (base_height, stored_height) = (backup.get_certified_height(), reader.get_stored_height());
     let digests: Vec<_> = recovery.get_blocks().iter().map(|(block, _)| block.summary.block).collect();
-    let is_recovered = recovered
-        .epoch_proofs
-        .iter()
-        .any(|proof| Some(&proof.closing_header.compute_digest()) == digests.last());
-    let incarnation = recovered.signing_state.as_ref().and_then(|state| state.incarnation);
-    if is_recovered && (reader.get_stored_height() > closing_height || incarnation >= Some(epoch.number)) {
-        return Ok(false);
+    let is_closing_block = |block: BlockRef| Some(&block.digest) == digests.last();
+    let has_closing_proof =
+        |proofs: &[Arc<EpochProof>]| proofs.iter().any(|proof| is_closing_block(proof.certificate.block));
+    let is_recovered = has_closing_proof(&recovered.epoch_proofs);
+    let (state, new_state) = (
+        recovered.signing_state.clone().unwrap_or_default(),
+        SigningState { epoch: epoch.number, ..SigningState::default() },
+    );
+    // The group file shows that the plan was applied before, and nothing shows that this disk existed then.
+    let may_have_voted = has_closing_proof(member.known_epochs.get_proofs())
+        && !(state == new_state
+            || state.incarnation.is_some()
+            || state.last_prepare.is_some_and(is_closing_block));
+    let has_run =
+        stored_height > base_height + digests.len() as u64 || state.incarnation >= Some(epoch.number);
+    if is_recovered && has_run {
+        return Ok(ApplyOutcome::Unchanged);
     }
-    disk.check_prefix(backup, &digests, reader.get_stored_height())?;
+    let has_unusable_blocks = disk.check_prefix(backup, &digests, stored_height).is_err()
+        && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
+    if has_unusable_blocks || (stored_height == 0 && base_height > 0) {
+        drop(disk);
+        import_backup(backup, &member.storage, has_unusable_blocks)?;
+    } else {
+        // A log that lost its unsynced blocks can still have files that were derived from them.
+        let shared_height = base_height.max(stored_height);
+        delete_snapshots_above(&disk.directory, shared_height)?;
+        drop(disk);
+        delete_id_runs_above(&member.storage.directory, shared_height)?;
+    }
+    let disk = LockedDisk::open(&member.storage)?;
+    let height = disk.storage.reader.get_final_height();
     let first_height = backup.reader.get_first_height();
     if height + 1 < first_height {
         return Err(RecoveryError::LogGap { directory: disk.directory, height, first_height });
     }
 
     let later_blocks = recovery.get_blocks().iter().filter(|(block, _)| block.header.height > height);
-    let backup_blocks = (height + 1..=base_height).map(|height| backup.read_whole_block(height));
+    let backup_blocks = (height + 1..=base_height).map(|height| backup.read_intact_parts(height));
     for result in backup_blocks.chain(later_blocks.cloned().map(Ok)) {
-        disk.append_block(result?);
+        let block = result?;
+        // A failed read would otherwise pass for a damaged batch.
+        backup.reader.check_reads()?;
+        disk.append_block(block);
     }
     // A convicted member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch.number;
-    disk.sync_state(
-        is_new_incarnation.then(|| SigningState { epoch: epoch.number, ..SigningState::default() }),
-    )?;
-    Ok(true)
+    disk.sync_state((is_new_incarnation && !may_have_voted).then_some(new_state))?;
+    Ok(if may_have_voted { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered })
 }
 
 /// Lets the data directory of the member's former key vote with the key of the newest known epoch. Returns `false` if

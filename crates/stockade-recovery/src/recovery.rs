@@ -7,7 +7,11 @@
 //! against it. The approvals are in batches without a valid signature, which only the certified header authenticates,
 //! because a signature could conflict with a lost batch.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::Serialize;
 use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
@@ -15,7 +19,7 @@ use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
     ChangeProposal, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, LaneId, Member, MemberSet,
-    Membership, Record, ReplicaId, SecretKey, Signature, encode,
+    Membership, RECOVERY_VIEW, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -25,9 +29,6 @@ use crate::{
     plan::PlanSignature,
     tail::{BlockContent, Candidates, Tail},
 };
-
-/// The view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
-pub(crate) const RECOVERY_VIEW: u64 = 1 << 52;
 
 /// What a round's members sign.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -57,18 +58,22 @@ pub struct Round {
 pub struct RecoveryReport {
     /// The newest block that has a certificate in the backup.
     pub certified_height: u64,
-    /// The newest block that is kept. A service that has applied a later one must be reset.
+    /// The newest block that is known to be the one that the group made final. A service that has applied a later one must be reset.
     pub kept_height: u64,
     /// The time of that block.
     pub kept_timestamp_ms: u64,
-    /// Every message below this index is kept, and any other that had a receipt is lost.
+    /// Every message below this index is kept, and any other that had a receipt may be lost.
     pub end_index: u64,
+    /// The prepared blocks that the plan appends above `kept_height`. The group may have replaced them on the lost disks.
+    pub uncertain_block_count: usize,
     /// The signers so far whose disks were intact and hold no vote beyond the kept blocks.
     pub intact_members: Vec<ReplicaId>,
     /// With this many intact members, each quorum contains one.
     pub required_intact_count: usize,
     /// Whether no receipt has an index of `end_index` or more, provided that the intact members are honest.
     pub is_lossless: bool,
+    /// Whether the group can still run in the old epoch, so that `intact_members` and its consequences are a forecast.
+    pub is_provisional: bool,
     /// The newest epoch of the planner's group file, if the backup does not reach it.
     pub discarded_epoch: Option<u64>,
     /// The changes besides the new incarnations.
@@ -99,6 +104,8 @@ pub struct Recovery {
     /// The index in the plan of the current round's first signature.
     round_start: usize,
     is_change_ordered: bool,
+    /// The indexes in the plan of the signatures that completed the first commit round.
+    first_commit_round: Option<Range<usize>>,
 }
 
 impl Recovery {
@@ -130,6 +137,7 @@ impl Recovery {
             step: Step::Complete,
             round_start: 0,
             is_change_ordered: false,
+            first_commit_round: None,
         };
         recovery.start_next_round()?;
         for signature in signatures {
@@ -395,6 +403,7 @@ impl Recovery {
             })
             .collect();
         signatures.sort_by_key(|signature| signature.signer);
+        self.first_commit_round.get_or_insert(self.round_start..self.plan.signatures.len());
         let summary = self.state.ledger.get_executed_head().summary;
         self.finalize_block(Some(Certificate { block: statement.block, summary, signatures }), Vec::new())
     }
@@ -402,8 +411,16 @@ impl Recovery {
     /// Returns what the plan keeps, and what its signers so far show about the rest.
     pub fn build_report(&self) -> RecoveryReport {
         let (content, (base, membership)) = (&self.plan.content, &self.base);
-        let intact_signatures = self.plan.signatures.iter().filter(|signature| signature.has_intact_disk);
-        let intact_members: MemberSet = intact_signatures.map(|signature| signature.signer).collect();
+        // Only the first commit round ends a signer's voting, so a disk may have changed after any earlier signature.
+        let signatures =
+            &self.plan.signatures[self.first_commit_round.clone().unwrap_or(0..self.plan.signatures.len())];
+        let newest_flags: BTreeMap<_, _> =
+            signatures.iter().map(|signature| (signature.signer, signature.has_intact_disk)).collect();
+        let intact_members: MemberSet =
+            newest_flags.into_iter().filter_map(|(signer, is_intact)| is_intact.then_some(signer)).collect();
+        let get_identity = |membership: &Membership, replica| {
+            membership.epoch.get_member(replica).map(|member| (member.public_key, member.incarnation))
+        };
         let count_required =
             |membership: &Membership| membership.members.len() - membership.thresholds.quorum + 1;
         // If the tail closes its epoch, lost disks may have continued in the next one.
@@ -413,21 +430,25 @@ impl Recovery {
             .filter(|(header, _)| header.next_epoch.is_some())
             .map(|(header, _)| header.epoch + 1);
         let meets_every_quorum = [membership.epoch.number].into_iter().chain(last_epoch).all(|epoch| {
-            let membership = self.state.epochs.get_membership(epoch);
-            membership.is_some_and(|membership| {
-                (intact_members & membership.members).len() >= count_required(membership)
+            self.state.epochs.get_membership(epoch).is_some_and(|voters| {
+                let is_voter =
+                    |&replica: &ReplicaId| get_identity(voters, replica) == get_identity(membership, replica);
+                intact_members.iter().filter(is_voter).count() >= count_required(voters)
             })
         });
         let discarded_epoch = Some(content.known_epoch).filter(|&epoch| epoch > membership.epoch.number);
-        let last_header = self.tail.last().map(|(header, _)| header);
+        let is_lossless = meets_every_quorum && content.is_tail_complete && discarded_epoch.is_none();
+        let last_header = self.tail.last().map(|(header, _)| header).filter(|_| is_lossless);
         RecoveryReport {
             certified_height: base.head.height,
             kept_height: last_header.map_or(base.head.height, |header| header.height),
             kept_timestamp_ms: last_header.map_or(base.head.timestamp_ms, |header| header.timestamp_ms),
-            end_index: self.state.ledger.get_head().message_count,
+            end_index: if is_lossless { self.state.ledger.get_head() } else { base.head }.message_count,
+            uncertain_block_count: if is_lossless { 0 } else { self.tail.len() },
             intact_members: intact_members.iter().collect(),
             required_intact_count: count_required(membership),
-            is_lossless: meets_every_quorum && content.is_tail_complete && discarded_epoch.is_none(),
+            is_lossless,
+            is_provisional: self.first_commit_round.is_none(),
             discarded_epoch,
             changes: content.changes.clone(),
             round: self.get_round(),

@@ -3,16 +3,18 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
 
 use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
+use stockade_types::Checkpoint;
 
 use crate::{RecoveryError, document::replace_file, error::IoContext};
 
 const SNAPSHOT_DIRECTORY: &str = "snapshots";
 
-/// Returns the height and the path of each file named `HEIGHT-DIGEST.*`, with the manifests last.
+/// Returns the height and the path of each file named `HEIGHT-DIGEST.*`, in ascending order of height.
 fn list_files(data_directory: &Path) -> Result<Vec<(u64, PathBuf)>, RecoveryError> {
     let directory = data_directory.join(SNAPSHOT_DIRECTORY);
     let entries = match fs::read_dir(&directory) {
@@ -25,7 +27,7 @@ fn list_files(data_directory: &Path) -> Result<Vec<(u64, PathBuf)>, RecoveryErro
         Some((entry.file_name().to_str()?.split_once('-')?.0.parse().ok()?, entry.path()))
     };
     let mut files: Vec<_> = entries.into_iter().filter_map(parse_entry).collect();
-    files.sort_by_key(|(_, path)| is_manifest(path));
+    files.sort_unstable();
     Ok(files)
 }
 
@@ -33,47 +35,76 @@ fn is_manifest(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "manifest")
 }
 
-/// Copies the complete snapshots that the target lacks. One that is deleted meanwhile is skipped.
-pub fn copy_snapshots(source_directory: &Path, target_directory: &Path) -> Result<(), RecoveryError> {
+/// Copies the complete snapshots up to `max_height` that the target lacks. All files are opened before the first is
+/// copied, so a replica that deletes a snapshot meanwhile does not affect its copy.
+pub fn copy_snapshots(
+    source_directory: &Path,
+    target_directory: &Path,
+    max_height: u64,
+) -> Result<(), RecoveryError> {
     let directory = target_directory.join(SNAPSHOT_DIRECTORY);
-    for (_, path) in list_files(source_directory)? {
+    (fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory))
+        .add_context("create", &directory)?;
+    let mut copies = Vec::new();
+    for (_, path) in list_files(source_directory)?.into_iter().filter(|(height, _)| *height <= max_height) {
         let target_path = directory.join(path.file_name().unwrap_or_default());
-        // A manifest is written after its data, and marks the snapshot as complete.
-        if !path.with_extension("manifest").exists()
-            || target_path.with_extension("manifest").exists()
-            || (is_manifest(&path) && !target_path.with_extension("data").exists())
+        if path.with_extension("manifest").try_exists().add_context("inspect", &path)?
+            && !target_path.with_extension("manifest").exists()
         {
-            continue;
+            match File::open(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                result => copies.push((target_path, result.add_context("open", &path)?)),
+            }
         }
-        fs::create_dir_all(&directory).add_context("create", &directory)?;
-        match File::open(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-            result => replace_file(&target_path, &mut result.add_context("open", &path)?)?,
+    }
+    // A manifest is written after its data, and marks the snapshot as complete.
+    copies.sort_by_key(|(path, _)| is_manifest(path));
+    for (path, mut file) in copies {
+        if !is_manifest(&path) || path.with_extension("data").exists() {
+            replace_file(&path, &mut file)?;
         }
     }
     Ok(())
 }
 
-/// Deletes the snapshots above `max_height`, whose blocks a recovery may replace.
+/// Durably deletes the snapshots above `max_height`, whose blocks a recovery may replace.
 pub fn delete_snapshots_above(data_directory: &Path, max_height: u64) -> Result<(), RecoveryError> {
+    let directory = data_directory.join(SNAPSHOT_DIRECTORY);
     let mut files = list_files(data_directory)?.into_iter().filter(|(height, _)| *height > max_height);
-    files.try_for_each(|(_, path)| fs::remove_file(&path).add_context("delete", &path))
+    files.try_for_each(|(_, path)| {
+        fs::remove_file(&path).and_then(|()| File::open(&directory)?.sync_all()).add_context("delete", &path)
+    })
 }
 
-/// Returns the height of each snapshot, and whether all of its chunks match its manifest.
-pub fn verify_snapshots(data_directory: &Path) -> Result<Vec<(u64, bool)>, RecoveryError> {
-    let verify_snapshot = |path: &Path| {
-        let manifest = SnapshotManifest::decode(&fs::read(path).ok()?)?;
+/// A snapshot whose chunks match its manifest.
+pub struct IntactSnapshot {
+    pub manifest: SnapshotManifest,
+    manifest_path: PathBuf,
+}
+
+impl IntactSnapshot {
+    /// Returns the replica's part of the snapshot.
+    pub fn read_checkpoint(&self) -> Result<Checkpoint, RecoveryError> {
+        let (path, mut state) = (self.manifest_path.with_extension("data"), Vec::new());
+        (File::open(&path).and_then(|file| file.take(self.manifest.replica_bytes).read_to_end(&mut state)))
+            .add_context("read", &path)?;
+        let height = self.manifest.height;
+        Ok(Checkpoint { height, replay_from_height: height + 1, state: state.into() })
+    }
+}
+
+/// Returns the height of each snapshot, and the snapshot if it is intact.
+pub fn verify_snapshots(data_directory: &Path) -> Result<Vec<(u64, Option<IntactSnapshot>)>, RecoveryError> {
+    let verify_snapshot = |height: u64, path: PathBuf| {
+        let manifest = SnapshotManifest::decode(&fs::read(&path).ok()?)?;
         let data = File::open(path.with_extension("data")).ok()?;
         (0..manifest.chunk_digests.len() as u32).try_for_each(|index| {
             let mut chunk = Vec::new();
             (&data).take(SNAPSHOT_CHUNK_BYTES as u64).read_to_end(&mut chunk).ok()?;
             manifest.verify_chunk(index, &chunk).then_some(())
-        })
+        })?;
+        (manifest.height == height).then_some(IntactSnapshot { manifest, manifest_path: path })
     };
     let manifests = list_files(data_directory)?.into_iter().filter(|(_, path)| is_manifest(path));
-    let mut snapshots: Vec<_> =
-        manifests.map(|(height, path)| (height, verify_snapshot(&path).is_some())).collect();
-    snapshots.sort_unstable();
-    Ok(snapshots)
+    Ok(manifests.map(|(height, path)| (height, verify_snapshot(height, path))).collect())
 }

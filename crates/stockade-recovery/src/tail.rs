@@ -56,6 +56,28 @@ impl Candidates {
         self.batches.extend(recovered.batches.iter().map(|batch| (batch.digest, batch.clone())));
     }
 
+    pub fn add_block(&mut self, (header, batches): BlockContent) {
+        self.headers.insert(header.compute_digest(), header);
+        self.batches.extend(batches.into_iter().map(|batch| (batch.digest, batch)));
+    }
+
+    pub fn get_header(&self, digest: Digest) -> Option<&BlockHeader> {
+        self.headers.get(&digest)
+    }
+
+    /// Returns the batches that `header` orders above `lane_tips`, which it advances, or `None` if one is missing.
+    pub fn resolve_cut(
+        &self,
+        header: &BlockHeader,
+        lane_tips: &mut [LaneTip],
+        membership: &Membership,
+    ) -> Option<Vec<Arc<Batch>>> {
+        let ranges = header.cut.iter().map(|&tip| {
+            self.resolve_batches(std::mem::replace(&mut lane_tips[tip.lane.to_index()], tip), tip, membership)
+        });
+        ranges.collect::<Option<Vec<_>>>().map(|ranges| ranges.concat())
+    }
+
     /// Returns the headers from `first_height` up to the certified one, or `None` if one is missing.
     fn resolve_headers(
         &self,
@@ -114,14 +136,7 @@ impl Candidates {
         }
         let mut lane_tips = state.lane_tips;
         for header in &tail.stored.headers {
-            let ranges = header.cut.iter().map(|&tip| {
-                self.resolve_batches(
-                    std::mem::replace(&mut lane_tips[tip.lane.to_index()], tip),
-                    tip,
-                    membership,
-                )
-            });
-            let Some(batches) = ranges.collect::<Option<Vec<_>>>().map(|ranges| ranges.concat()) else {
+            let Some(batches) = self.resolve_cut(header, &mut lane_tips, membership) else {
                 tail.is_complete = false;
                 break;
             };

@@ -12,7 +12,7 @@ use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTre
 use crate::{Backup, RecoveryError, snapshots::verify_snapshots};
 
 /// What a backup holds.
-#[derive(Debug, Serialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct BackupReport {
     /// The lowest height that is not pruned.
     pub first_height: u64,
@@ -32,6 +32,28 @@ pub struct BackupReport {
     pub snapshot_heights: Vec<u64>,
     /// The heights of the snapshots that do not match their manifests.
     pub damaged_snapshot_heights: Vec<u64>,
+    /// The blocks whose damaged records were rebuilt from their proposals and batches.
+    pub rebuilt_heights: Vec<u64>,
+    /// Whether blocks are pruned that no intact snapshot covers, so that no service can restore its state.
+    pub lacks_snapshot: bool,
+}
+
+impl BackupReport {
+    fn has_block(&self, height: u64) -> bool {
+        (self.first_height..=self.certified_height).contains(&height)
+            && !self.damaged_heights.iter().any(|heights| heights.contains(&height))
+    }
+
+    /// Returns the heights up to the certified one whose blocks are pruned or damaged.
+    pub(crate) fn list_missing_heights(&self) -> impl Iterator<Item = u64> {
+        let damaged_heights = self.damaged_heights.iter().cloned().flatten();
+        (1..self.first_height).chain(damaged_heights.filter(|&height| height <= self.certified_height))
+    }
+
+    /// Returns the number of blocks that are pruned or damaged in this backup, and intact in `other`.
+    pub fn count_omitted_blocks(&self, other: &Self) -> usize {
+        self.list_missing_heights().filter(|&height| other.has_block(height)).count()
+    }
 }
 
 /// Checks everything that the block's summary implies.
@@ -70,6 +92,9 @@ impl Backup {
         let Ok((block, batches)) = self.read_whole_block(height) else { return Ok(None) };
         verify_content(&block, &batches, self.epochs.get_group_id())
             .map_err(|cause| self.report_invalid(height, cause))?;
+        if self.rebuilt_blocks.contains_key(&height) {
+            return Ok(Some(block));
+        }
         let Ok(messages) = self.reader.read_messages(height, 0..usize::MAX, usize::MAX) else {
             return Ok(None);
         };
@@ -85,6 +110,11 @@ impl Backup {
 
     /// Reads the whole backup, and verifies each block, certificate, epoch and snapshot.
     pub fn verify(&self) -> Result<BackupReport, RecoveryError> {
+        let report = self.report.get().cloned().map_or_else(|| self.build_report(), Ok)?;
+        Ok(self.report.get_or_init(|| report).clone())
+    }
+
+    fn build_report(&self) -> Result<BackupReport, RecoveryError> {
         let (first_height, certified_height) = (self.reader.get_first_height(), self.get_certified_height());
         let mut damaged_heights: Vec<RangeInclusive<u64>> = Vec::new();
         let mut add_damage = |heights: RangeInclusive<u64>| {
@@ -103,12 +133,21 @@ impl Backup {
                 proof.verify(&self.epochs).map_err(|error| self.report_invalid(height, error))?;
             }
         }
-        if self.reader.get_final_height() < self.reader.get_stored_height() {
+        if (certified_height + 1..=self.reader.get_stored_height())
+            .any(|height| self.read_block(height).is_err())
+        {
             add_damage(certified_height + 1..=self.reader.get_stored_height());
         }
         let (intact_snapshots, damaged_snapshots): (Vec<_>, Vec<_>) =
-            verify_snapshots(&self.directory)?.into_iter().partition(|&(_, is_intact)| is_intact);
-        let head = self.replay_certified_blocks()?.ledger.get_head();
+            verify_snapshots(&self.directory)?.into_iter().partition(|(_, snapshot)| snapshot.is_some());
+        let snapshot_heights: Vec<_> = intact_snapshots.iter().map(|&(height, _)| height).collect();
+        let covering_snapshots: Vec<_> = (intact_snapshots.into_iter())
+            .filter(|(height, _)| (first_height - 1..=certified_height).contains(height))
+            .filter_map(|(_, snapshot)| snapshot)
+            .collect();
+        let state = self.replay_certified_blocks()?;
+        self.check_derived_state(&state, &covering_snapshots)?;
+        let head = state.ledger.get_head();
         Ok(BackupReport {
             first_height,
             certified_height,
@@ -117,7 +156,9 @@ impl Backup {
             timestamp_ms: head.timestamp_ms,
             epoch: self.epochs.get_newest().epoch.number,
             damaged_heights,
-            snapshot_heights: intact_snapshots.into_iter().map(|(height, _)| height).collect(),
+            snapshot_heights,
+            rebuilt_heights: self.rebuilt_blocks.keys().copied().collect(),
+            lacks_snapshot: first_height > 1 && covering_snapshots.is_empty(),
             damaged_snapshot_heights: damaged_snapshots.into_iter().map(|(height, _)| height).collect(),
         })
     }

@@ -10,7 +10,7 @@ use stockade_types::{
     BATCH_PREFIX_BYTES, BlockProof, Digest, FinalBlock, HistoryReader, Message, read_message_prefix,
 };
 
-use crate::{DiskUsage, IdLookup, ReadError, Shared, block_store::StoredBlock};
+use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::StoredBlock};
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]
@@ -64,6 +64,11 @@ impl Reader {
     /// Returns the heights that await [`crate::Writer::repair_block`], in ascending order; at most 1,024.
     pub fn get_damaged_heights(&self) -> Vec<u64> {
         self.shared.blocks.get_damaged_heights()
+    }
+
+    /// Fails if a read has failed since the last call, in which case a block that seemed damaged may be intact.
+    pub fn check_reads(&self) -> Result<(), StorageError> {
+        self.shared.blocks.disk.check_reads()
     }
 
     /// Returns the usage as of the last measurement, which is repeated four times per second.

@@ -8,7 +8,7 @@
 use std::{
     sync::{Arc, atomic::Ordering},
     thread::JoinHandle,
-    time::Instant,
+    time::{Duration, Instant},
 };
 
 use parking_lot::{Condvar, Mutex};
@@ -29,6 +29,8 @@ pub const BACK_PRESSURE_BYTES: usize = 16 << 20;
 pub const MAX_QUEUED_BYTES: usize = 64 << 20;
 /// Free space is measured again after this many written bytes, besides periodically.
 const SPACE_CHECK_BYTES: u64 = 8 << 20;
+/// A final block is synced after this time even if no sync is requested, because a backup ends at the last sync.
+const MAX_UNSYNCED_DURATION: Duration = Duration::from_secs(1);
 /// Charged for each command, and covers a header or a certificate.
 const COMMAND_BYTES: usize = 256;
 
@@ -153,6 +155,11 @@ impl Writer {
         self.queue.push_command(Command::Sync { token, signing_state });
     }
 
+    /// Makes a write that lacks space or a file descriptor fail instead of wait, as an offline command requires.
+    pub fn disable_retries(&self) {
+        self.disk.waits_for_resources.store(false, Ordering::Relaxed);
+    }
+
     /// Returns the size of the records that are not yet written.
     pub fn get_queued_bytes(&self) -> usize {
         self.queue.state.lock().queued_bytes
@@ -202,9 +209,14 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
     let mut commands = Vec::new();
     let mut space_check_position = appender.get_written_position() + SPACE_CHECK_BYTES;
     let mut cache_window = CacheWindow::new(appender.get_written_position());
+    let mut sync_deadline = None;
     loop {
         let mut state = queue.state.lock();
-        queue.commands_due.wait_while(&mut state, |state| !state.is_due && !state.is_closed);
+        let is_idle = |state: &mut QueueState| !state.is_due && !state.is_closed;
+        match sync_deadline {
+            Some(deadline) => _ = queue.commands_due.wait_while_until(&mut state, is_idle, deadline),
+            None => queue.commands_due.wait_while(&mut state, is_idle),
+        }
         std::mem::swap(&mut commands, &mut state.commands);
         state.is_due = false;
         let (taken_bytes, is_closed) = (state.queued_bytes, state.is_closed);
@@ -212,8 +224,14 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
 
         for command in commands.drain(..) {
             match command {
-                Command::Append(record) => appender.append_record(record)?,
+                Command::Append(record) => {
+                    if matches!(record, LogRecord::Final(_)) {
+                        sync_deadline.get_or_insert_with(|| Instant::now() + MAX_UNSYNCED_DURATION);
+                    }
+                    appender.append_record(record)?
+                }
                 Command::Sync { token, signing_state } => {
+                    sync_deadline = None;
                     appender.sync_records(signing_state)?;
                     (shared.on_event)(StorageEvent::Synced { token });
                     appender.zero_fill_ahead()?;
@@ -233,6 +251,9 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
         appender.earlier_log.publish_blocks()?;
         if is_closed {
             return appender.sync_records(None);
+        }
+        if sync_deadline.take_if(|deadline| *deadline <= Instant::now()).is_some() {
+            appender.sync_records(None)?;
         }
         queue.state.lock().queued_bytes -= taken_bytes;
         queue.commands_finished.notify_all();

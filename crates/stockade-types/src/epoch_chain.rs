@@ -8,7 +8,10 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHeader, Certificate, Digest, Epoch, EpochError, Membership, ReceiptError};
+use crate::{BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, Membership, ReceiptError};
+
+/// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
+pub const RECOVERY_VIEW: u64 = 1 << 52;
 
 /// Proves that the previous epoch's members adopted `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -72,9 +75,12 @@ impl EpochChain {
         let EpochProof { closing_header, certificate, epoch } = proof.as_ref();
         let epoch_digest = epoch.compute_digest();
         if let Some(known) = self.get_membership(epoch.number) {
-            return (known.epoch_digest == epoch_digest)
-                .then_some(())
-                .ok_or(EpochChainError::Branch(epoch.number));
+            // A recovery can adopt a pending epoch in another block than the history that it abandons.
+            let known_proof = epoch.number.checked_sub(1).map(|index| &self.proofs[index as usize]);
+            return (known.epoch_digest == epoch_digest
+                && known_proof.is_none_or(|known| known.closing_header == *closing_header))
+            .then_some(())
+            .ok_or(EpochChainError::Branch(epoch.number));
         }
         let newest = self.get_newest();
         let newest_known = newest.epoch.number;
@@ -95,20 +101,37 @@ impl EpochChain {
         Ok(())
     }
 
-    /// Checks the signatures of `certificate`, and that its height lies within its epoch.
+    /// Checks the signatures of `certificate`, and that its block agrees with the known closing blocks.
     pub fn verify_certificate(&self, certificate: &Certificate) -> Result<(), ReceiptError> {
-        let (epoch, height) = (certificate.block.epoch, certificate.block.height);
+        let BlockRef { epoch, height, digest, .. } = certificate.block;
         let newest_known = self.get_newest().epoch.number;
         let membership =
             self.get_membership(epoch).ok_or(ReceiptError::UnknownEpoch { epoch, newest_known })?;
-        let get_closing_height =
-            |epoch: u64| self.proofs.get(epoch as usize).map(|proof| proof.closing_header.height);
-        let previous_closing_height = epoch.checked_sub(1).and_then(get_closing_height).unwrap_or(0);
-        if height <= previous_closing_height
-            || get_closing_height(epoch).is_some_and(|closing| height > closing)
+        self.check_block(epoch, height, digest)?;
+        Ok(certificate.verify(membership)?)
+    }
+
+    /// Fails if a known closing block shows that `header` is not on this chain's history.
+    pub fn check_header(&self, header: &BlockHeader) -> Result<(), ReceiptError> {
+        self.check_block(header.epoch, header.height, header.compute_digest())
+    }
+
+    /// Fails if a known closing block shows that the block with `digest` is not on this chain's history.
+    pub fn check_block(&self, epoch: u64, height: u64, digest: Digest) -> Result<(), ReceiptError> {
+        let get_closing_header =
+            |epoch: u64| self.proofs.get(epoch as usize).map(|proof| &proof.closing_header);
+        let previous_closing_height =
+            epoch.checked_sub(1).and_then(get_closing_header).map_or(0, |header| header.height);
+        let closing_header = get_closing_header(epoch);
+        if height <= previous_closing_height || closing_header.is_some_and(|closing| height > closing.height)
         {
             return Err(ReceiptError::HeightOutsideEpoch { height, epoch });
         }
-        Ok(certificate.verify(membership)?)
+        let is_abandoned = closing_header.is_some_and(|closing| match closing.height - height {
+            0 => digest != closing.compute_digest(),
+            1 => digest != closing.parent,
+            _ => false,
+        });
+        (!is_abandoned).then_some(()).ok_or(ReceiptError::AbandonedBlock { height, epoch })
     }
 }

@@ -45,6 +45,8 @@ pub enum ReceiptError {
     UnknownEpoch { epoch: u64, newest_known: u64 },
     #[error("certificate height {height} is outside epoch {epoch}")]
     HeightOutsideEpoch { height: u64, epoch: u64 },
+    #[error("the block at height {height} is not an ancestor of the block that closed epoch {epoch}")]
+    AbandonedBlock { height: u64, epoch: u64 },
     #[error(transparent)]
     Certificate(#[from] CertificateError),
 }

@@ -1,6 +1,9 @@
 //! `backup create`, `backup verify` and `backup restore`.
 
-use std::path::{Path, PathBuf};
+use std::{
+    path::{Path, PathBuf},
+    time::SystemTime,
+};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -76,7 +79,8 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     let (config, known_epochs) = read_config_and_epochs(config_path)?;
     let key = read_key_file(&config.key_file)?;
     let storage = config.to_storage_config(key.get_public_key());
-    let member = LocalMember { replica: config.replica, key, storage, known_epochs };
+    let clock_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    let member = LocalMember { replica: config.replica, key, storage, known_epochs, clock_ms };
     Ok((config, member))
 }
 
@@ -99,7 +103,18 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
         .map(|heights| format!("blocks {} to {}", heights.start(), heights.end()));
     let snapshots =
         report.damaged_snapshot_heights.iter().map(|height| format!("the snapshot at height {height}"));
-    Some(ranges.chain(snapshots).collect::<Vec<_>>().join(", ")).filter(|text| !text.is_empty())
+    let rebuilt = report
+        .rebuilt_heights
+        .iter()
+        .map(|height| format!("the record of block {height} (a restore rebuilds it)"));
+    let missing = report.lacks_snapshot.then(|| {
+        format!(
+            "the service's state (no snapshot covers the pruned blocks below height {})",
+            report.first_height
+        )
+    });
+    Some(ranges.chain(rebuilt).chain(snapshots).chain(missing).collect::<Vec<_>>().join(", "))
+        .filter(|text| !text.is_empty())
 }
 
 /// Prints the report, and fails if the backup is damaged.

@@ -11,7 +11,8 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::generate_seed;
 use stockade_recovery::{
-    Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan, sign_plan,
+    ApplyOutcome, Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan,
+    sign_plan,
 };
 use stockade_types::{Digest, EpochChain, GroupFile};
 
@@ -39,7 +40,7 @@ pub struct RecoveryArguments {
 
 #[derive(clap::Subcommand)]
 enum RecoveryCommand {
-    /// Verify the backups, select the longest log, and write an unsigned plan
+    /// Verify the backups, select the most complete log, and write an unsigned plan
     #[command(after_help = EXAMPLE, mut_group("ChangeOptions", |group| group.required(false)))]
     Plan(Box<PlanArguments>),
     /// Print what a plan keeps and which signatures it needs
@@ -130,6 +131,11 @@ impl PlanOptions {
 fn describe_loss(report: &RecoveryReport) -> String {
     let RecoveryReport { end_index, required_intact_count, intact_members, .. } = report;
     let (intact_count, intact_members) = (intact_members.len(), format_replicas(intact_members));
+    if report.is_lossless && report.is_provisional {
+        return format!(
+            "Expected loss: no message with a receipt, if replicas {intact_members} close the old epoch on the same disks"
+        );
+    }
     if report.is_lossless {
         return format!(
             "Lost: no message with a receipt, provided that replicas {intact_members} are honest and signed on the \
@@ -167,6 +173,12 @@ fn describe_recovery(recovery: &Recovery, report: &RecoveryReport) -> String {
         ),
         describe_loss(report),
     ];
+    lines.extend((report.uncertain_block_count > 0).then(|| {
+        format!(
+            "Uncertain: the plan appends {} prepared blocks, which the group may have replaced on the lost disks",
+            report.uncertain_block_count
+        )
+    }));
     lines.extend(report.discarded_epoch.map(|epoch| {
         format!(
             "Discarded: the epochs up to {epoch} that the backup lacks. Every client needs the new group file"
@@ -200,9 +212,23 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     let report = recovery.build_report();
     let mut text = format!("Every member needs the plan and backup {}\n", backup.get_directory().display());
     if let Some(damage) = describe_damage(&backup_report) {
-        text += &format!("Damaged in that backup, until a surviving disk supplies them: {damage}\n");
+        text += &format!(
+            "Damaged in that backup, and repaired only if f + 1 surviving disks have them: {damage}\n"
+        );
+    }
+    let mut omissions = serde_json::Map::new();
+    for other in &backups {
+        let (directory, block_count) =
+            (other.get_directory().display(), backup_report.count_omitted_blocks(&other.verify()?));
+        if block_count > 0 {
+            text += &format!(
+                "Omitted: {block_count} blocks that are intact in backup {directory}; keep that backup\n"
+            );
+            omissions.insert(directory.to_string(), block_count.into());
+        }
     }
     let mut result = json!(report);
+    result["omitted_block_counts"] = omissions.into();
     (result["backup"], result["backup_report"]) =
         (json!(backup.get_directory().to_string_lossy()), json!(backup_report));
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
@@ -212,7 +238,7 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let (config, member) = load_member(config_path)?;
     let (backup, recovery) = options.resume_recovery(&member.known_epochs)?;
     backup.verify()?;
-    let is_changed = apply_plan(&recovery, &backup, &member)?;
+    let outcome = apply_plan(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let (epoch, digest) = (epochs.get_newest().epoch.number, epochs.get_newest().epoch_digest);
     if member.known_epochs.get_membership(epoch).is_none_or(|known| known.epoch_digest != digest) {
@@ -220,19 +246,29 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
         replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
     }
     let report = recovery.build_report();
-    let text = match is_changed {
-        true => format!(
-            "Replica {replica} is ready for epoch {epoch}; start it. If its service has applied a block above height {} \
-             from before the recovery, reset the service first",
-            report.kept_height
+    let (loss, kept_height) = (describe_loss(&report), report.kept_height);
+    let service_step = format!(
+        "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
+    );
+    let text = match outcome {
+        ApplyOutcome::Recovered => {
+            format!("{loss}\nReplica {replica} is ready for epoch {epoch}; start it. {service_step}")
+        }
+        ApplyOutcome::RecoveredWithoutSigningState => format!(
+            "Replica {replica} has the log up to epoch {epoch}, but no signing state: its group file already had that \
+             epoch, so its key may have voted on another disk. If more than f disks are lost again, make a new plan. \
+             Otherwise start it, and it rejoins. {service_step}"
         ),
-        false => {
-            format!("Replica {replica} has already run in epoch {epoch}; its data directory is unchanged")
+        ApplyOutcome::Unchanged => {
+            format!(
+                "{loss}\nReplica {replica} has already run in epoch {epoch}; its data directory is unchanged"
+            )
         }
     };
     let mut result = json!(report);
-    (result["epoch"], result["is_changed"]) = (epoch.into(), is_changed.into());
-    options.format.print_result(&result, format_args!("{}\n{text}", describe_loss(&report)))
+    (result["epoch"], result["is_changed"]) = (epoch.into(), (outcome != ApplyOutcome::Unchanged).into());
+    result["must_rejoin"] = (outcome == ApplyOutcome::RecoveredWithoutSigningState).into();
+    options.format.print_result(&result, text)
 }
 
 pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {

@@ -1,25 +1,11 @@
 //! Damaged, incomplete and forged backups.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-    sync::Arc,
-};
+use std::{fs, sync::Arc};
 
 use stockade_types::*;
 
 use super::fixture::*;
-use crate::{chain_state::ChainState, *};
-
-/// Flips a bit of `pattern` in the newest segment, and returns that segment's path.
-fn damage_pattern(directory: &Path, pattern: &[u8]) -> PathBuf {
-    let path = fs::read_dir(directory.join("log")).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
-    let mut content = fs::read(&path).unwrap();
-    let offset = content.windows(pattern.len()).position(|window| window == pattern).unwrap();
-    content[offset] ^= 1;
-    fs::write(&path, content).unwrap();
-    path
-}
+use crate::*;
 
 #[test]
 fn refuses_each_forged_part_of_a_block() {
@@ -78,12 +64,7 @@ fn recovers_from_a_backup_whose_newest_blocks_are_uncertified_or_follow_damage()
         for block in chain[3..].iter_mut().filter(|_| !is_damaged) {
             Arc::make_mut(&mut block.block).certificate = None;
         }
-        let blocks = chain[..2].iter().map(|block| block.block.clone());
-        let state =
-            ChainState::replay(&fixture.group.membership, &RecoveredState::default(), blocks).unwrap();
-        let state = encode(&(1u16, state.ledger.get_state(), &state.governance)).into();
-        let checkpoint =
-            LogRecord::Checkpoint(Arc::new(Checkpoint { height: 2, replay_from_height: 2, state }));
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..2]).into());
         let records = [list_records(&chain[..2], &[]), vec![checkpoint], list_records(&chain[2..], &[])];
         fixture.write_disk(0, records.concat(), None);
         if is_damaged {
@@ -95,5 +76,66 @@ fn recovers_from_a_backup_whose_newest_blocks_are_uncertified_or_follow_damage()
         fixture.sign_as(&[0, 1, 2, 0, 1, 2], &mut recovery, backup).unwrap();
         assert_eq!(recovery.build_report().end_index, 3);
         fixture.check_recovery(&recovery, backup, &chain[..3]);
+    }
+}
+
+#[test]
+fn reports_a_pruned_log_that_no_snapshot_covers() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    assert!(fixture.write_pruned_disk(0, &chain, 6).verify().unwrap().lacks_snapshot);
+    for (height, expected) in [(2, true), (6, false)] {
+        fixture.write_snapshot(&fixture.get_backup_directory(0), &chain[..height]);
+        assert_eq!(fixture.open_backup(0).verify().unwrap().lacks_snapshot, expected, "height={height}");
+    }
+}
+
+#[test]
+fn refuses_a_checkpoint_that_omits_live_messages() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c")]);
+    let checkpoint = Checkpoint { replay_from_height: 3, ..fixture.create_checkpoint(&chain) };
+    let records = [list_records(&chain, &[]), vec![LogRecord::Checkpoint(checkpoint.into())]].concat();
+    let result = fixture.write_disk(0, records, None).verify();
+    assert!(matches!(result, Err(RecoveryError::InvalidBackup { .. })), "{result:?}");
+}
+
+#[test]
+fn rebuilds_a_damaged_block_record_and_keeps_the_blocks_after_it() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b"), (0, "c"), (0, "d")]);
+    let records = [list_records(&chain[..1], &chain[1..2]), list_records(&chain[1..], &[])].concat();
+    fixture.write_disk(0, records, None);
+    damage_pattern(&fixture.get_backup_directory(0), &encode(&chain[1].block.summary));
+    fixture.delete_disk(0);
+    let backups = [fixture.open_backup(0)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, &chain);
+}
+
+#[test]
+fn refuses_a_backup_and_receipts_that_a_recovery_abandoned() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(4);
+    let backups = [fixture.write_disk(0, list_records(&chain[..1], &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    for height in 1..=4 {
+        let certificate = chain[height - 1].block.certificate.as_ref().unwrap();
+        assert_eq!(
+            recovery.get_epochs().verify_certificate(certificate).is_ok(),
+            height == 1,
+            "height={height}"
+        );
+        fixture.write_disk(3, list_records(&chain[..height], &[]), None);
+        let result = Backup::open(&fixture.get_backup_directory(3), recovery.get_epochs());
+        assert_eq!(
+            matches!(result, Err(RecoveryError::AbandonedBackup { .. })),
+            height > 1,
+            "height={height}"
+        );
+        fixture.delete_disk(3);
+        fs::remove_dir_all(fixture.get_backup_directory(3)).unwrap();
     }
 }

@@ -1,12 +1,20 @@
 //! Builds valid chains, and the disks of a group of four members.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
+use stockade_consensus::Ledger;
 use stockade_storage::StorageConfig;
+use stockade_sync::{SNAPSHOT_FORMAT_VERSION, SnapshotManifest, compute_chunk_digest};
 use stockade_types::{testing::TestGroup, *};
 use tempfile::TempDir;
 
 use crate::{chain_state::ChainState, *};
+
+pub const TWO_ROUNDS: [usize; 6] = [0, 1, 2, 0, 1, 2];
 
 pub struct TestBlock {
     pub block: Arc<FinalBlock>,
@@ -44,6 +52,16 @@ pub fn create_content(group_id: Digest, payload: &str) -> BatchContent {
     BatchContent::Messages(vec![Message::new(group_id, &[], 100_000, payload.as_bytes()).unwrap()])
 }
 
+/// Flips a bit of `pattern` in the newest segment, and returns that segment's path.
+pub fn damage_pattern(directory: &Path, pattern: &[u8]) -> PathBuf {
+    let path = fs::read_dir(directory.join("log")).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
+    let mut content = fs::read(&path).unwrap();
+    let offset = content.windows(pattern.len()).position(|window| window == pattern).unwrap();
+    content[offset] ^= 1;
+    fs::write(&path, content).unwrap();
+    path
+}
+
 pub struct Fixture {
     pub group: TestGroup,
     pub directory: TempDir,
@@ -56,6 +74,14 @@ impl Fixture {
 
     /// Returns one block per `(view, content)`, a second apart. `None` closes the epoch.
     pub fn build_chain(&self, contents: Vec<(u64, Option<BatchContent>)>) -> Vec<TestBlock> {
+        self.build_blocks(contents, true)
+    }
+
+    pub fn build_uncertified_chain(&self, contents: Vec<(u64, Option<BatchContent>)>) -> Vec<TestBlock> {
+        self.build_blocks(contents, false)
+    }
+
+    fn build_blocks(&self, contents: Vec<(u64, Option<BatchContent>)>, is_certified: bool) -> Vec<TestBlock> {
         let (group, group_id) = (&self.group, self.group.membership.group_id);
         let mut state =
             ChainState::replay(&group.membership, &RecoveredState::default(), std::iter::empty()).unwrap();
@@ -79,8 +105,9 @@ impl Fixture {
             };
             let block = BlockRef { epoch: 0, view, height: header.height, digest: header.compute_digest() };
             state.ledger.execute_block(&header, block.digest, &batches, &group.membership.epoch.parameters);
-            let certificate = group.create_certificate(block, state.ledger.get_executed_head().summary);
-            let block = state.ledger.finalize_block(Some(Arc::new(certificate)), next_epoch).unwrap().block;
+            let summary = state.ledger.get_executed_head().summary;
+            let certificate = is_certified.then(|| Arc::new(group.create_certificate(block, summary)));
+            let block = state.ledger.finalize_block(certificate, next_epoch).unwrap().block;
             state.apply_governance(&block).unwrap();
             TestBlock { block, batches }
         };
@@ -95,12 +122,79 @@ impl Fixture {
         )
     }
 
+    /// Returns blocks with the payloads `message-HEIGHT`, each of which expires before the next block.
+    pub fn build_expiring_chain(&self, block_count: u64) -> Vec<TestBlock> {
+        let create_content = |height: u64| {
+            let (group_id, payload) = (self.group.membership.group_id, format!("message-{height}"));
+            let message = Message::new(group_id, &[], 1_000 * height + 500, payload.as_bytes()).unwrap();
+            (0, Some(BatchContent::Messages(vec![message])))
+        };
+        self.build_chain((1..=block_count).map(create_content).collect())
+    }
+
+    /// Returns a chain that orders `records` and a message, and then closes the epoch.
+    pub fn build_closed_chain(&self, records: &[Record]) -> Vec<TestBlock> {
+        let contents = records.iter().map(|record| BatchContent::Record(encode(record).into()));
+        let contents = contents.chain([create_content(self.group.membership.group_id, "a")]);
+        self.build_chain(contents.map(Some).chain([None]).map(|content| (0, content)).collect())
+    }
+
+    pub fn create_checkpoint(&self, chain: &[TestBlock]) -> Checkpoint {
+        let blocks = chain.iter().map(|block| block.block.clone());
+        let ChainState { ledger, governance, .. } =
+            ChainState::replay(&self.group.membership, &RecoveredState::default(), blocks).unwrap();
+        let state = encode(&(1u16, ledger.get_state(), governance)).into();
+        Checkpoint { height: chain.len() as u64, replay_from_height: ledger.get_replay_height(), state }
+    }
+
+    /// Writes the snapshot after `chain` into a data directory or a backup, and returns the path of its manifest.
+    pub fn write_snapshot(&self, directory: &Path, chain: &[TestBlock]) -> PathBuf {
+        let header = &chain.last().unwrap().block.header;
+        let mut data = self.create_checkpoint(chain).state.to_vec();
+        data.extend(
+            chain.iter().flat_map(|block| Ledger::encode_live_entries(&block.block, header.timestamp_ms)),
+        );
+        let manifest = SnapshotManifest {
+            format_version: SNAPSHOT_FORMAT_VERSION,
+            height: header.height,
+            epoch: header.epoch,
+            replica_bytes: data.len() as u64,
+            service_bytes: None,
+            chunk_digests: vec![compute_chunk_digest(&data)],
+        };
+        let path =
+            directory.join(format!("snapshots/{}-{}.manifest", header.height, manifest.compute_id().digest));
+        fs::create_dir_all(directory.join("snapshots")).unwrap();
+        fs::write(path.with_extension("data"), data).unwrap();
+        fs::write(&path, encode(&manifest)).unwrap();
+        path
+    }
+
+    /// Like [`Self::write_disk`], for a log that lacks the blocks that its checkpoint at `height` does not need.
+    pub fn write_pruned_disk(&self, index: usize, chain: &[TestBlock], height: usize) -> Backup {
+        let checkpoint = self.create_checkpoint(&chain[..height]);
+        let retained = &chain[checkpoint.replay_from_height as usize - 1..];
+        let writer = stockade_storage::open(&self.get_member(index).storage, drop).unwrap().writer;
+        writer.install_checkpoint(checkpoint.into(), Vec::new(), retained[0].block.summary.first_index);
+        list_records(retained, &[]).into_iter().for_each(|record| writer.append(record));
+        drop(writer);
+        self.write_disk(index, Vec::new(), chain.last())
+    }
+
+    pub fn delete_disk(&self, index: usize) {
+        fs::remove_dir_all(self.get_member(index).storage.directory).unwrap();
+    }
+
+    pub fn open_backup(&self, index: usize) -> Backup {
+        Backup::open(&self.get_backup_directory(index), &self.group.epochs).unwrap()
+    }
+
     pub fn get_member(&self, index: usize) -> LocalMember {
         let (key, known_epochs) = (self.group.keys[index].clone(), self.group.epochs.clone());
         let directory = self.directory.path().join(format!("data-{index}"));
         let storage = StorageConfig::new(directory, known_epochs.get_group_id(), key.get_public_key());
         let storage = StorageConfig { reserve_bytes: 0, segment_bytes: 1 << 20, ..storage };
-        LocalMember { replica: ReplicaId::from_index(index), key, storage, known_epochs }
+        LocalMember { replica: ReplicaId::from_index(index), key, storage, known_epochs, clock_ms: 20_000 }
     }
 
     pub fn get_backup_directory(&self, index: usize) -> PathBuf {
@@ -125,7 +219,7 @@ impl Fixture {
         writer.sync(0, Some(SigningState { incarnation: Some(0), prepared, ..SigningState::default() }));
         drop(writer);
         create_backup(&config, &self.get_backup_directory(index)).unwrap();
-        Backup::open(&self.get_backup_directory(index), &self.group.epochs).unwrap()
+        self.open_backup(index)
     }
 
     pub fn plan_recovery<'a>(&self, backups: &'a [Backup], timestamp_ms: u64) -> (Recovery, &'a Backup) {
@@ -159,7 +253,10 @@ impl Fixture {
     pub fn check_recovery(&self, recovery: &Recovery, backup: &Backup, expected_blocks: &[TestBlock]) {
         let epoch = recovery.get_epochs().get_newest().epoch.number;
         for index in 0..4 {
-            assert!(apply_plan(recovery, backup, &self.get_member(index)).unwrap());
+            assert_eq!(
+                apply_plan(recovery, backup, &self.get_member(index)).unwrap(),
+                ApplyOutcome::Recovered
+            );
             assert_eq!(self.read_signing_state(index), SigningState { epoch, ..SigningState::default() });
             let directory = self.get_backup_directory(10 + index);
             create_backup(&self.get_member(index).storage, &directory).unwrap();

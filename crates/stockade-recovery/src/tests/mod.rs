@@ -2,4 +2,5 @@
 
 mod backups;
 mod fixture;
+mod imports;
 mod plans;

@@ -5,8 +5,6 @@ use stockade_types::*;
 use super::fixture::*;
 use crate::*;
 
-const TWO_ROUNDS: [usize; 6] = [0, 1, 2, 0, 1, 2];
-
 #[test]
 fn keeps_the_highest_prepared_chain_with_batches_from_several_disks() {
     let fixture = Fixture::new();
@@ -41,7 +39,7 @@ fn reports_a_possible_loss_if_a_prepared_batch_survives_nowhere() {
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
     let report = recovery.build_report();
-    assert_eq!((report.end_index, report.is_lossless), (2, false));
+    assert_eq!((report.end_index, report.uncertain_block_count, report.is_lossless), (1, 1, false));
     fixture.check_recovery(&recovery, backup, &chain[..2]);
 }
 
@@ -129,4 +127,102 @@ fn merges_copies_that_members_signed_in_parallel_and_refuses_other_keys() {
     forged.signatures[4].signer = ReplicaId::from_index(0);
     assert!(matches!(Recovery::resume(backup, forged), Err(RecoveryError::InvalidPlan(_))));
     fixture.check_recovery(&recovery, backup, &chain);
+}
+
+#[test]
+fn does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a"), (0, "b")]);
+    let backups = [fixture.write_disk(0, list_records(&chain[..1], &chain[1..]), chain.last())];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let report = recovery.build_report();
+    assert_eq!((report.end_index, report.kept_height, report.is_lossless), (1, 1, false));
+    fixture.check_recovery(&recovery, backup, &chain);
+}
+
+#[test]
+fn counts_only_the_disks_that_are_intact_when_they_close_the_epoch() {
+    let fixture = Fixture::new();
+    let records = list_records(&fixture.build_message_chain(&[(0, "a")]), &[]);
+    let backups = [0, 1].map(|index| fixture.write_disk(index, records.clone(), None));
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[0, 1, 2], &mut recovery, backup).unwrap();
+    fixture.delete_disk(1);
+    fixture.sign_as(&[0, 1, 2], &mut recovery, backup).unwrap();
+    assert!(!recovery.build_report().is_lossless);
+}
+
+#[test]
+fn does_not_count_a_disk_whose_incarnation_the_tail_ends() {
+    let fixture = Fixture::new();
+    let group = &fixture.group;
+    let rejoin =
+        Record::create_rejoin(&group.keys[1], &group.membership, ReplicaId::from_index(1), Digest([1; 32]));
+    let chain = fixture.build_closed_chain(&[rejoin]);
+    let backups =
+        [0, 1].map(|index| fixture.write_disk(index, list_records(&chain[..2], &chain[2..]), chain.last()));
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[[0, 1, 2]; 3].concat(), &mut recovery, backup).unwrap();
+    assert!(!recovery.build_report().is_lossless, "the lost disks of members 1 to 3 are a quorum of epoch 1");
+}
+
+#[test]
+fn signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore() {
+    let fixture = Fixture::new();
+    let group = &fixture.group;
+    let rejoin =
+        Record::create_rejoin(&group.keys[3], &group.membership, ReplicaId::from_index(3), Digest([1; 32]));
+    let backups =
+        [fixture.write_disk(0, list_records(&fixture.build_closed_chain(&[rejoin])[..2], &[]), None)];
+    let [(mut first, backup), (mut second, _)] =
+        [10_000, 20_000].map(|time_ms| fixture.plan_recovery(&backups, time_ms));
+    fixture.sign_as(&[[0, 1, 2]; 3].concat(), &mut first, backup).unwrap();
+    restore_backup(backup, &fixture.get_member(1).storage).unwrap();
+    for index in [0, 1] {
+        let error = fixture.sign_as(&[index], &mut second, backup).unwrap_err();
+        assert!(matches!(error, RecoveryError::OtherPlanSigned(1)), "{error}");
+    }
+}
+
+#[test]
+fn refuses_to_sign_a_plan_whose_timestamp_is_ahead_of_the_clock() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, fixture.get_member(0).clock_ms + 3_600_000);
+    let error = fixture.sign_as(&[0], &mut recovery, backup).unwrap_err();
+    assert!(matches!(error, RecoveryError::FuturePlan { ahead_ms: 3_600_000 }), "{error}");
+}
+
+#[test]
+fn selects_a_shorter_backup_that_has_the_history_which_a_longer_one_lacks() {
+    for is_damaged in [false, true] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(8);
+        if is_damaged {
+            fixture.write_disk(0, list_records(&chain, &[]), chain.last());
+            damage_pattern(&fixture.get_backup_directory(0), b"message-2");
+        } else {
+            fixture.write_pruned_disk(0, &chain, 6);
+            fixture.write_snapshot(&fixture.get_backup_directory(0), &chain[..6]);
+        }
+        let backups = [fixture.open_backup(0), fixture.write_disk(1, list_records(&chain[..7], &[]), None)];
+        fixture.delete_disk(0);
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        fixture.check_recovery(&recovery, backup, &chain);
+    }
+}
+
+/// Open, see `journal/bug-recovery-overstates-what-is-kept.md`. The same backup results if the lost disks made the block
+/// final, and `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it` then needs it.
+#[test]
+#[should_panic(expected = "the recovery saves a message that the lost disks answered as expired")]
+fn omits_a_prepared_block_that_the_lost_disks_replaced() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(2);
+    let backups = [fixture.write_disk(0, list_records(&chain[..1], &chain[1..]), chain.last())];
+    let (recovery, _) = fixture.plan_recovery(&backups, 0);
+    let is_saved = recovery.get_blocks().iter().any(|(block, _)| block.summary == chain[1].block.summary);
+    assert!(!is_saved, "the recovery saves a message that the lost disks answered as expired");
 }

@@ -67,3 +67,18 @@ fn reads_a_copy_with_its_repairs_and_without_writing_to_it() {
     let error = copy_log(&source.directory, &target).unwrap_err();
     assert!(matches!(error, StorageError::NotEmpty { stored_height: 60, .. }), "{error}");
 }
+
+#[test]
+fn copies_the_blocks_of_a_writer_that_requests_no_sync() {
+    let (history, directory) = (History::generate(2, 5), create_directory());
+    let config = create_config(&directory.path().join("source"), &history);
+    let fixture = Fixture::open(&config).unwrap();
+    history.records.iter().for_each(|record| fixture.writer.append(record.clone()));
+    let copy_height = |attempt: u32| {
+        std::thread::sleep(std::time::Duration::from_millis(200));
+        let target = create_config(&directory.path().join(attempt.to_string()), &history);
+        copy_log(&config.directory, &target).unwrap();
+        open_copy(&target.directory, target.group_id).unwrap().reader.get_final_height()
+    };
+    assert!((0..100).map(copy_height).any(|height| height == 5), "no copy has the appended blocks");
+}

@@ -134,3 +134,17 @@ fn creates_files_that_only_the_owner_can_access() {
         assert_eq!(fs::metadata(&path).unwrap().permissions().mode() & 0o077, 0, "{}", path.display());
     }
 }
+
+#[test]
+fn fails_on_a_full_file_system_if_retries_are_disabled() {
+    let (history, directory) = (History::generate(1, 5), create_directory());
+    let fixture = Fixture::create_filled(&create_config(directory.path(), &history), &history);
+    add_fault_hook(directory.path(), |operation, _| match operation {
+        Operation::Write => Err(Errno::NOSPC.into()),
+        _ => Ok(()),
+    });
+    fixture.writer.disable_retries();
+    let error = fixture.sync_state(Some(create_state(1000))).unwrap_err();
+    remove_fault_hooks(directory.path());
+    assert!(error.is_disk_full(), "{error}");
+}

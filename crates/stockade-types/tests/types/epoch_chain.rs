@@ -55,11 +55,18 @@ fn removed_keys_certify_no_height_after_their_epoch() {
 fn certificates_count_only_between_the_closing_heights_of_their_epoch() {
     let group = TestGroup::new(13);
     let epochs = create_shrunk_chain(&group);
-    let is_accepted = |&height: &u64| {
-        let block = BlockRef { epoch: 1, view: 0, height, digest: Digest::ZERO };
-        epochs.verify_certificate(&sign_certificate(&group, 1..13, block, Digest::ZERO)).is_ok()
+    let list_accepted_heights = |digest: Digest| {
+        let is_accepted = |&height: &u64| {
+            let block = BlockRef { epoch: 1, view: 0, height, digest };
+            epochs.verify_certificate(&sign_certificate(&group, 1..13, block, Digest::ZERO)).is_ok()
+        };
+        (0..30).filter(is_accepted).collect::<Vec<_>>()
     };
-    assert_eq!((0..30).filter(is_accepted).collect::<Vec<_>>(), (11..=20).collect::<Vec<_>>());
+    // The closing header names the blocks at heights 19 and 20.
+    let closing_header = &epochs.get_proofs()[1].closing_header;
+    assert_eq!(list_accepted_heights(Digest::ZERO), Vec::from_iter(11..=18));
+    assert_eq!(list_accepted_heights(closing_header.parent), Vec::from_iter(11..=19));
+    assert_eq!(list_accepted_heights(closing_header.compute_digest()), Vec::from_iter((11..=18).chain([20])));
 }
 
 #[test]

@@ -13,6 +13,7 @@ from itertools import pairwise
 from .crypto import VerificationError, build_signed_bytes, is_valid_public_key, is_valid_signature
 from .formats import (
     PARAMETERS,
+    BlockHeader,
     BlockProof,
     BlockRef,
     Certificate,
@@ -52,8 +53,8 @@ class EpochChain:
         validate_epoch(genesis)
         self.group_id = genesis.digest
         self.epochs = [genesis]
-        # Element K is the height of the block that closed epoch K - 1.
-        self.start_heights = [0]
+        # Element K closed epoch K.
+        self.closing_headers: list[BlockHeader] = []
         self.members = [{member.replica: member for member in genesis.members}]
         self.verified_votes: defaultdict[tuple[BlockRef, bytes], set[bytes]] = defaultdict(set)
 
@@ -75,11 +76,13 @@ class EpochChain:
     def verify_certificate(self, certificate: Certificate) -> None:
         block, votes = certificate.block, certificate.signatures
         member_count = len(self.get_members(block.epoch))
-        is_closed = block.epoch + 1 < len(self.epochs)
-        if block.height <= self.start_heights[block.epoch] or (
-            is_closed and block.height > self.start_heights[block.epoch + 1]
-        ):
+        start_height = self.closing_headers[block.epoch - 1].height if block.epoch else 0
+        closing = self.closing_headers[block.epoch] if block.epoch < len(self.closing_headers) else None
+        if block.height <= start_height or (closing and block.height > closing.height):
             raise VerificationError(f"height {block.height} is outside epoch {block.epoch}")
+        digests = {closing.height: closing.digest, closing.height - 1: closing.parent} if closing else {}
+        if digests.get(block.height, block.digest) != block.digest:
+            raise VerificationError(f"block {block.height} is no ancestor of the closing block of epoch {block.epoch}")
         signer_count, quorum = len({vote[0] for vote in votes}), 2 * member_count // 3 + 1
         if signer_count != len(votes) or signer_count < quorum:
             raise VerificationError(
@@ -123,7 +126,7 @@ class EpochChain:
         self.verify_certificate(certificate)
         validate_epoch(epoch)
         self.epochs.append(epoch)
-        self.start_heights.append(header.height)
+        self.closing_headers.append(header)
         self.members.append({member.replica: member for member in epoch.members})
 
     def append_json_proofs(self, proofs: list[Json]) -> None:

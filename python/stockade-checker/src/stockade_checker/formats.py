@@ -70,6 +70,7 @@ class BlockProof(NamedTuple):
 class BlockHeader(NamedTuple):
     digest: bytes
     height: int
+    parent: bytes
     next_epoch: bytes | None
 
 
@@ -171,10 +172,10 @@ def read_block_proof(reader: Reader) -> BlockProof:
 def read_block_header(reader: Reader) -> BlockHeader:
     start = reader.offset
     reader.check_version()
-    _group_id, _epoch, _view, height, *_ = reader.read_fields("<32sQQQ32sQQ")
+    _group_id, _epoch, _view, height, parent, *_ = reader.read_fields("<32sQQQ32sQQ")
     reader.read_chunks(struct.calcsize("<BQQ32s"))
     next_epoch = reader.read_optional_digest()
-    return BlockHeader(reader.hash_since("stockade/block", start), height, next_epoch)
+    return BlockHeader(reader.hash_since("stockade/block", start), height, parent, next_epoch)
 
 
 def read_epoch_proof(reader: Reader) -> EpochProof:

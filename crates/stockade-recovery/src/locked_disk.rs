@@ -1,0 +1,95 @@
+//! A data directory that an offline command has opened. A full disk fails the command instead of blocking it.
+
+use std::{path::PathBuf, sync::mpsc};
+
+use stockade_storage::{Storage, StorageConfig, StorageEvent};
+use stockade_types::{Digest, LogRecord, SigningState};
+
+use crate::{Backup, RecoveryError, backup::WholeBlock};
+
+pub(crate) struct LockedDisk {
+    pub storage: Storage,
+    pub directory: PathBuf,
+    events: mpsc::Receiver<StorageEvent>,
+}
+
+pub(crate) fn list_block_records((block, batches): WholeBlock) -> impl Iterator<Item = LogRecord> {
+    batches.into_iter().map(LogRecord::Batch).chain([LogRecord::Final(block)])
+}
+
+impl LockedDisk {
+    pub fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
+        let (sender, events) = mpsc::channel();
+        let storage = stockade_storage::open(config, move |event| drop(sender.send(event)))?;
+        storage.writer.disable_retries();
+        Ok(Self { storage, events, directory: config.directory.clone() })
+    }
+
+    pub fn sync_state(&self, signing_state: Option<SigningState>) -> Result<(), RecoveryError> {
+        self.storage.writer.sync(0, signing_state);
+        loop {
+            match self.events.recv().expect("the open storage holds the sender") {
+                StorageEvent::Synced { .. } => return Ok(()),
+                StorageEvent::Failed(error) => return Err(error.into()),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn append_block(&self, block: WholeBlock) {
+        list_block_records(block).for_each(|record| self.storage.writer.append(record));
+    }
+
+    fn report_uncovered(&self, height: u64) -> RecoveryError {
+        RecoveryError::UncoveredBlock { directory: self.directory.clone(), height }
+    }
+
+    /// Checks that the stored blocks up to `last_height` are a prefix of the backup and `later_digests`.
+    pub fn check_prefix(
+        &self,
+        backup: &Backup,
+        later_digests: &[Digest],
+        last_height: u64,
+    ) -> Result<(), RecoveryError> {
+        let (reader, base_height) = (&self.storage.reader, backup.get_certified_height());
+        let heights = reader.get_first_height().max(backup.reader.get_first_height())..=last_height;
+        // Each block covers its ancestors, so the newest one that both logs can read decides.
+        for height in heights.clone().rev() {
+            let expected_digest = match height.checked_sub(base_height + 1) {
+                Some(index) => *later_digests.get(index as usize).ok_or(self.report_uncovered(height))?,
+                None => match backup.read_block(height) {
+                    Ok(expected) => expected.summary.block,
+                    Err(_) => continue,
+                },
+            };
+            let Ok(block) = reader.read_block(height) else { continue };
+            return (expected_digest == block.summary.block)
+                .then_some(())
+                .ok_or(self.report_uncovered(height));
+        }
+        if !heights.is_empty() {
+            return Err(RecoveryError::IncomparableLog { directory: self.directory.clone(), heights });
+        }
+        // A log that holds only a restored snapshot has no block to compare.
+        (last_height <= base_height).then_some(()).ok_or(self.report_uncovered(last_height))
+    }
+
+    /// Checks that a backup of this disk would add no block to `backup` and `tail_digests`. Returns whether the disk
+    /// has later blocks that no plan can keep, because they lack a certificate or follow damage in `backup`.
+    pub fn check_coverage(&self, backup: &Backup, tail_digests: &[Digest]) -> Result<bool, RecoveryError> {
+        let reader = &self.storage.reader;
+        let kept_height = backup.get_certified_height() + tail_digests.len() as u64;
+        for height in (kept_height + 1..=reader.get_stored_height()).rev() {
+            let is_unusable = match (reader.read_block(height), backup.reader.read_block(height)) {
+                (Ok(own), Ok(copied)) if own == copied => true,
+                (Ok(own), _) => own.certificate.is_none(),
+                (Err(_), _) => height <= backup.reader.get_stored_height(),
+            };
+            if !is_unusable {
+                return Err(self.report_uncovered(height));
+            }
+        }
+        self.check_prefix(backup, tail_digests, reader.get_stored_height().min(kept_height))?;
+        Ok(reader.get_stored_height() > kept_height)
+    }
+}

@@ -1,0 +1,56 @@
+//! Extends a backup's usable log past damaged block records, by executing their proposals and batches again.
+//!
+//! Invariant: a rebuilt block is kept only if the summaries link it to a later certificate that verifies.
+//! Memory: the rebuilt blocks, whose batches the opened backup already holds.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use stockade_types::{BlockProof, Digest};
+
+use crate::{Backup, backup::WholeBlock, chain_state::ChainState, tail::Candidates};
+
+/// Executes the block with `digest` on `state`, and makes it final.
+fn rebuild_block(state: &mut ChainState, candidates: &Candidates, digest: Digest) -> Option<WholeBlock> {
+    let membership = state.epochs.get_newest();
+    let header = candidates.get_header(digest).filter(|header| header.next_epoch.is_none())?;
+    let batches =
+        candidates.resolve_cut(header, &mut state.ledger.get_state().lane_tips.clone(), membership)?;
+    state.ledger.execute_block(header, digest, &batches, &membership.epoch.parameters);
+    Some((state.ledger.finalize_block(None, None)?.block, batches))
+}
+
+impl Backup {
+    /// Returns the digest of the damaged block at `height`, from the next readable block and the headers in between.
+    fn find_block_digest(&self, candidates: &Candidates, height: u64) -> Option<Digest> {
+        let mut later_heights = height + 1..=self.reader.get_stored_height();
+        let descendant = later_heights.find_map(|height| self.reader.read_block(height).ok())?;
+        (height + 1..descendant.header.height)
+            .try_fold(descendant.header.parent, |digest, _| Some(candidates.get_header(digest)?.parent))
+    }
+
+    /// Raises the certified height as far as the blocks are readable or can be rebuilt. Returns `None` if it stops early.
+    pub(crate) fn rebuild_damaged_blocks(&mut self) -> Option<()> {
+        let mut state = self.replay_certified_blocks().ok()?;
+        let (mut candidates, mut unproven_blocks) = (Candidates::default(), BTreeMap::new());
+        candidates.add_disk(&self.recovered, None);
+        for height in self.certified_height + 1..=self.reader.get_stored_height() {
+            let previous_summary = state.ledger.get_head().summary;
+            let block = if let Ok(block) = self.reader.read_block(height) {
+                state.ledger.replay_block(&block);
+                block
+            } else {
+                let digest = self.find_block_digest(&candidates, height)?;
+                let rebuilt = rebuild_block(&mut state, &candidates, digest)?;
+                Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
+            };
+            (block.summary.previous == previous_summary).then_some(())?;
+            state.apply_governance(&block).ok()?;
+            if let Some(certificate) = block.certificate.as_deref().cloned() {
+                BlockProof { summaries: vec![block.summary], certificate }.verify(&state.epochs).ok()?;
+                self.rebuilt_blocks.append(&mut unproven_blocks);
+                (self.certified_height, self.epochs) = (height, state.epochs.clone());
+            }
+        }
+        Some(())
+    }
+}

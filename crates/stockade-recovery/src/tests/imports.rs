@@ -1,0 +1,158 @@
+//! What `apply_plan` and `restore_backup` leave in a data directory.
+
+use std::{fs, path::Path, sync::Arc, time::Duration};
+
+use stockade_storage::IdLookup;
+use stockade_types::*;
+
+use super::fixture::*;
+use crate::*;
+
+fn list_names(directory: &Path) -> Vec<String> {
+    let entries = fs::read_dir(directory).into_iter().flatten();
+    entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect()
+}
+
+/// Returns eight blocks, of which the last two lack a certificate, and their records with a checkpoint at height 5.
+fn build_uncertified_log(fixture: &Fixture) -> (Vec<TestBlock>, Vec<LogRecord>) {
+    let mut chain = fixture.build_expiring_chain(8);
+    chain[6..].iter_mut().for_each(|block| Arc::make_mut(&mut block.block).certificate = None);
+    let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..5]).into());
+    let records = [list_records(&chain[..5], &[]), vec![checkpoint], list_records(&chain[5..], &[])].concat();
+    (chain, records)
+}
+
+#[test]
+fn imports_the_intact_blocks_below_a_damaged_one() {
+    let fixture = Fixture::new();
+    let (chain, records) = build_uncertified_log(&fixture);
+    fixture.write_disk(0, records, None);
+    damage_pattern(&fixture.get_backup_directory(0), &encode(&chain[2].block.header));
+    fixture.delete_disk(0);
+    let backups = [fixture.open_backup(0)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    apply_plan(&recovery, backup, &fixture.get_member(1)).unwrap();
+    let storage = stockade_storage::open(&fixture.get_member(1).storage, drop).unwrap();
+    assert_eq!(storage.reader.get_final_height(), 8);
+    let readable_heights: Vec<_> =
+        (1..=6).filter(|&height| storage.reader.read_block(height).is_ok()).collect();
+    assert_eq!(readable_heights, [1, 2, 4, 5, 6]);
+}
+
+#[test]
+fn leaves_no_file_of_a_failed_import_and_completes_a_repeated_one() {
+    let fixture = Fixture::new();
+    let (chain, records) = build_uncertified_log(&fixture);
+    let (backup, storage) = (fixture.write_disk(0, records, None), fixture.get_member(1).storage);
+    let paths = [4, 5].map(|height| fixture.write_snapshot(backup.get_directory(), &chain[..height]));
+    // Reading a directory fails, after the log and the first snapshot are copied.
+    let data_path = paths[1].with_extension("data");
+    fs::remove_file(&data_path).and_then(|()| fs::create_dir(&data_path)).unwrap();
+    restore_backup(&backup, &storage).unwrap_err();
+    assert!(!storage.directory.join("importing").exists());
+    assert_eq!(list_names(&storage.directory.join("snapshots")), [""; 0]);
+    assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.get_stored_height(), 0);
+
+    fs::remove_file(&paths[1]).unwrap();
+    // A killed import leaves its staging directory.
+    fs::create_dir_all(storage.directory.join("importing/log/partial")).unwrap();
+    restore_backup(&backup, &storage).unwrap();
+    let reader = stockade_storage::open(&storage, drop).unwrap().reader;
+    assert_eq!((reader.get_first_height(), reader.get_final_height()), (1, 6));
+}
+
+#[test]
+fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
+    let fixture = Fixture::new();
+    let (chain, records) = build_uncertified_log(&fixture);
+    fixture.write_disk(0, records, None);
+    fixture.delete_disk(0);
+    // Member 1 has lost its unsynced blocks, and member 2 its whole log.
+    fixture.write_disk(1, list_records(&chain[..6], &[]), None);
+    let [first, second] = [1, 2].map(|index| fixture.get_member(index).storage.directory);
+    for directory in [fixture.get_backup_directory(0), first, second] {
+        for height in [5, 7] {
+            fixture.write_snapshot(&directory, &chain[..height]);
+        }
+    }
+    let backups = [fixture.open_backup(0)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    for member in (0..4).map(|index| fixture.get_member(index)) {
+        apply_plan(&recovery, backup, &member).unwrap();
+        let names = list_names(&member.storage.directory.join("snapshots"));
+        assert!(names.len() == 2 && names.iter().all(|name| name.starts_with("5-")), "{names:?}");
+    }
+}
+
+#[test]
+fn deletes_the_id_runs_of_the_heights_that_the_recovery_reuses() {
+    for keeps_log_prefix in [false, true] {
+        let fixture = Fixture::new();
+        let (group_id, member) = (fixture.group.membership.group_id, fixture.get_member(0));
+        let chain = fixture.build_message_chain(&[(0, "a"), (1, "recovered")]);
+        let mut backups = vec![fixture.write_disk(0, list_records(&chain[..1], &[]), None)];
+        let log_directory = member.storage.directory.join("log");
+        let prefix_names = list_names(&log_directory);
+
+        // This many blocks fill a run.
+        let empty_blocks = (0..4_100).map(|_| (0, None));
+        let abandoned = fixture.build_uncertified_chain(
+            [(0, Some(create_content(group_id, "a")))].into_iter().chain(empty_blocks).collect(),
+        );
+        let storage = stockade_storage::open(&member.storage, drop).unwrap();
+        list_records(&abandoned[1..], &[]).into_iter().for_each(|record| storage.writer.append(record));
+        let has_run = |_| {
+            std::thread::sleep(Duration::from_millis(20));
+            list_names(&member.storage.directory.join("ids")).iter().any(|name| name.ends_with(".run"))
+        };
+        assert!((0..3_000).any(has_run));
+        drop(storage);
+        for name in list_names(&log_directory) {
+            if !(keeps_log_prefix && prefix_names.contains(&name)) {
+                fs::remove_file(log_directory.join(name)).unwrap();
+            }
+        }
+
+        backups.push(fixture.write_disk(1, list_records(&chain[..1], &chain[1..]), chain.last()));
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        apply_plan(&recovery, backup, &member).unwrap();
+        let storage = stockade_storage::open(&member.storage, drop).unwrap();
+        let mut lookups = (0..3_000).map(|_| storage.reader.find_message(chain[1].block.messages[0].id));
+        let lookup = lookups.find(|lookup| *lookup != IdLookup::Incomplete);
+        assert_eq!(lookup, Some(IdLookup::Found { height: 2, index: 1 }));
+    }
+}
+
+#[test]
+fn recovers_the_disk_whose_backup_ends_with_uncertified_blocks() {
+    let fixture = Fixture::new();
+    let (chain, records) = build_uncertified_log(&fixture);
+    let backups = [fixture.write_disk(0, records, None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, &chain[..6]);
+    let storage = fixture.get_member(0).storage;
+    let replaced = stockade_storage::open_copy(&storage.directory.join("replaced-log-1"), storage.group_id);
+    assert_eq!(replaced.unwrap().reader.get_final_height(), 8);
+}
+
+#[test]
+fn gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = LocalMember { known_epochs: recovery.get_epochs().clone(), ..fixture.get_member(1) };
+    for _ in 0..2 {
+        assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    }
+    fixture.delete_disk(1);
+    for _ in 0..2 {
+        let outcome = apply_plan(&recovery, backup, &member).unwrap();
+        assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
+        assert_eq!(outcome, ApplyOutcome::RecoveredWithoutSigningState);
+    }
+}

@@ -1,0 +1,149 @@
+//! Builds a log in a staging directory, and then makes it the log of a data directory.
+//!
+//! Invariants: a data directory gets the whole imported log or no block of it, wherever the import is interrupted. No
+//! file that was derived from the previous log remains in use, and no stored block is deleted.
+//! Memory: one write buffer.
+
+use std::{
+    fs, io,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use stockade_types::{EpochProof, LogRecord};
+
+use crate::{
+    StorageConfig, StorageError,
+    appender::Appender,
+    block_store::BlockStore,
+    disk::{self, AttachedFile, BALLAST_FILE, Disk, IDENTITY_FILE, LOG_DIRECTORY},
+    earlier_log::EarlierLog,
+    error::IoContext,
+    id_index::IdIndex,
+    manifest::Manifest,
+    recovery::recover_log,
+};
+
+const STAGING_DIRECTORY: &str = "importing";
+
+/// An import in progress. It locks the data directory, and dropping it deletes the staged files.
+pub struct LogImport {
+    /// The staging directory, which the caller fills like a data directory.
+    pub staging: StorageConfig,
+    /// The greatest height in the data directory's present log.
+    pub stored_height: u64,
+    directory: PathBuf,
+    lock: AttachedFile,
+}
+
+fn delete_path(path: &Path) -> Result<(), StorageError> {
+    match if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) } {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        result => result.add_context("delete", path),
+    }
+}
+
+fn rename_durably(source: &Path, target: &Path) -> Result<(), StorageError> {
+    fs::rename(source, target).add_context("rename", source)?;
+    disk::sync_parent_directory(target)?;
+    disk::sync_parent_directory(source)
+}
+
+/// Deletes the runs of the id index that cover a block above `max_height`, before those heights are reused.
+pub fn delete_id_runs_above(directory: &Path, max_height: u64) -> Result<(), StorageError> {
+    let _lock = disk::lock_directory(directory)?;
+    let run_directory = directory.join("ids");
+    for name in disk::list_files(&run_directory)? {
+        let heights = name.split_once('.').and_then(|(stem, _)| disk::parse_file_name(stem, ""));
+        if heights.is_none_or(|[_, end_height, _]| end_height > max_height + 1) {
+            let path = run_directory.join(name);
+            delete_path(&path)?;
+            disk::sync_parent_directory(&path)?;
+        }
+    }
+    Ok(())
+}
+
+impl Drop for LogImport {
+    fn drop(&mut self) {
+        // The next import deletes what remains.
+        _ = delete_path(&self.staging.directory);
+    }
+}
+
+impl LogImport {
+    /// Locks the data directory of `config`, and deletes the staged files of an interrupted import.
+    pub fn start(config: &StorageConfig) -> Result<Self, StorageError> {
+        let lock = disk::lock_directory(&config.directory)?;
+        let directory = config.directory.join(STAGING_DIRECTORY);
+        delete_path(&directory)?;
+        let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
+        recover_log(&blocks, config)?;
+        disk::create_directory(&directory)?;
+        Ok(Self {
+            staging: StorageConfig { directory, reserve_bytes: 0, ..config.clone() },
+            stored_height: blocks.get_extent().stored_height,
+            directory: config.directory.clone(),
+            lock,
+        })
+    }
+
+    /// Stages a log that starts at `first_height` and `first_index`. `records_by_height` yields the records in
+    /// ascending order of height, and `None` for a block that stays damaged. No checkpoint may precede such a block.
+    pub fn write_log(
+        &self,
+        (first_height, first_index): (u64, u64),
+        epoch_proofs: &[Arc<EpochProof>],
+        records_by_height: impl Iterator<Item = (u64, Option<Vec<LogRecord>>)>,
+    ) -> Result<(), StorageError> {
+        let blocks = Arc::new(BlockStore::open(Disk::open(&self.staging)?)?);
+        let segment_bytes = self.staging.get_segment_bytes();
+        let create_appender = |stored_height| {
+            let mut manifest = Manifest { first_height, first_index, stored_height, ..Manifest::default() };
+            epoch_proofs.iter().for_each(|proof| manifest.add_epoch_proof(proof.clone()));
+            let earlier_log = EarlierLog::recover(blocks.clone(), segment_bytes)?;
+            Appender::new(blocks.clone(), segment_bytes, manifest, None, earlier_log)
+        };
+        blocks.segments.set_end_position(0);
+        let mut appender = create_appender(first_height - 1)?;
+        for (height, records) in records_by_height {
+            let Some(records) = records else {
+                appender.sync_records(None)?;
+                appender = create_appender(height)?;
+                continue;
+            };
+            records.into_iter().try_for_each(|record| appender.append_record(record))?;
+            appender.publish_blocks()?;
+        }
+        appender.sync_records(None)?;
+        blocks.heights.sync_entries()?;
+        IdIndex::open(blocks.clone()).map(drop)
+    }
+
+    /// Replaces each file of the data directory by the staged one of its name. If the present log has a block, the
+    /// replaced files are moved to the returned directory.
+    pub fn install_log(self) -> Result<Option<PathBuf>, StorageError> {
+        let (staging, directory) = (&self.staging.directory, &self.directory);
+        let mut names = disk::list_files(staging)?;
+        names.retain(|name| name != BALLAST_FILE && directory.join(name) != self.lock.path);
+        // A directory without a log has no block, so the old log leaves first and the new one arrives last.
+        names.sort_by_key(|name| name == LOG_DIRECTORY);
+        let mut paths = (1..).map(|number| directory.join(format!("replaced-log-{number}")));
+        let archive = paths.find(|path| !path.exists()).filter(|_| self.stored_height > 0);
+        if let Some(archive) = &archive {
+            disk::create_directory(archive)?;
+            Disk::open_read_only(directory, self.staging.group_id)?
+                .to_copy(archive)
+                .write_identity(&self.staging)?;
+        }
+        for name in names.iter().rev() {
+            let path = directory.join(name);
+            match archive.as_ref().filter(|_| name != IDENTITY_FILE && path.exists()) {
+                Some(archive) => rename_durably(&path, &archive.join(name))?,
+                None => delete_path(&path)?,
+            }
+        }
+        names.iter().try_for_each(|name| rename_durably(&staging.join(name), &directory.join(name)))?;
+        Ok(archive)
+    }
+}

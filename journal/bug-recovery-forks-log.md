@@ -1,0 +1,13 @@
+# A repeated `recovery apply`, or two signed plans, forked the log
+
+Found by a model tester of backups and recovery. Three members that lost their disks again and repeated `apply` issued second receipts for 200 indexes. With a pending
+epoch change, members completed two plans without `--force`.
+
+**Cause.** `apply` looked only at the data directory. `sign` compared its last recovery vote only with a block of the same epoch, and `backup restore` erased that vote.
+
+**Fix.** If the group file already has the plan's epoch, only a disk that signed the plan or voted before it gets a signing state. `sign` refuses if its last recovery vote
+is for any block outside the plan, and a restore keeps that vote.
+
+**Cost.** Members that share one group file, have an empty disk and did not sign must rejoin. A key whose disk and group file are both replaced by old ones cannot know what it signed.
+
+**Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.

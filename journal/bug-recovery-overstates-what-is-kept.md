@@ -1,0 +1,14 @@
+# A recovery reported messages as kept that were lost
+
+Found by a model tester of backups and recovery. `Lost: no message with a receipt` was printed although 200 of 300 were lost, and receipts below the stated index `M` were lost.
+
+**Cause.** Intact signers were matched with the next epoch by id alone, and counted from any round. The prepared chain counted as kept even if the lost disks could have replaced it.
+
+**Fix.** Signers are matched by key and incarnation, and only the first commit round counts. Unless the recovery is lossless, `M` is the end of the certified log.
+
+**Still open.** With at most `n - q` intact disks, a message can be saved after `expired`. Let one member store a prepare certificate for block B and stop. In one execution the
+others make B final and issue receipts. In another they never saw the certificate, replace B and answer `expired`. Both leave the same backup once their disks are lost,
+so any plan is wrong in one of them. The plan keeps B, because the first execution is the usual one, and reports it as uncertain.
+
+**Test.** `counts_only_the_disks_that_are_intact_when_they_close_the_epoch`, `does_not_count_a_disk_whose_incarnation_the_tail_ends` and
+`does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `omits_a_prepared_block_that_the_lost_disks_replaced` is expected to fail.
