@@ -4,7 +4,7 @@ Found by a model tester of the clients and the API. `stockade submit` failed unt
 
 **Cause.** The expiry came from the epoch of the group file.
 
-**Fix.** The command, and Python's first submission of a bare payload, look for later epochs first. `create_message` makes no
-call, so a program that uses it calls `refresh_epochs`, or learns the epoch from its first refusal.
+**Fix.** The command, and Python before its first new message, look for later epochs. Rust's `create_message` is synchronous, so a
+program calls `refresh_epochs`, or learns the epoch from its first refusal.
 
 **Test.** `test_submits_with_group_file_from_before_lowered_lifetime`.

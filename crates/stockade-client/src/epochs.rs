@@ -165,4 +165,10 @@ impl Client {
     pub async fn refresh_epochs(&self) -> Result<EpochChain, ClientError> {
         self.group.refresh_epochs().await.map(|()| self.get_epochs())
     }
+
+    /// Like [`Self::refresh_epochs`], but fails unless a quorum of the newest epoch confirms that no later one exists.
+    pub async fn confirm_epochs(&self) -> Result<EpochChain, ClientError> {
+        let result = self.group.confirm_epoch(Duration::ZERO).await;
+        result.map(|()| self.get_epochs()).map_err(|failures| failures.to_error(&self.group.get_membership()))
+    }
 }

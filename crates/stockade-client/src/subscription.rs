@@ -35,9 +35,12 @@ type PageResult = Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure>
 /// The stream of one replica. A task reads it, so a cancelled call loses nothing.
 struct Source {
     replica: ReplicaId,
-    pages: mpsc::Receiver<PageResult>,
+    /// Each with the time of its arrival.
+    pages: mpsc::Receiver<(Instant, PageResult)>,
     /// Since the last recent block. A slow consumer adds nothing to it.
     waited: Duration,
+    /// When the consumer first asked for the next page. The wait continues between cancelled calls.
+    waiting_since: Option<Instant>,
     /// When the stream was opened, or last proved a recent block.
     current_at: Instant,
     has_sent_page: bool,
@@ -45,23 +48,11 @@ struct Source {
     _reader: JoinSet<()>,
 }
 
-/// Adds the time until it is dropped to `total`, so that the waits of cancelled calls count too.
-struct WaitTimer<'a> {
-    started_at: Instant,
-    total: &'a mut Duration,
-}
-
-impl Drop for WaitTimer<'_> {
-    fn drop(&mut self) {
-        *self.total += self.started_at.elapsed();
-    }
-}
-
 async fn read_pages(
     group: &Group,
     replica: ReplicaId,
     mut from_index: u64,
-    sender: &mpsc::Sender<PageResult>,
+    sender: &mpsc::Sender<(Instant, PageResult)>,
 ) -> Result<(), ReplicaFailure> {
     let request = proto::ReadRequest { from_index, limit: 0 };
     let mut pages =
@@ -72,7 +63,7 @@ async fn read_pages(
         let (messages, position) = verify_page(group, replica, from_index, page).await?;
         from_index += messages.len() as u64;
         // The receiver is dropped only together with this task.
-        let _ = sender.send(Ok((messages, position))).await;
+        let _ = sender.send((Instant::now(), Ok((messages, position)))).await;
     }
     Ok(())
 }
@@ -82,13 +73,14 @@ impl Source {
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         reader.spawn(async move {
             if let Err(failure) = read_pages(&group, replica, from_index, &sender).await {
-                let _ = sender.send(Err(failure)).await;
+                let _ = sender.send((Instant::now(), Err(failure))).await;
             }
         });
         Self {
             replica,
             pages,
             waited: Duration::ZERO,
+            waiting_since: None,
             current_at: Instant::now(),
             has_sent_page: false,
             _reader: reader,
@@ -101,12 +93,20 @@ impl Source {
             ReplicaFailure::new(replica, FailureKind::Timeout, format!("no recent block within {timeout:?}"))
         };
         let remaining = timeout.checked_sub(self.waited).ok_or_else(report_stall)?;
-        let _timer = WaitTimer { started_at: Instant::now(), total: &mut self.waited };
+        let waiting_since = *self.waiting_since.get_or_insert_with(Instant::now);
+        let stall_at = waiting_since + remaining;
+        // The timer may never fire for a caller that polls once.
+        if self.pages.is_empty() && Instant::now() >= stall_at {
+            return Err(report_stall());
+        }
         let received =
-            tokio::time::timeout(remaining, self.pages.recv()).await.map_err(|_| report_stall())?;
+            tokio::time::timeout_at(stall_at, self.pages.recv()).await.map_err(|_| report_stall())?;
         let report_end =
             || ReplicaFailure::new(replica, FailureKind::Connection, "the replica ended the stream");
-        received.ok_or_else(report_end)?.inspect(|_| self.has_sent_page = true)
+        let (received_at, result) = received.ok_or_else(report_end)?;
+        self.waited += received_at.saturating_duration_since(waiting_since);
+        self.waiting_since = None;
+        result.inspect(|_| self.has_sent_page = true)
     }
 }
 
@@ -114,6 +114,8 @@ impl Source {
 pub struct Subscription {
     group: Arc<Group>,
     next_index: u64,
+    /// The value of `next_index` when this round began.
+    round_index: u64,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
     source: Option<Source>,
@@ -143,6 +145,7 @@ impl Client {
         Subscription {
             group: self.group.clone(),
             next_index: from_index,
+            round_index: from_index,
             position: None,
             source: None,
             untried: shuffle_members(&membership),
@@ -200,6 +203,11 @@ impl Subscription {
                     // Verifying the page may have revealed a recovery.
                     self.check_position()?;
                     self.record_page(messages.len(), position);
+                    // Queued pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
+                    self.source.take_if(|source| {
+                        source.waited < self.stall_timeout
+                            && source.current_at.elapsed() >= self.stall_timeout
+                    });
                     if !messages.is_empty() {
                         return Ok(messages);
                     }
@@ -248,9 +256,6 @@ impl Subscription {
                 source.current_at = Instant::now();
             }
             self.stall_timeout = STALL_TIMEOUT;
-        } else if message_count > 0 {
-            // Short pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
-            self.source.take_if(|source| source.current_at.elapsed() >= self.stall_timeout);
         }
     }
 
@@ -277,9 +282,11 @@ impl Subscription {
 
     async fn end_round(&mut self) -> Result<(), ClientError> {
         let mut error = None;
-        if self.has_every_member_failed() {
-            let pruned_error =
-                find_established_refusal(ErrorCode::Pruned, &self.failures, 0, &self.membership.thresholds);
+        // Every member has been asked for this index. One that sends only empty pages has no failure.
+        let pruned_error =
+            find_established_refusal(ErrorCode::Pruned, &self.failures, 0, &self.membership.thresholds)
+                .filter(|_| self.round_index == self.next_index);
+        if self.has_every_member_failed() || pruned_error.is_some() {
             if self.has_reached_group && self.epoch_check.is_empty() {
                 let max_age = if pruned_error.is_some() { Duration::ZERO } else { EPOCH_CHECK_LIFETIME };
                 let group = self.group.clone();
@@ -302,6 +309,7 @@ impl Subscription {
         }
         self.untried = shuffle_members(&membership);
         self.membership = membership;
+        self.round_index = self.next_index;
         error.map_or(Ok(()), Err)
     }
 }

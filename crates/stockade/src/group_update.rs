@@ -6,12 +6,13 @@ use std::{
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_client::Client;
-use stockade_types::GroupFile;
+use stockade_client::{Client, ClientError, ErrorCode, ReplicaFailure};
+use stockade_types::{EpochChain, GroupFile};
 
 use crate::{
     client::{TlsOptions, query_groups},
@@ -32,13 +33,40 @@ pub struct GroupUpdateArguments {
     tls: TlsOptions,
 }
 
+/// A group that is entering an epoch or replacing its leader confirms nothing for a moment.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(200);
+
+/// Another run may have stored later epochs since the file was read.
+fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
+    let path = fs::canonicalize(path)?;
+    let directory = fs::File::open(path.parent().unwrap_or(&path))?;
+    directory.lock()?;
+    if GroupFile::read_from(&path)?.epochs.get_newest().epoch.number >= epochs.get_newest().epoch.number {
+        return Ok(());
+    }
+    replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())
+}
+
 /// `client` was created from the file at `path`. Returns the number of the file's previous newest epoch.
 pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u64> {
-    let previous_epoch = client.get_epochs().get_newest().epoch.number;
-    let epochs = client.refresh_epochs().await?;
-    if epochs.get_newest().epoch.number > previous_epoch {
-        let path = fs::canonicalize(path)?;
-        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
+    let get_newest_number = || client.get_epochs().get_newest().epoch.number;
+    let (previous_epoch, deadline) = (get_newest_number(), Instant::now() + CONFIRMATION_TIMEOUT);
+    // The members of a new epoch may need this file to start, so a new epoch is stored without their confirmation.
+    while let Err(error) = client.confirm_epochs().await
+        && get_newest_number() == previous_epoch
+    {
+        let is_unready = |failure: &ReplicaFailure| failure.get_code() == ErrorCode::Unavailable;
+        let is_transient =
+            matches!(&error, ClientError::Unavailable(failures) if failures.iter().any(is_unready));
+        ensure!(
+            is_transient && Instant::now() < deadline,
+            "no quorum of epoch {previous_epoch} confirms that it is the newest: {error}"
+        );
+        tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+    }
+    if get_newest_number() > previous_epoch {
+        store_newer_epochs(path, client.get_epochs())?;
     }
     Ok(previous_epoch)
 }
@@ -65,4 +93,20 @@ pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    #[test]
+    fn keeps_a_file_that_another_run_has_updated() {
+        let (file, epochs) = (tempfile::NamedTempFile::new().unwrap(), TestGroup::new(4).epochs);
+        let text = format!("# From another run.\n{}", GroupFile { epochs: epochs.clone() }.to_toml());
+        fs::write(&file, &text).unwrap();
+        store_newer_epochs(file.path(), epochs).unwrap();
+        assert_eq!(fs::read_to_string(&file).unwrap(), text);
+    }
 }

@@ -54,6 +54,9 @@ struct ReceiptDocument {
     message_id: Option<Digest>,
     index: Option<u64>,
     height: Option<u64>,
+    epoch: Option<u64>,
+    timestamp_ms: Option<u64>,
+    signature_count: Option<usize>,
     nonce: Option<String>,
     expires_at_ms: Option<u64>,
     payload: Option<String>,
@@ -174,6 +177,9 @@ fn verify_receipt(
 
     let (epoch, signature_count) =
         (receipt.proof.certificate.block.epoch, receipt.proof.certificate.signatures.len());
+    check_field("epoch", document.epoch, epoch)?;
+    check_field("timestamp_ms", document.timestamp_ms, summary.timestamp_ms)?;
+    check_field("signature_count", document.signature_count, signature_count)?;
     let payload_note = match payloads.is_empty() {
         true => "Payload, nonce and expiry were not checked; pass --payload or --payload-file.",
         false => "Payload, nonce and expiry match the message id.",

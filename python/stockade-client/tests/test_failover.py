@@ -139,3 +139,56 @@ threading.Thread(target=submit_payloads).start()
     command = [sys.executable, "-c", program, shared_group.group_file]
     process = subprocess.run(command, capture_output=True, text=True, timeout=120)
     assert process.stdout == "2\n", process.stderr
+
+
+def poll_messages(subscription, interval_s, max_poll_count):
+    for _ in range(max_poll_count):
+        if messages := subscription.receive_messages(timeout_s=0):
+            return messages
+        time.sleep(interval_s)
+    pytest.fail(f"no message in {max_poll_count} polls")
+
+
+def test_polling_subscriber_leaves_silent_replica(create_mocked_client):
+    def handle_subscription(forward, request, context):
+        while context.is_active():
+            time.sleep(0.02)
+        yield from ()
+
+    client = create_mocked_client({"Subscribe": handle_subscription}, stall_timeout_s=1)
+    assert poll_messages(client.subscribe(), 0.05, 400)[0].index == 0
+
+
+def test_queued_empty_pages_do_not_hold_polling_subscriber(create_mocked_client):
+    def handle_subscription(forward, request, context):
+        while context.is_active():
+            yield pb.Page()
+
+    client = create_mocked_client({"Subscribe": handle_subscription}, stall_timeout_s=1)
+    assert poll_messages(client.subscribe(), 0.05, 400)[0].index == 0
+
+
+def test_slow_input_is_sent_before_it_expires(client):
+    first = client.create_message(b"first of a slow input")
+
+    def read_messages():
+        yield first
+        deadline = time.monotonic() + 20
+        while client.lookup_message(first) is None:
+            assert time.monotonic() < deadline, "the first message waits for more input"
+        yield b"second of a slow input"
+
+    assert len(client.submit_messages(read_messages())) == 2
+
+
+def test_saved_message_whose_connections_fail_has_unknown_outcome(create_mocked_client):
+    def handle_submission(forward, request, context):
+        forward(request)
+        context.abort(grpc.StatusCode.UNAVAILABLE, "the connection is lost")
+
+    handlers = {"Submit": handle_submission} | dict.fromkeys(
+        ["SubmitStream", "GetEpochs"], lambda forward, request, context: context.abort(grpc.StatusCode.UNAVAILABLE, "")
+    )
+    client = create_mocked_client(handlers, range(4), hedge_delay_s=20)
+    with pytest.raises(OutcomeUnknownError):
+        client.submit_message(client.create_message(b"saved without a reply"))

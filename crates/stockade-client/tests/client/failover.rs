@@ -127,3 +127,24 @@ async fn page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone() {
     group.lock_log().page_transfer_time = Duration::from_secs(3);
     assert_eq!(group.create_client(ClientConfig::default()).read_messages(0, 1).await.unwrap().len(), 1);
 }
+
+#[tokio::test]
+async fn polling_subscriber_leaves_a_silent_replica_and_one_that_sends_empty_pages() {
+    let poll_past_first_replica = async |behavior| {
+        let group = MockGroup::start(&[behavior]);
+        group.lock_log().append_block(1, &[]);
+        let mut subscription =
+            group.create_client(ClientConfig::default()).subscribe(0).with_preferred_replica(FIRST_REPLICA);
+        let poll_until_received = async {
+            loop {
+                tokio::select! {
+                    biased;
+                    result = subscription.receive_messages() => return result.unwrap(),
+                    () = std::future::ready(()) => sleep(Duration::from_millis(100)).await,
+                }
+            }
+        };
+        assert_eq!(timeout(TEST_TIMEOUT, poll_until_received).await.expect("a message arrives").len(), 1);
+    };
+    tokio::join!(poll_past_first_replica(Behavior::Stall), poll_past_first_replica(Behavior::HideLog));
+}

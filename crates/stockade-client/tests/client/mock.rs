@@ -337,6 +337,9 @@ impl Stockade for MockReplica {
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
         self.check_refusal()?;
+        if self.log.lock().unwrap().behaviors[self.index] == Behavior::Stall {
+            return Ok(Response::new(Box::pin(tokio_stream::pending())));
+        }
         let (replica, mut next_index) = (self.clone(), request.get_ref().from_index);
         let pages =
             tokio_stream::iter(0..).throttle(Duration::from_millis(10)).map(move |page_index: usize| {

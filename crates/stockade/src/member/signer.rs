@@ -59,6 +59,11 @@ pub struct Signer {
     entry_replica: ReplicaId,
 }
 
+fn append_adoption(preview: &mut Preview, epoch: u64) {
+    (preview.json["state"], preview.json["epoch"]) = ("adopted".into(), epoch.into());
+    preview.text += &format!("\nAdopted in epoch {epoch}; run `stockade group update` to store it");
+}
+
 impl Signer {
     pub async fn connect(
         config_path: &Path,
@@ -235,7 +240,7 @@ impl Signer {
         let (id, (mut preview, next)) = (proposal.compute_digest(), build_preview(&proposal, &self.epochs)?);
         proposal.check_new_keys()?;
         let learners = proposal.list_learners().map(|learner| learner.replica).collect();
-        if let Err(error) = self.check_next_epoch(next, learners).await {
+        if let Err(error) = self.check_next_epoch(next.clone(), learners).await {
             // The other members' approvals may have completed the quorum meanwhile.
             let is_adopted =
                 find_adoption(&fetch_report(&self.client, self.entry_replica).await?, id).is_some();
@@ -267,17 +272,40 @@ impl Signer {
             }
         }
         let timeout = self.options.timeout;
-        tokio::time::timeout(timeout, self.wait_for_approval(&proposal, &mut preview)).await.with_context(
-            || {
-                format!(
-                    "replica {} did not confirm the approval of proposal {id} within --timeout-s {}; \
+        let wait_for_outcome = async {
+            tokio::select! {
+                result = self.wait_for_approval(&proposal, &mut preview) => result,
+                () = self.wait_for_epoch_without_entry(&next) => {
+                    append_adoption(&mut preview, next.number);
+                    Ok(())
+                }
+            }
+        };
+        tokio::time::timeout(timeout, wait_for_outcome).await.with_context(|| {
+            format!(
+                "replica {} did not confirm the approval of proposal {id} within --timeout-s {}; \
                  check this host's clock and `stockade member pending`",
-                    self.entry_replica,
-                    timeout.as_secs_f64()
-                )
-            },
-        )??;
+                self.entry_replica,
+                timeout.as_secs_f64()
+            )
+        })??;
         Ok(preview)
+    }
+
+    /// Returns once any member proves `next`, if that epoch removes the entry replica or changes its key or address.
+    /// The others may then close its links before it has the closing block.
+    async fn wait_for_epoch_without_entry(&self, next: &Epoch) {
+        if next.get_member(self.entry_replica)
+            == self.epochs.get_newest().epoch.get_member(self.entry_replica)
+        {
+            return std::future::pending().await;
+        }
+        let has_next = |epochs: EpochChain| {
+            epochs.get_membership(next.number).is_some_and(|proven| proven.epoch == *next)
+        };
+        while !self.client.refresh_epochs().await.is_ok_and(has_next) {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Waits until the log contains the approval and, if a quorum has approved and no learner is awaited, until the new epoch has begun.
@@ -296,11 +324,7 @@ impl Signer {
                     adopted.id
                 );
                 if self.client.refresh_epochs().await?.get_membership(adopted.epoch).is_some() {
-                    (preview.json["state"], preview.json["epoch"]) = ("adopted".into(), adopted.epoch.into());
-                    preview.text += &format!(
-                        "\nAdopted in epoch {}; run `stockade group update` to store it",
-                        adopted.epoch
-                    );
+                    append_adoption(preview, adopted.epoch);
                     return Ok(());
                 }
             } else if let Some(pending) = find_proposal(&report, id)

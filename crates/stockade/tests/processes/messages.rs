@@ -112,6 +112,9 @@ fn commands_submit_read_and_verify_a_message() {
     for (field, value, expected) in [
         ("index", json!(0), "index is 0, but the receipt proves 1"),
         ("height", json!(0), "height is 0"),
+        ("epoch", json!(1), "epoch is 1"),
+        ("timestamp_ms", json!(0), "timestamp_ms is 0"),
+        ("signature_count", json!(1), "signature_count is 1"),
         ("message_id", submitted["message_id"].clone(), "message_id is"),
         ("receipt", BASE64_STANDARD.encode(damaged).into(), "signature"),
     ] {

@@ -4,11 +4,11 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
-from concurrent.futures import Future
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
 
+from .chunks import NONCE_BYTES, Chunk, Results
 from .connections import Connections
 from .epochs import EpochChecker
 from .errors import (
@@ -16,7 +16,6 @@ from .errors import (
     ConfigurationError,
     InvalidMessageError,
     InvalidQueryError,
-    OutcomeUnknownError,
     StockadeError,
 )
 from .group import Group
@@ -28,23 +27,23 @@ from .receipts import Receipt
 from .services import MessageResultQuery, QueryResult, StateQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
-from .workers import start_job
 
-NONCE_BYTES = 16
-MAX_CHUNK_MESSAGES = 1024
-# A chunk ends with the message that reaches this size.
-MAX_CHUNK_BYTES = 256 * 1024
 MAX_CHUNKS_IN_FLIGHT = 16
 MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
 
 T = TypeVar("T")
 Claim = TypeVar("Claim")
-Results = list[Receipt | StockadeError]
 
 
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
     if not (isinstance(value, int) and minimum <= value <= maximum):
         raise ConfigurationError(f"{name} {value!r} is not an integer from {minimum} to {maximum}")
+
+
+def is_window_full(chunks: deque[Chunk]) -> bool:
+    """Return whether the input must wait for a result. A chunk that is still being filled is not in flight."""
+    byte_counts = [chunk.byte_count for chunk in chunks if chunk.closed.is_set()]
+    return len(byte_counts) >= MAX_CHUNKS_IN_FLIGHT or sum(byte_counts) >= MAX_BYTES_IN_FLIGHT
 
 
 class Client:
@@ -71,13 +70,16 @@ class Client:
         return int(1000 * time.time() + min(1000 * self._connections.options.lifetime_s, max_lifetime_ms / 2))
 
     def create_message(self, payload: bytes) -> Message:
-        """Choose a random nonce and an expiry. Submitting the result any number of times saves it at most once."""
+        """Choose a random nonce and an expiry. Submitting the result any number of times saves it at most once.
+
+        The first call asks the members for the group's current `max_lifetime_ms`, for at most `hedge_delay_s`.
+        """
+        self._checker.load_parameters()
         return Message(payload, os.urandom(NONCE_BYTES), self._compute_expiry())
 
     def submit_message(self, message: Message | bytes, *, entry: int | None = None) -> Receipt:
         """Save one message, or a new message with the given payload. `entry` is the replica to try first."""
         if not isinstance(message, Message):
-            self._checker.load_parameters()
             message = self.create_message(message)
         if entry is not None and entry not in (replicas := self._connections.rank_replicas()):
             raise ConfigurationError(f"entry {entry!r} is not among the members {sorted(replicas)}")
@@ -94,11 +96,10 @@ class Client:
         """
         self._checker.load_parameters()
         results: Results = []
-        in_flight: deque[tuple[Future[Results], int]] = deque()
+        in_flight: deque[Chunk] = deque()
         has_failed = False
-        input_errors: Results = []
-
         iteration_error: Exception | None = None
+        invalid_item_errors: Results = []
 
         def read_input() -> Iterator[Message | bytes]:
             nonlocal iteration_error
@@ -110,63 +111,37 @@ class Client:
             except Exception as error:
                 iteration_error = error
 
-        def submit_chunk(future: Future[Results], chunk: list[Message], rotation: int) -> None:
-            try:
-                submission = ChunkSubmission(self._connections, self._checker, chunk, rotation, None)
-                future.set_result(submission.collect_results())
-            except Exception as error:
-                fail_chunk(future, chunk, error)
-
-        def fail_chunk(future: Future[Results], chunk: list[Message], error: Exception) -> None:
-            future.set_result([OutcomeUnknownError(f"{message!r}: {error!r}", message) for message in chunk])
+        def submit_chunk(rotation: int, chunk_messages: list[Message]) -> Results:
+            return ChunkSubmission(self._connections, self._checker, chunk_messages, rotation, None).collect_results()
 
         def collect_oldest_chunk() -> None:
             nonlocal has_failed
-            chunk_results = in_flight.popleft()[0].result()
+            chunk_results = in_flight.popleft().results.result()
             has_failed = has_failed or any(isinstance(result, StockadeError) for result in chunk_results)
             results.extend(chunk_results)
 
-        for rotation, (chunk, byte_count) in enumerate(self._split_chunks(read_input(), input_errors)):
-            future: Future[Results] = Future()
-            in_flight.append((future, byte_count))
+        rotations = count()
+        for item in read_input():
             try:
-                start_job(partial(submit_chunk, future, chunk, rotation))
-            except RuntimeError as error:
-                fail_chunk(future, chunk, error)
-            while len(in_flight) >= MAX_CHUNKS_IN_FLIGHT or sum(n for _, n in in_flight) >= MAX_BYTES_IN_FLIGHT:
+                if not (in_flight and in_flight[-1].append_item(item)):
+                    in_flight.append(Chunk(item, self._compute_expiry()))
+                    in_flight[-1].start_submission(partial(submit_chunk, next(rotations)))
+                elif not in_flight[-1].closed.is_set():
+                    continue
+            except InvalidMessageError as error:
+                invalid_item_errors.append(error)
+                break
+            while in_flight and (in_flight[0].results.done() or is_window_full(in_flight)):
                 collect_oldest_chunk()
             if has_failed:
                 break
+        if in_flight:
+            in_flight[-1].closed.set()
         while in_flight:
             collect_oldest_chunk()
-        if has_failed or input_errors or iteration_error is not None:
-            raise BatchError(results + input_errors, iteration_error) from iteration_error
+        if has_failed or invalid_item_errors or iteration_error is not None:
+            raise BatchError(results + invalid_item_errors, iteration_error) from iteration_error
         return [result for result in results if isinstance(result, Receipt)]
-
-    def _split_chunks(self, items: Iterable[Message | bytes], errors: Results) -> Iterator[tuple[list[Message], int]]:
-        """Yield each chunk with its payload bytes. An invalid item ends the iteration, and is appended to `errors`."""
-        chunk: list[Message] = []
-        byte_count = 0
-        for item in items:
-            if not chunk:
-                nonces, expires_at_ms = os.urandom(NONCE_BYTES * MAX_CHUNK_MESSAGES), self._compute_expiry()
-            offset = NONCE_BYTES * len(chunk)
-            try:
-                message = (
-                    item
-                    if isinstance(item, Message)
-                    else Message(item, nonces[offset : offset + NONCE_BYTES], expires_at_ms)
-                )
-            except InvalidMessageError as error:
-                errors.append(error)
-                break
-            chunk.append(message)
-            byte_count += len(message.payload)
-            if len(chunk) == MAX_CHUNK_MESSAGES or byte_count >= MAX_CHUNK_BYTES:
-                yield chunk, byte_count
-                chunk, byte_count = [], 0
-        if chunk:
-            yield chunk, byte_count
 
     def _run_query(self, query: Query[T, Claim], rotation: int = 0) -> T:
         return QueryRun(self._connections, self._checker, query, rotation).collect_result()

@@ -67,6 +67,8 @@ class Stream:
 
     def __init__(self, replica: int, call: StreamCall, events: SimpleQueue[tuple["Stream", Any]]) -> None:
         self.replica = replica
+        # When the newest response arrived. The next one replaces it only after `acknowledge_response`.
+        self.received_at = 0.0
         self._call = call
         self._credit = threading.Semaphore(1)
         self._is_cancelled = False
@@ -78,6 +80,7 @@ class Stream:
                 self._credit.acquire()
                 if self._is_cancelled:
                     return
+                self.received_at = time.monotonic()
                 events.put((self, response))
             events.put((self, ReplicaError("stream_ended", "the replica ended the stream")))
         except grpc.RpcError as error:

@@ -82,11 +82,12 @@ class ChunkSubmission:
             while self._pending and (now := time.monotonic()) < deadline:
                 if self._connections.is_misconfigured(self._failures):
                     describe_error = self._connections.describe_misconfiguration
-                    for tag in self._pending:
+                    for tag in self._list_unadmitted_tags():
                         self._results[tag] = describe_error(
                             repr(self._messages[tag]), self._failures, self._messages[tag]
                         )
-                    self._pending.clear()
+                        self._pending.remove(tag)
+                    self._fail_pending(OutcomeUnknownError, "no member answers, and the message may be saved")
                 self._settle_claims()
                 self._settle_busy_replies()
                 if not self._pending:

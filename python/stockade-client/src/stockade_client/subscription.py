@@ -35,6 +35,8 @@ class Subscription:
         # The epoch of this round, in which each member is tried once.
         self._epoch = connections.group.get_newest_epoch()
         self._stream_index = from_index
+        # The value of `_stream_index` when this round began.
+        self._round_index = from_index
         self._buffer: deque[LogMessage] = deque()
         self._events: SimpleQueue[tuple[Stream, Any]] = SimpleQueue()
         self._stream: Stream | None = None
@@ -47,6 +49,8 @@ class Subscription:
         self._timestamp_ms = 0
         # Counts only time spent waiting for the replica, so a slow consumer causes no failover.
         self._waited_s = 0.0
+        # When the consumer first asked for the next page. The wait continues between its polls.
+        self._waiting_since: float | None = None
         self._timeout_factor = 1
         # When the stream was opened, or last proved a recent block.
         self._current_at = 0.0
@@ -136,7 +140,9 @@ class Subscription:
 
     def _end_round(self) -> None:
         self._tried_replicas.clear()
-        if self._has_every_member_failed() and is_refusal_established(self._failures, "pruned", 0, self._epoch):
+        # Every member has been asked for this index. One that sends only empty pages has no failure.
+        is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
+        if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
                 raise PrunedError(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
         else:
@@ -159,23 +165,29 @@ class Subscription:
     def _receive_page(self, replica: int, deadline: float) -> list[LogMessage]:
         if self._stream is None:
             # A new queue drops what the previous replica had sent.
-            self._events, self._waited_s = SimpleQueue(), 0.0
+            self._events, self._waited_s, self._waiting_since = SimpleQueue(), 0.0, None
             self._current_at = time.monotonic()
             call = self._connections.start_subscription(replica, self._stream_index)
             self._stream = Stream(replica, call, self._events)
         stall_timeout_s = self._connections.options.stall_timeout_s
         remaining_s = stall_timeout_s * self._timeout_factor - self._waited_s
+        stall_error = ReplicaError("stalled", f"no recent block within stall_timeout_s {stall_timeout_s}")
         if remaining_s <= 0:
-            raise ReplicaError("stalled", f"no recent block within stall_timeout_s {stall_timeout_s}")
-        start_time = time.monotonic()
+            raise stall_error
+        if self._waiting_since is None:
+            self._waiting_since = time.monotonic()
+        stall_time = self._waiting_since + remaining_s
         try:
-            _, response = self._events.get(timeout=max(min(remaining_s, deadline - start_time), 0))
+            _, response = self._events.get(timeout=max(min(stall_time, deadline) - time.monotonic(), 0))
         except Empty:
-            self._waited_s += time.monotonic() - start_time
+            if time.monotonic() >= stall_time:
+                raise stall_error from None
             return []
         receive_time = time.monotonic()
         if isinstance(response, ReplicaError):
             raise response
+        self._waited_s += max(self._stream.received_at - self._waiting_since, 0)
+        self._waiting_since = None
         self._stream.acknowledge_response()
         messages, position = verify_page(self._connections, replica, response, self._stream_index)
         # Verifying the page may have revealed a recovery.
@@ -184,15 +196,15 @@ class Subscription:
             self._position = position
         timestamp_ms = position.summary.timestamp_ms if position else 0
         # Verifying an empty page counts as waiting, since a replica could send them without pause.
-        self._waited_s += (receive_time if messages else time.monotonic()) - start_time
+        self._waited_s += 0 if messages else time.monotonic() - receive_time
         # Verified blocks correct a local clock that is behind.
         summary = self._connections.newest_summary
         now_ms = max(1000 * time.time(), summary.timestamp_ms if summary else 0)
         if timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
             self._waited_s, self._timeout_factor = 0.0, 1
             self._current_at = receive_time
-        elif messages and receive_time - self._current_at >= stall_timeout_s * self._timeout_factor:
-            # Short pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
+        elif self._waited_s < stall_timeout_s * self._timeout_factor <= receive_time - self._current_at:
+            # Queued pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
             self._stream.cancel_call()
             self._stream = None
         if messages or timestamp_ms > self._timestamp_ms:
