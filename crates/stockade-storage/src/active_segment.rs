@@ -110,9 +110,10 @@ impl ActiveSegment {
         Ok(location)
     }
 
-    /// Separates the previous record from the next one. The caller has checked [`Self::has_room`].
+    /// Separates the previous record from the next one by `size_bytes` and up to a sector more. The caller has
+    /// checked [`Self::has_room`] for that sum.
     pub fn append_padding(&mut self, size_bytes: usize) {
-        self.buffer.resize(self.buffer.len() + size_bytes, 0xFF);
+        self.buffer.resize((self.buffer.len() + size_bytes).next_multiple_of(SECTOR_BYTES), 0xFF);
     }
 
     pub fn write_buffer(&mut self) -> Result<(), StorageError> {

@@ -12,7 +12,7 @@ use crate::{
     StorageError,
     active_segment::ActiveSegment,
     block_store::{BlockStore, Extent, StoredBlock},
-    disk::PAGE_BYTES,
+    disk::{PAGE_BYTES, SECTOR_BYTES},
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
     height_index::HeightEntry,
@@ -153,7 +153,7 @@ impl Appender {
         // The padding keeps the two copies in different pages.
         if let Some(proof) = block.next_epoch.as_ref().and_then(|_| block.to_epoch_proof()) {
             self.append_body(RecordKind::EpochProof, &[&encode(&proof)])?;
-            self.reserve_room(PAGE_BYTES)?.append_padding(PAGE_BYTES);
+            self.reserve_room(PAGE_BYTES + SECTOR_BYTES)?.append_padding(PAGE_BYTES);
         }
         let stored = StoredBlock { block, batch_locations };
         let location = self.append_body(RecordKind::Final, &[&encode(&stored)])?;
@@ -256,9 +256,10 @@ impl Appender {
             self.switch_segment(0)?;
         }
         // Retained blocks refer to an earlier segment only for batches that were pending at `first_segment`.
-        let Some(earlier_manifest) = self.blocks.segments.read_manifest(first_segment)? else {
-            return Ok(());
-        };
+        let earlier_manifest = (self.blocks.segments.read_manifest(first_segment)).inspect_err(
+            |error| tracing::warn!(%error, first_height, "cannot read a manifest, so pruning waits"),
+        );
+        let Ok(Some(earlier_manifest)) = earlier_manifest else { return Ok(()) };
         let ordered_batches =
             earlier_manifest.batches.iter().filter(|(key, _)| !self.manifest.batches.contains_key(key));
         let mut checkpoints = self.manifest.checkpoints.clone();

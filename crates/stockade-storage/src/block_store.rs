@@ -29,7 +29,7 @@ use crate::{
 const CACHE_BYTES: usize = 2 << 20;
 const MAX_CACHED_BLOCKS: usize = 128;
 /// Further damage is listed when a later read or scrub finds it again.
-const MAX_DAMAGED_HEIGHTS: usize = 1024;
+pub const MAX_DAMAGED_HEIGHTS: usize = 1024;
 /// Minimum time between two scans of one segment to rebuild index entries.
 const REBUILD_INTERVAL: Duration = Duration::from_secs(60);
 /// A batch record's body starts with the batch's digest.
@@ -163,6 +163,11 @@ impl BlockStore {
         let mut damaged_heights = self.damaged_heights.lock();
         damaged_heights.retain(|&height| height >= first_height);
         damaged_heights.iter().copied().collect()
+    }
+
+    /// Returns whether [`Self::report_damage`] would list another height.
+    pub fn can_list_damage(&self) -> bool {
+        self.damaged_heights.lock().len() < MAX_DAMAGED_HEIGHTS
     }
 
     pub fn clear_damage(&self, height: u64) {

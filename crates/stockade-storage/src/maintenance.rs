@@ -101,7 +101,8 @@ impl Drop for Maintenance {
 }
 
 /// Reads every block and batch in passes, so that damage is listed before a client or a peer needs the data.
-struct Scrub {
+/// A pass waits for repairs while the list is full.
+pub struct Scrub {
     /// The rest of the current pass.
     heights: Range<u64>,
     last_read_time: Instant,
@@ -110,7 +111,7 @@ struct Scrub {
 }
 
 impl Scrub {
-    fn new(blocks: &BlockStore) -> Self {
+    pub fn new(blocks: &BlockStore) -> Self {
         let extent = blocks.get_extent();
         Self {
             heights: extent.first_height..extent.final_height + 1,
@@ -119,7 +120,12 @@ impl Scrub {
         }
     }
 
-    fn verify_next_blocks(&mut self, blocks: &BlockStore, budget_bytes: u64, should_stop: &dyn Fn() -> bool) {
+    pub fn verify_next_blocks(
+        &mut self,
+        blocks: &BlockStore,
+        budget_bytes: u64,
+        should_stop: &dyn Fn() -> bool,
+    ) {
         if self.heights.is_empty() && self.last_read_time.elapsed() > SCRUB_PAUSE {
             *self = Self::new(blocks);
         }
@@ -127,6 +133,7 @@ impl Scrub {
         let mut read_positions = None;
         while self.debt_bytes < budget_bytes
             && !should_stop()
+            && blocks.can_list_damage()
             && let Some(height) = self.heights.next()
         {
             self.last_read_time = Instant::now();

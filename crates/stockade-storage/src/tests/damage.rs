@@ -1,6 +1,6 @@
 //! Damage to synced data.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use fastrand::Rng;
 use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
@@ -8,8 +8,11 @@ use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
     IdLookup, ReadError, StorageConfig,
+    block_store::{BlockStore, MAX_DAMAGED_HEIGHTS},
     commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
-    disk::{PAGE_BYTES, SECTOR_BYTES},
+    disk::{Disk, PAGE_BYTES, SECTOR_BYTES},
+    maintenance::Scrub,
+    recovery::recover_log,
 };
 
 #[test]
@@ -174,6 +177,36 @@ fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absen
     }
     fixture.repair_listed_blocks(&history);
     fixture.check_all_reads(&history);
+}
+
+#[test]
+fn scrub_lists_the_damage_beyond_a_full_list_once_that_is_repaired() {
+    let (listed_heights, damaged_height) = (1..=MAX_DAMAGED_HEIGHTS as u64, MAX_DAMAGED_HEIGHTS as u64 + 1);
+    let (history, directory) = (History::generate(2, damaged_height + 30), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    damage_pattern(directory.path(), &encode(&history.get_block(damaged_height).block.summary));
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    recover_log(&blocks, &config).unwrap();
+    let mut scrub = Scrub::new(&blocks);
+    listed_heights.clone().for_each(|height| _ = blocks.report_damage(height));
+    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
+    listed_heights.for_each(|height| blocks.clear_damage(height));
+    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
+    assert_eq!(blocks.get_damaged_heights(), [damaged_height]);
+}
+
+#[test]
+fn keeps_running_if_the_segment_of_the_first_retained_block_is_deleted() {
+    let (history, directory) = (History::generate(1, 120), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    let (_, _, mut appender) = recover_log(&blocks, &config).unwrap();
+    fs::remove_file(blocks.segments.get_path(blocks.segments.find_segment(50).unwrap())).unwrap();
+    appender.prune_below(50, false).unwrap();
+    appender.prune_below(110, false).unwrap();
+    assert_eq!(blocks.get_extent().first_height, 110);
 }
 
 #[test]
