@@ -67,7 +67,7 @@ impl NewView {
         }
         let signed_bytes: Vec<_> = (self.reports.iter())
             .map(|&(_, prepared, _)| {
-                ReportStatement { epoch, view, prepared }.to_signed_bytes(membership.group_id)
+                ReportStatement { epoch, view, prepared }.to_signed_bytes(membership.signing_id)
             })
             .collect();
         let checks: Vec<_> = self

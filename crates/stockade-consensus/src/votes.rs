@@ -44,11 +44,11 @@ impl Vote {
         BlockRef { epoch, view, height: self.height, digest: self.digest }
     }
 
-    pub fn to_signed_bytes(&self, group_id: Digest, epoch: u64, view: u64) -> Vec<u8> {
+    pub fn to_signed_bytes(&self, signing_id: Digest, epoch: u64, view: u64) -> Vec<u8> {
         let block = self.to_block_ref(epoch, view);
         match self.phase {
-            Phase::Prepare => PrepareStatement { block }.to_signed_bytes(group_id),
-            Phase::Commit => CommitStatement { block, summary: self.summary }.to_signed_bytes(group_id),
+            Phase::Prepare => PrepareStatement { block }.to_signed_bytes(signing_id),
+            Phase::Commit => CommitStatement { block, summary: self.summary }.to_signed_bytes(signing_id),
         }
     }
 }
@@ -224,7 +224,7 @@ impl VoteTable {
         let is_valid = |vote: &Vote| {
             membership.verify_signature(&(
                 signer,
-                &vote.to_signed_bytes(membership.group_id, epoch, view),
+                &vote.to_signed_bytes(membership.signing_id, epoch, view),
                 vote.signature,
             ))
         };
@@ -277,7 +277,7 @@ impl VoteTable {
         heights: RangeInclusive<u64>,
         membership: &Membership,
     ) -> Option<VerifiedQuorum> {
-        let (group_id, epoch, view) = (membership.group_id, membership.epoch.number, self.view);
+        let (signing_id, epoch, view) = (membership.signing_id, membership.epoch.number, self.view);
         if heights.is_empty() {
             return None;
         }
@@ -292,7 +292,7 @@ impl VoteTable {
                 .filter_map(|signer| Some((signer, round.get_vote(signer, phase, height)?)))
                 .collect();
             let signed_bytes = [None, summary]
-                .map(|summary| Vote { summary, ..votes[0].1 }.to_signed_bytes(group_id, epoch, view));
+                .map(|summary| Vote { summary, ..votes[0].1 }.to_signed_bytes(signing_id, epoch, view));
             let checks: Vec<_> = (votes.iter().filter(|(signer, _)| !round.verified.contains(*signer)))
                 .map(|(signer, vote)| {
                     (*signer, signed_bytes[usize::from(vote.summary.is_some())].as_slice(), vote.signature)

@@ -164,18 +164,18 @@ fn compute_digest(header: &BatchHeader, body: &[u8], messages: &[Message]) -> Di
 impl Batch {
     /// Like [`Self::seal_with_start_id`], with a `start_id` of 0.
     pub fn seal(
-        group_id: Digest,
+        signing_id: Digest,
         key: &SecretKey,
         incarnation: u64,
         parent: LaneTip,
         content: BatchContent,
     ) -> Self {
-        Self::seal_with_start_id(group_id, key, incarnation, 0, parent, content)
+        Self::seal_with_start_id(signing_id, key, incarnation, 0, parent, content)
     }
 
     /// Creates and signs the batch that follows `parent`. The body must not exceed [`MAX_BATCH_BODY_BYTES`].
     pub fn seal_with_start_id(
-        group_id: Digest,
+        signing_id: Digest,
         key: &SecretKey,
         incarnation: u64,
         start_id: u32,
@@ -202,7 +202,7 @@ impl Batch {
         let digest = compute_digest(&header, &opaque_body, &messages);
         let statement =
             BatchStatement { lane: header.lane, incarnation, start_id, sequence: header.sequence, digest };
-        let signature = key.sign_statement(group_id, &statement);
+        let signature = key.sign_statement(signing_id, &statement);
         let prefix = encode(&(header, signature));
         let message_encodings = messages.iter().map(|message| message.get_encoding().as_ref());
         let parts: Vec<&[u8]> =

@@ -73,7 +73,7 @@ pub struct PrepareCertificate {
 
 impl PrepareCertificate {
     pub fn verify(&self, membership: &Membership) -> Result<(), CertificateError> {
-        let signed_bytes = PrepareStatement { block: self.block }.to_signed_bytes(membership.group_id);
+        let signed_bytes = PrepareStatement { block: self.block }.to_signed_bytes(membership.signing_id);
         let checks: Vec<_> = self
             .signatures
             .iter()
@@ -102,7 +102,7 @@ pub struct Certificate {
 impl Certificate {
     pub fn verify(&self, membership: &Membership) -> Result<(), CertificateError> {
         let signed_bytes = [None, Some(self.summary)].map(|summary| {
-            CommitStatement { block: self.block, summary }.to_signed_bytes(membership.group_id)
+            CommitStatement { block: self.block, summary }.to_signed_bytes(membership.signing_id)
         });
         let checks: Vec<_> = (self.signatures.iter())
             .map(|vote| {

@@ -155,7 +155,7 @@ impl ComplaintStatement {
     }
 
     pub fn sign_with(self, key: &SecretKey, membership: &Membership) -> Complaint {
-        Complaint { signature: key.sign_statement(membership.group_id, &self), statement: self }
+        Complaint { signature: key.sign_statement(membership.signing_id, &self), statement: self }
     }
 
     /// Checks that the statement is well formed and names two current incarnations of `membership`.

@@ -76,9 +76,9 @@ pub trait Statement: BorshSerialize {
     /// Distinguishes this statement type from every other.
     const DOMAIN: &'static str;
 
-    /// Returns the signature input: domain length, domain, format version, group id and the encoded statement.
-    fn to_signed_bytes(&self, group_id: Digest) -> Vec<u8> {
-        let body = encode(&(FORMAT_VERSION, group_id, self));
+    /// Returns the signature input: domain length, domain, format version, signing id and the encoded statement.
+    fn to_signed_bytes(&self, signing_id: Digest) -> Vec<u8> {
+        let body = encode(&(FORMAT_VERSION, signing_id, self));
         [&[Self::DOMAIN.len() as u8], Self::DOMAIN.as_bytes(), &body].concat()
     }
 }
@@ -100,8 +100,8 @@ impl SecretKey {
         PublicKey(self.0.verification_key().into())
     }
 
-    pub fn sign_statement(&self, group_id: Digest, statement: &impl Statement) -> Signature {
-        Signature(self.0.sign(&statement.to_signed_bytes(group_id)).to_bytes())
+    pub fn sign_statement(&self, signing_id: Digest, statement: &impl Statement) -> Signature {
+        Signature(self.0.sign(&statement.to_signed_bytes(signing_id)).to_bytes())
     }
 }
 
@@ -120,12 +120,12 @@ impl PublicKey {
     /// Verifies one signature. [`crate::Membership`] caches the parsed keys of an epoch's members.
     pub fn verify_statement(
         &self,
-        group_id: Digest,
+        signing_id: Digest,
         statement: &impl Statement,
         signature: &Signature,
     ) -> bool {
         ed25519_zebra::VerificationKey::try_from(self.0)
-            .and_then(|key| key.verify(&signature.0.into(), &statement.to_signed_bytes(group_id)))
+            .and_then(|key| key.verify(&signature.0.into(), &statement.to_signed_bytes(signing_id)))
             .is_ok()
     }
 }

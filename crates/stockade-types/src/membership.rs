@@ -15,6 +15,8 @@ use crate::{
 #[derive(Debug)]
 pub struct Membership {
     pub group_id: Digest,
+    /// What every signature in this epoch covers in order to name its history: the group id until the first recovery.
+    pub signing_id: Digest,
     pub epoch: Epoch,
     pub epoch_digest: Digest,
     pub members: MemberSet,
@@ -55,6 +57,7 @@ impl Membership {
         }
         Ok(Self {
             group_id,
+            signing_id: group_id,
             epoch_digest: epoch.compute_digest(),
             members: epoch.get_member_set(),
             thresholds: Thresholds::from_member_count(epoch.members.len()),
@@ -84,7 +87,7 @@ impl Membership {
         statement: &impl Statement,
         signature: &Signature,
     ) -> bool {
-        self.verify_signature(&(signer, &statement.to_signed_bytes(self.group_id), *signature))
+        self.verify_signature(&(signer, &statement.to_signed_bytes(self.signing_id), *signature))
     }
 
     pub fn verify_signature(&self, (signer, signed_bytes, signature): &SignatureCheck<'_>) -> bool {

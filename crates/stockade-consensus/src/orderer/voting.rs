@@ -329,7 +329,7 @@ impl Orderer {
                     return Some(None);
                 }
                 let signed = self.bodies.get_tip_signature(block.get_id(), index, tip)?;
-                let signed_bytes = create_statement(signed.start_id).to_signed_bytes(membership.group_id);
+                let signed_bytes = create_statement(signed.start_id).to_signed_bytes(membership.signing_id);
                 Some(Some((owner, signed_bytes, signed.signature)))
             };
             let checks: Option<Vec<_>> =

@@ -175,7 +175,7 @@ impl Certifier {
                 let own_signature = self.signatures.entry(*id).or_default().entry(replica);
                 own_signature.or_insert_with(|| {
                     self.informed = MemberSet::EMPTY;
-                    key.sign_statement(membership.group_id, id)
+                    key.sign_statement(membership.signing_id, id)
                 });
             }
         }

@@ -255,7 +255,7 @@ impl Signer {
         if !find_proposal(&report, id).is_some_and(|pending| pending.approvers.contains(&self.replica)) {
             let record = Record::create_approval(
                 &self.key,
-                self.epochs.get_group_id(),
+                self.epochs.get_newest().signing_id,
                 self.replica,
                 proposal.clone(),
             );
