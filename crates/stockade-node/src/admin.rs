@@ -17,9 +17,9 @@ use std::{
     time::Duration,
 };
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stockade_replica::PeerStatus;
-use stockade_types::ReplicaId;
+use stockade_types::{Epoch, ReplicaId};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::{
@@ -28,7 +28,8 @@ use crate::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_LINE_BYTES: u64 = 16 << 10;
+/// Holds an epoch of the largest group.
+const MAX_LINE_BYTES: u64 = 256 << 10;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 /// SIGTERM stops the replica after this time even if it has not drained.
 const STOP_DRAIN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -44,9 +45,12 @@ pub enum AdminRequest {
     UndoDrain,
     #[serde(rename = "v1/get_drain_report")]
     GetDrainReport,
+    /// The reply is the newest [`Epoch`] that the replica knows.
+    #[serde(rename = "v1/get_epoch")]
+    GetEpoch,
 }
 
-/// The reply to every request. It shows the effect of a request only once the event loop has taken it.
+/// The reply to every request about a drain. It shows the effect of a request only once the event loop has taken it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DrainReport {
     pub replica: ReplicaId,
@@ -103,6 +107,15 @@ fn with_short_path<T>(path: &Path, use_path: impl FnOnce(&Path) -> io::Result<T>
 
 /// Sends one request to the replica that listens on the socket at `path`.
 pub fn call_admin_socket(path: &Path, request: AdminRequest) -> io::Result<DrainReport> {
+    send_request(path, request)
+}
+
+/// Returns the newest epoch that the replica at the socket `path` knows, which a start would read from its disk.
+pub fn fetch_running_epoch(path: &Path) -> io::Result<Epoch> {
+    send_request(path, AdminRequest::GetEpoch)
+}
+
+fn send_request<T: DeserializeOwned>(path: &Path, request: AdminRequest) -> io::Result<T> {
     let mut stream = with_short_path(path, |path| UnixStream::connect(path))?;
     stream.set_read_timeout(Some(2 * CALL_TIMEOUT))?;
     stream.write_all(format!("{}\n", serde_json::to_string(&request)?).as_bytes())?;
@@ -177,11 +190,14 @@ async fn handle_call(
     let reply = match serde_json::from_str::<AdminRequest>(&line) {
         _ if user_id != owner_id && user_id != 0 => Err(format!("user {user_id} does not own the replica")),
         Err(error) => Err(format!("the request is not valid: {error}")),
+        Ok(AdminRequest::GetEpoch) => {
+            Ok(serde_json::to_value(&node.get_snapshot().epochs.get_newest().epoch)?)
+        }
         Ok(request) => {
             if request != AdminRequest::GetDrainReport {
                 notifier.send_notification(Notification::Drain(request == AdminRequest::Drain));
             }
-            Ok(DrainReport::from_snapshot(&node.get_snapshot()))
+            Ok(serde_json::to_value(DrainReport::from_snapshot(&node.get_snapshot()))?)
         }
     };
     stream.write_all(format!("{}\n", serde_json::to_string(&reply)?).as_bytes()).await

@@ -74,7 +74,7 @@ mod setup;
 mod snapshot;
 mod status_log;
 
-pub use admin::{AdminRequest, DrainReport, call_admin_socket};
+pub use admin::{AdminRequest, DrainReport, call_admin_socket, fetch_running_epoch};
 pub use api::{ApiConfig, ServeError, TlsConfig};
 pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
 pub use event_loop_load::EventLoopLoad;
@@ -85,8 +85,8 @@ pub use memory::MemoryBudget;
 pub use node::{NodeError, run_node, run_service, run_wrapped_service};
 pub use service::*;
 pub use setup::{
-    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_replica,
-    write_group_file, write_key_file,
+    GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_data_directory,
+    initialize_replica, write_group_file, write_key_file,
 };
 pub(crate) use snapshot::NodeSnapshot;
 

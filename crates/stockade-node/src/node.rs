@@ -5,7 +5,7 @@
 use std::{
     io,
     net::{SocketAddr, TcpListener},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, OnceLock, mpsc},
     time,
 };
@@ -94,6 +94,11 @@ pub fn run_service(
     run_wrapped_service(config, Some((application, handle.clone())), |replica, _| replica)
 }
 
+/// A new volume has the directory `lost+found`.
+fn is_bound_to_key(data_directory: &Path) -> bool {
+    data_directory.read_dir().into_iter().flatten().flatten().any(|entry| entry.file_name() != "lost+found")
+}
+
 /// Combines [`run_service`] and [`run_node`].
 pub fn run_wrapped_service<P: Protocol>(
     config: &NodeConfig,
@@ -104,7 +109,7 @@ pub fn run_wrapped_service<P: Protocol>(
     let (key, mut epochs) = read_key_and_group(config)?;
     // Opening creates a missing directory and binds it to the key, so a wrong key must be refused first.
     let key_check = check_member_key(config, &key, &epochs);
-    if !config.data_directory.read_dir().is_ok_and(|mut entries| entries.next().is_some()) {
+    if !is_bound_to_key(&config.data_directory) {
         key_check?;
     }
 

@@ -6,7 +6,7 @@ use std::{
     fs,
     io::{self, Write},
     net::SocketAddr,
-    os::unix::fs::{DirBuilderExt, OpenOptionsExt},
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -40,6 +40,12 @@ pub enum SetupError {
     Identity(#[from] IdentityError),
     #[error(transparent)]
     Storage(#[from] StorageError),
+}
+
+impl SetupError {
+    pub fn is_already_initialized(&self) -> bool {
+        matches!(self, Self::Storage(StorageError::AlreadyInitialized { .. }))
+    }
 }
 
 /// The public description of a new group. A member's replica id is its index in `members`.
@@ -110,18 +116,22 @@ impl GroupSpec {
     }
 }
 
-/// Writes and syncs a file that must not exist yet.
+/// Writes and syncs a file that must not exist yet. After a failure or a power loss it is complete or absent.
 pub fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError> {
     let write_file = || {
         // A directory that is created for a private file is private too.
         let directory_mode = if mode & 0o077 == 0 { 0o700 } else { 0o755 };
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(directory_mode)
-            .create(path.parent().unwrap_or(Path::new("")))?;
-        let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(mode).open(path)?;
+        let path = std::path::absolute(path)?;
+        let directory = path.parent().unwrap_or(&path);
+        let new_directory_count = directory.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::DirBuilder::new().recursive(true).mode(directory_mode).create(directory)?;
+        let mut file =
+            tempfile::Builder::new().permissions(fs::Permissions::from_mode(mode)).tempfile_in(directory)?;
         file.write_all(text.as_bytes())?;
-        file.sync_all()
+        file.as_file().sync_all()?;
+        file.persist_noclobber(&path)?;
+        let mut changed_directories = directory.ancestors().take(new_directory_count + 1);
+        changed_directories.try_for_each(|ancestor| fs::File::open(ancestor)?.sync_all())
     };
     write_file().map_err(|cause| match path.exists() && cause.kind() == io::ErrorKind::AlreadyExists {
         true => SetupError::Exists(path.into()),
@@ -143,10 +153,14 @@ pub fn initialize_replica(config_path: &Path, config: &NodeConfig) -> Result<(),
     if config_path.exists() {
         return Err(SetupError::Exists(config_path.into()));
     }
-    let resolved = config.clone().resolve_paths(config_path);
-    let (key, _) = load_identity(&resolved)?;
-    stockade_storage::initialize(&resolved.to_storage_config(key.get_public_key()))?;
+    initialize_data_directory(&config.clone().resolve_paths(config_path))?;
     create_file(config_path, 0o644, &config.to_toml()?)
+}
+
+/// Creates a voting data directory. Fails if it already has a log. The paths of `config` must be resolved.
+pub fn initialize_data_directory(config: &NodeConfig) -> Result<(), SetupError> {
+    let (key, _) = load_identity(config)?;
+    Ok(stockade_storage::initialize(&config.to_storage_config(key.get_public_key()))?)
 }
 
 /// One replica of a [`LocalGroup`].

@@ -10,7 +10,7 @@ use stockade_types::{GroupFile, Membership, ReplicaId, Thresholds};
 use crate::{
     options::GroupsOption,
     output::OutputFormat,
-    resources::{DiskEstimate, ExpectedLoad, check_host_limits},
+    resources::{DiskEstimate, ExpectedLoad, check_host_limits, find_start_membership},
 };
 
 /// Check that no host has more members of a group than the group tolerates
@@ -27,6 +27,8 @@ pub struct GroupCheckArguments {
 }
 
 /// Check a replica's configuration, key, group file and TLS files, and print its use of memory, bandwidth and disk
+///
+/// It checks the newest epoch of the group file and of the running replica. For a stopped one, run `group update` first.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade config check --config local/replica-0/config.toml")]
 pub struct ConfigCheckArguments {
@@ -116,11 +118,11 @@ pub fn run_group_check(arguments: GroupCheckArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the newest membership of the group file, if a replica with `config` can be a member of it.
+/// Returns the newest membership of the group file or the running replica, if a replica with `config` can be a member of it.
 pub fn check_config(config: &NodeConfig) -> anyhow::Result<Arc<Membership>> {
     let (key, epochs) = load_identity(config)?;
     let (membership, replica, public_key) =
-        (epochs.get_newest().clone(), config.replica, key.get_public_key());
+        (find_start_membership(config, epochs.get_newest())?, config.replica, key.get_public_key());
     // A removed member keeps its key for a reinstatement, so only another key under its id is an error.
     if let Some(member) = membership.epoch.get_member(replica) {
         ensure!(
@@ -139,15 +141,15 @@ pub fn run_config_check(arguments: ConfigCheckArguments) -> anyhow::Result<()> {
     let config = NodeConfig::read_from(&arguments.config)?;
     let membership = check_config(&config)?;
     let (worst_case, worst_case_text) = describe_worst_case(&config, &membership);
-    let (replica, group_id) = (config.replica, config.group_id);
+    let (replica, group_id, epoch) = (config.replica, config.group_id, membership.epoch.number);
     let disk = DiskEstimate::measure(&config, arguments.load, 1)?;
     let warnings = Vec::from_iter(config.describe_bandwidth_shortfall(&membership.epoch));
     let warning_lines: String = warnings.iter().map(|warning| format!("\nWarning: {warning}")).collect();
     let limits = check_host_limits(&config, &membership);
     let verdict = if limits.is_ok() { "passed" } else { "failed" };
     arguments.format.print_result(
-        &json!({"verdict": verdict, "replica": replica, "group_id": group_id, "worst_case": worst_case, "disk": disk, "warnings": warnings}),
-        format_args!("Check {verdict} for replica {replica} of group {group_id}\n{worst_case_text}\n{disk}{warning_lines}"),
+        &json!({"verdict": verdict, "replica": replica, "group_id": group_id, "epoch": epoch, "worst_case": worst_case, "disk": disk, "warnings": warnings}),
+        format_args!("Check {verdict} for replica {replica} of group {group_id}, epoch {epoch}\n{worst_case_text}\n{disk}{warning_lines}"),
     )?;
     limits
 }

@@ -3,7 +3,7 @@
 use std::{
     fs,
     io::{self, Write},
-    os::unix::fs::PermissionsExt,
+    os::unix::fs::{DirBuilderExt, PermissionsExt},
     path::{Path, PathBuf},
 };
 
@@ -33,13 +33,44 @@ pub fn update_file(path: &Path, text: &str) -> anyhow::Result<bool> {
     replace_file(path, 0o644, text).map(|()| true)
 }
 
-/// Runs `create`. If it fails, deletes those of `paths` that it has created, and their new, empty parents.
+/// Excludes other commands from a directory. Dropping it removes the directories that it created, if they are empty.
+pub struct DirectoryLock {
+    _directory: fs::File,
+    new_directories: Vec<PathBuf>,
+}
+
+impl Drop for DirectoryLock {
+    fn drop(&mut self) {
+        self.new_directories.iter().for_each(|directory| drop(fs::remove_dir(directory)));
+    }
+}
+
+/// Creates `directory` with `mode` if it is missing. Fails if another command has locked it.
+pub fn lock_output_directory(directory: &Path, mode: u32) -> anyhow::Result<DirectoryLock> {
+    let lock_directory = || {
+        let directory = std::path::absolute(directory)?;
+        let new_directories = directory.ancestors().take_while(is_absent).map(Into::into).collect();
+        fs::DirBuilder::new().recursive(true).mode(mode).create(&directory)?;
+        let file = fs::File::open(&directory)?;
+        match file.try_lock() {
+            Err(fs::TryLockError::WouldBlock) => anyhow::bail!("another command is writing to it"),
+            result => result?,
+        }
+        Ok(DirectoryLock { _directory: file, new_directories })
+    };
+    lock_directory().with_context(|| format!("--output-directory {}", directory.display()))
+}
+
+fn is_absent(path: &&Path) -> bool {
+    path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound)
+}
+
+/// Runs `create`. If it fails, deletes those of `paths` that it has created, and their new, empty parents. The caller
+/// holds a [`DirectoryLock`], since another command's files would look the same.
 pub fn create_all_or_none<T>(
     paths: &[PathBuf],
     create: impl FnOnce() -> anyhow::Result<T>,
 ) -> anyhow::Result<T> {
-    let is_absent =
-        |path: &&Path| path.symlink_metadata().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
     let absent_paths: Vec<Vec<_>> =
         paths.iter().map(|path| path.ancestors().take_while(is_absent).collect()).collect();
     create().inspect_err(|_| {

@@ -1,12 +1,11 @@
 //! `replica init`.
 //!
 //! Invariant: unless forced, a member that joins a running group gets the TLS, service and retention settings of
-//! another member, or is refused if it lacks one that the members show.
+//! another member, or is refused if it lacks one that the members show, or has another value.
 
 use std::{
     fs,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
-    os::unix::fs::DirBuilderExt,
     path::{self, Path, PathBuf},
 };
 
@@ -17,7 +16,7 @@ use stockade_types::read_toml_file;
 
 use crate::{
     client::ClientOptions,
-    files::create_all_or_none,
+    files::{create_all_or_none, lock_output_directory},
     member::find_learner,
     options::ConfigSettings,
     output::{OutputFormat, print_progress},
@@ -90,33 +89,43 @@ fn rebase_path(path: &Path, directory: &Path) -> anyhow::Result<PathBuf> {
     Ok(pathdiff::diff_paths(&resolved, fs::canonicalize(directory)?).unwrap_or(resolved))
 }
 
-/// Checks that `config` lacks no setting that `f + 1` running members have.
+/// Checks that `config` lacks no setting that `f + 1` running members have, and has their snapshot settings.
 async fn compare_with_members(config: &NodeConfig, options: &ClientOptions) -> anyhow::Result<()> {
     let client = options.create_client(|_| {})?;
     let members = query_current_members(&client).await;
     let witness_count = client.get_epochs().get_newest().thresholds.one_honest;
-    let is_attested = |has_setting: fn(&Value) -> bool| {
+    let is_attested = |has_setting: &dyn Fn(&Value) -> bool| {
         members.iter().filter(|member| has_setting(&member.status)).count() >= witness_count
     };
     ensure!(
-        is_attested(Value::is_object),
+        is_attested(&Value::is_object),
         "fewer than {witness_count} members answered, so their settings are unknown; pass the TLS options if they use TLS"
     );
     let missing_settings = [
         ("api.tls", options.tls.tls_ca_file.is_some() && config.api.tls.is_none()),
         (
             "service.socket_path",
-            is_attested(|status| status["is_service_current"].is_boolean())
+            is_attested(&|status| status["is_service_current"].is_boolean())
                 && config.service.socket_path.is_none(),
         ),
         (
             "snapshots.retention_s",
-            is_attested(|status| status["retention_s"].is_u64()) && config.snapshots.retention_s.is_none(),
+            is_attested(&|status| status["retention_s"].is_u64()) && config.snapshots.retention_s.is_none(),
         ),
     ];
     let names: Vec<_> =
         missing_settings.iter().filter(|setting| setting.1).map(|setting| setting.0).collect();
     ensure!(names.is_empty(), "this configuration lacks {}, which the members use", names.join(" and "));
+    for (name, field, own) in [
+        ("snapshots.retention_s", "retention_s", config.snapshots.retention_s),
+        ("snapshots.interval_blocks", "snapshot_interval_blocks", config.snapshots.interval_blocks),
+    ] {
+        let is_shared = |value: &Value| is_attested(&|status| status.get(field) == Some(value));
+        let mut values = members.iter().filter_map(|member| member.status.get(field));
+        if let Some(shared) = values.find(|value| is_shared(value)).filter(|_| !is_shared(&json!(own))) {
+            bail!("this configuration has {name} = {}, but the members have {shared}", json!(own));
+        }
+    }
     Ok(())
 }
 
@@ -180,12 +189,8 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
     }
     config.is_learner = is_learner;
     let config_path = directory.join("config.toml");
+    let _lock = lock_output_directory(directory, 0o700)?;
     let config = create_all_or_none(&[config_path.clone(), directory.join("data")], || {
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(directory)
-            .with_context(|| format!("--output-directory {}", directory.display()))?;
         config.group_file = rebase_path(group_file, directory)?;
         config.key_file = rebase_path(&arguments.key_file, directory)?;
         let config = arguments.config.override_config(config)?;

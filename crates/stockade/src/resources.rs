@@ -1,10 +1,10 @@
 //! What a replica needs from its host: memory, bandwidth and disk space.
 
-use std::{fmt, fs, path::Path};
+use std::{fmt, fs, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use stockade_node::{MemoryBudget, NodeConfig};
+use stockade_node::{MemoryBudget, NodeConfig, fetch_running_epoch};
 use stockade_types::Membership;
 
 use crate::load::parse_rate;
@@ -12,6 +12,19 @@ use crate::load::parse_rate;
 /// Stored bytes of a message besides its payload: its framing, its id, and its share of batches and blocks.
 const MESSAGE_OVERHEAD_BYTES: u64 = 116;
 const SECONDS_PER_DAY: f64 = 86_400.0;
+
+/// Returns the membership with which the replica would start: `known`, or a later one if it runs and reports it.
+pub fn find_start_membership(
+    config: &NodeConfig,
+    known: &Arc<Membership>,
+) -> anyhow::Result<Arc<Membership>> {
+    match fetch_running_epoch(&config.admin_socket) {
+        Ok(epoch) if epoch.number > known.epoch.number => {
+            Ok(Arc::new(Membership::new(known.group_id, epoch)?))
+        }
+        _ => Ok(known.clone()),
+    }
+}
 
 /// Checks that a replica with `config` can carry the parameters and members of `membership`.
 pub fn check_host_limits(config: &NodeConfig, membership: &Membership) -> anyhow::Result<()> {

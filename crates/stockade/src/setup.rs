@@ -15,7 +15,7 @@ use stockade_node::{
 use stockade_types::{EpochChain, Parameters, SecretKey, Thresholds, read_toml_file};
 
 use crate::{
-    files::create_all_or_none,
+    files::{create_all_or_none, lock_output_directory},
     options::{ConfigSettings, GroupSettings, check_base_port, parse_replica_count},
     output::OutputFormat,
     resources::{DiskEstimate, ExpectedLoad},
@@ -80,6 +80,7 @@ pub fn run_init(arguments: InitArguments) -> anyhow::Result<()> {
     let replica_files =
         directories.flat_map(|path| ["replica.key", "config.toml", "data"].map(|name| path.join(name)));
     let new_paths: Vec<_> = replica_files.chain([output_directory.join("group.toml")]).collect();
+    let _lock = lock_output_directory(output_directory, 0o755)?;
     let config_paths = create_all_or_none(&new_paths, || Ok(group.write_to(output_directory)?))?;
     let first_config = group.configs[0].clone().resolve_paths(&config_paths[0]);
     let disk = DiskEstimate::measure(&first_config, arguments.load, *replicas)?;

@@ -41,11 +41,17 @@ pub(super) enum Lookup {
 pub(super) struct Settings {
     peer_bytes_per_s: u64,
     pub retention_s: Option<u64>,
+    /// `None` for the default.
+    snapshot_interval_blocks: Option<u64>,
 }
 
 impl Settings {
     pub fn from_config(config: &NodeConfig) -> Self {
-        Self { peer_bytes_per_s: config.peer_bytes_per_s, retention_s: config.snapshots.retention_s }
+        Self {
+            peer_bytes_per_s: config.peer_bytes_per_s,
+            retention_s: config.snapshots.retention_s,
+            snapshot_interval_blocks: config.snapshots.interval_blocks,
+        }
     }
 }
 

@@ -12,24 +12,25 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use stockade_client::Client;
-use stockade_node::{NodeConfig, initialize_replica, read_key_file};
+use stockade_node::{ApiConfig, NodeConfig, TlsConfig, initialize_data_directory, read_key_file};
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
 use super::{
     HostOptions,
     certificates::{ROLES, get_authority_path, get_certificate_path, read_pem},
     manifest::{Instance, Manifest, TlsMode},
-    state_directory::{StateDirectory, TLS_DIRECTORY, UNUSED_KEY_MARKER, create_tls_options},
+    state_directory::{StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options},
     units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
 };
 use crate::{
     client::TlsOptions,
-    files::{create_all_or_none, update_file},
+    files::update_file,
     member::find_learner,
     output::OutputFormat,
     profile::Profile,
     replica_init::parse_port,
-    resources::{DiskEstimate, ExpectedLoad, check_host_limits},
+    resources::{DiskEstimate, ExpectedLoad, check_host_limits, find_start_membership},
+    setup::parse_public_key,
 };
 
 /// Write this host's configurations, data directories, certificates and systemd units
@@ -68,9 +69,27 @@ impl Installer<'_> {
         let authorities = ROLES.map(|role| (get_authority_path(manifest, role), format!("{role}-ca.pem")));
         let certificates = ["server", "client"]
             .map(|usage| (get_certificate_path(manifest, host_name, usage), format!("{usage}.pem")));
-        for (source, name) in certificates.into_iter().chain(authorities) {
-            let text = read_pem(&source).context("`stockade fleet create` issues the certificates")?;
-            self.state.update_file(&directory.join(name), &text)?;
+        let read_file = |(source, name): &(PathBuf, String)| Ok((directory.join(name), read_pem(source)?));
+        let files: anyhow::Result<Vec<_>> = certificates.iter().chain(&authorities).map(read_file).collect();
+        let files = files.context("`stockade fleet create` issues the certificates")?;
+        // All replicas of the host need these files to start, so none is replaced unless all of them load.
+        for (source, _) in &certificates {
+            let [_, client_ca_file, read_client_ca_file, monitor_client_ca_file] =
+                authorities.clone().map(|(path, _)| Some(path));
+            let (certificate_file, key_file) = (source.clone(), directory.join(TLS_KEY_FILE));
+            let tls = TlsConfig {
+                certificate_file,
+                key_file,
+                client_ca_file,
+                read_client_ca_file,
+                monitor_client_ca_file,
+            };
+            ApiConfig { tls: Some(tls), ..ApiConfig::default() }.check_tls_files().with_context(|| {
+                format!("the certificates of --host {host_name} do not fit this host; run `stockade fleet keygen` and `create`")
+            })?;
+        }
+        for (path, text) in files {
+            self.state.update_file(&path, &text)?;
         }
         let TlsOptions { tls_ca_file, tls_certificate_file, tls_key_file } =
             create_tls_options(manifest.tls, Path::new(TLS_DIRECTORY));
@@ -111,8 +130,8 @@ impl Installer<'_> {
     /// Returns the configuration with resolved paths, and what has happened to the instance.
     async fn install_instance(&self, instance: &Instance<'_>) -> anyhow::Result<(NodeConfig, &'static str)> {
         let directory = self.state.get_instance_path(instance);
-        let [config_path, group_path, data_path, marker_path] =
-            ["config.toml", "group.toml", "data", UNUSED_KEY_MARKER].map(|name| directory.join(name));
+        let [config_path, group_path, marker_path] =
+            ["config.toml", "group.toml", UNUSED_KEY_MARKER].map(|name| directory.join(name));
         let key = read_key_file(&directory.join("replica.key"))
             .context("`stockade fleet keygen` generates the keys")?;
         let epochs = self.load_epochs(instance, &group_path, key.get_public_key()).await?;
@@ -135,18 +154,20 @@ impl Installer<'_> {
         config.is_learner =
             listed.is_none() || NodeConfig::read_from(&config_path).is_ok_and(|old| old.is_learner);
         let resolved = config.clone().resolve_paths(&config_path);
-        check_host_limits(&resolved, &membership)?;
+        check_host_limits(&resolved, &*find_start_membership(&resolved, &membership)?)?;
         resolved.api.check_tls_files()?;
 
         self.state.update_file(&group_path, &GroupFile { epochs }.to_toml())?;
-        let is_new = !config_path.exists();
-        if is_new && marker_path.exists() {
-            create_all_or_none(&[config_path.clone(), data_path.clone()], || {
-                initialize_replica(&config_path, &config)?;
-                self.state.assign_tree_owner(&data_path)
-            })?;
-        }
-        if marker_path.exists() {
+        let is_new = !config_path.try_exists()?;
+        if marker_path.try_exists()? {
+            if is_new && is_key_unused(&marker_path, key.get_public_key())? {
+                match initialize_data_directory(&resolved) {
+                    // An interrupted command has created it.
+                    Err(error) if error.is_already_initialized() => {}
+                    result => result?,
+                }
+                self.state.assign_tree_owner(&resolved.data_directory)?;
+            }
             fs::remove_file(&marker_path)?;
             fs::File::open(&directory)?.sync_all()?;
         }
@@ -161,6 +182,16 @@ impl Installer<'_> {
         };
         Ok((resolved, state))
     }
+}
+
+fn is_key_unused(marker_path: &Path, public_key: PublicKey) -> anyhow::Result<bool> {
+    let marked_key = parse_public_key(&fs::read_to_string(marker_path)?).ok().with_context(|| {
+        format!(
+            "{} names no key. If replica.key has never run a replica, write {public_key} into that file; otherwise delete the file",
+            marker_path.display()
+        )
+    })?;
+    Ok(marked_key == public_key)
 }
 
 fn run_systemctl(arguments: &[&str]) -> anyhow::Result<()> {

@@ -1,9 +1,12 @@
 //! `fleet approve`: signs, in every group of a host, the proposal that makes the group match the manifest.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{collections::BTreeSet, path::Path, sync::Arc};
 
 use anyhow::ensure;
 use serde_json::json;
+use stockade_client::Client;
+use stockade_node::{NodeConfig, read_key_file};
+use stockade_types::GroupFile;
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use super::{HostOptions, changes::list_changes, manifest::Manifest, state_directory::StateDirectory};
@@ -42,8 +45,29 @@ fn create_outcome(state: &str, text: &str) -> Preview {
     Preview { json: json!({"state": state}), text: text.into() }
 }
 
+/// Removes the suffix that a second member on one host has.
+fn get_group_name(instance_name: &str) -> &str {
+    let (group_name, suffix) = instance_name.rsplit_once('.').unwrap_or_default();
+    if suffix.parse::<u8>().is_ok() { group_name } else { instance_name }
+}
+
 impl Approver {
-    async fn approve_manifest(&self, group_name: &str, config_path: PathBuf) -> anyhow::Result<Preview> {
+    /// Approves with a replica that the manifest no longer lists, since the quorum may need it.
+    async fn approve_departure(&self, group_name: &str, config_path: &Path) -> anyhow::Result<Preview> {
+        let error = match self.approve_manifest(group_name, config_path).await {
+            Ok(preview) => return Ok(preview),
+            Err(error) => error,
+        };
+        let public_key = read_key_file(&NodeConfig::read_from(config_path)?.key_file)?.get_public_key();
+        let epochs = GroupFile::read_from(&self.manifest.get_group_path(group_name))?.epochs;
+        let epochs = Client::new(epochs, self.tls.to_client_config()?).refresh_epochs().await?;
+        match epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key) {
+            true => Err(error),
+            false => Ok(create_outcome("not_member", "This replica has left its group")),
+        }
+    }
+
+    async fn approve_manifest(&self, group_name: &str, config_path: &Path) -> anyhow::Result<Preview> {
         let _permit = self.permits.acquire().await?;
         if !config_path.exists() {
             return Ok(create_outcome(
@@ -51,7 +75,7 @@ impl Approver {
                 "This replica is not set up yet, so it has nothing to approve",
             ));
         }
-        let signer = Signer::connect(&config_path, self.options, None, &self.tls).await?;
+        let signer = Signer::connect(config_path, self.options, None, &self.tls).await?;
         match list_changes(&self.manifest, group_name, &signer.epochs)? {
             changes if changes.is_empty() => {
                 Ok(create_outcome("unchanged", "The group matches the manifest"))
@@ -69,11 +93,20 @@ pub async fn run_approve(arguments: ApproveArguments) -> anyhow::Result<()> {
     let permits = Semaphore::new(MAX_CONCURRENT_GROUPS);
     let approver = Arc::new(Approver { manifest, options: arguments.approval, tls, permits });
     let mut tasks = JoinSet::new();
-    for instance in approver.manifest.list_instances(host_name)? {
-        let config_path = state.get_instance_path(&instance).join("config.toml");
-        let (approver, group_name) = (approver.clone(), instance.group_name.to_owned());
-        tasks
-            .spawn(async move { (instance.name, approver.approve_manifest(&group_name, config_path).await) });
+    let listed_names: BTreeSet<_> =
+        approver.manifest.list_instances(host_name)?.into_iter().map(|instance| instance.name).collect();
+    let mut names = listed_names.clone();
+    for entry in state.path.read_dir()? {
+        names.extend(entry?.file_name().into_string());
+    }
+    for name in names {
+        let (approver, config_path) = (approver.clone(), state.path.join(&name).join("config.toml"));
+        let (group_name, is_listed) = (get_group_name(&name).to_owned(), listed_names.contains(&name));
+        if is_listed {
+            tasks.spawn(async move { (name, approver.approve_manifest(&group_name, &config_path).await) });
+        } else if approver.manifest.groups.contains_key(&group_name) && config_path.exists() {
+            tasks.spawn(async move { (name, approver.approve_departure(&group_name, &config_path).await) });
+        }
     }
     let mut outcomes = tasks.join_all().await;
     outcomes.sort_by(|first, second| first.0.cmp(&second.0));

@@ -20,7 +20,7 @@ use super::{
     manifest::{Manifest, TlsMode, check_name},
 };
 use crate::{
-    files::{create_all_or_none, update_file},
+    files::{create_all_or_none, lock_output_directory, update_file},
     output::OutputFormat,
     profile::Profile,
 };
@@ -46,7 +46,9 @@ impl PublicKeyData for HostPublicKey {
 }
 
 pub fn read_pem(path: &Path) -> anyhow::Result<String> {
-    read_text_file(path, MAX_PEM_BYTES).with_context(|| format!("cannot read {}", path.display()))
+    let text =
+        read_text_file(path, MAX_PEM_BYTES).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(text.trim_start_matches('\u{feff}').into())
 }
 
 pub fn read_or_generate_key(path: &Path) -> anyhow::Result<KeyPair> {
@@ -202,6 +204,7 @@ pub fn run_issue_client(arguments: IssueClientArguments) -> anyhow::Result<()> {
         ("profile.toml", 0o644, toml::to_string(&profile)?),
     ];
     let files = files.map(|(name, mode, text)| (output_directory.join(name), mode, text));
+    let _lock = lock_output_directory(output_directory, 0o700)?;
     create_all_or_none(&files.each_ref().map(|file| file.0.clone()), || {
         Ok(files.iter().try_for_each(|(path, mode, text)| create_file(path, *mode, text))?)
     })?;

@@ -3,8 +3,7 @@
 //! Invariant: the result depends only on the manifest's files and the epochs, so every host computes the same proposal.
 //! It never brings back a key that the group has removed, since that may be a convicted member's or a retired one.
 
-use anyhow::{Context, ensure};
-use stockade_accountability::apply_changes;
+use anyhow::{Context, bail, ensure};
 use stockade_node::MemberSpec;
 use stockade_types::{Change, EpochChain, MAX_MEMBERS, ReplicaId};
 
@@ -12,6 +11,16 @@ use super::manifest::Manifest;
 
 /// Members are identified by key. A new key takes the id of a member that leaves, or else the lowest unused id.
 fn list_member_changes(specs: &[MemberSpec], epochs: &EpochChain) -> anyhow::Result<Vec<Change>> {
+    for (index, spec) in specs.iter().enumerate() {
+        if let Some(other) = specs[..index].iter().find(|other| other.public_key == spec.public_key) {
+            bail!(
+                "the files in hosts/ publish the key {} for both {} and {}",
+                spec.public_key,
+                other.peer_address,
+                spec.peer_address
+            );
+        }
+    }
     let current = &epochs.get_newest().epoch;
     let leaving =
         current.members.iter().filter(|member| specs.iter().all(|spec| spec.public_key != member.public_key));
@@ -57,11 +66,10 @@ pub fn list_changes(
     if parameters != membership.epoch.parameters {
         changes.push(Change::SetParameters { parameters });
     }
-    let leader_order = match changes.is_empty() {
-        true => membership.epoch.leader_order.clone(),
-        false => apply_changes(epochs, membership, &changes)?.leader_order,
-    };
-    if !group.leader_order.is_empty() && group.leader_order != leader_order {
+    // A proposal without an order rotates it to the current leader.
+    if !group.leader_order.is_empty()
+        && (!changes.is_empty() || group.leader_order != membership.epoch.leader_order)
+    {
         changes.push(Change::SetLeaderOrder { leader_order: group.leader_order.clone() });
     }
     // Only a group that merely grows can wait for its new members, so they sync as learners.

@@ -1,18 +1,19 @@
 //! `fleet keygen`: a host's keys and ports.
 //!
-//! Invariant: an existing key is never replaced, and an instance keeps its port, so the command can be repeated.
+//! Invariant: an existing key is never replaced, and an instance keeps its port, so the command can be repeated. A
+//! published key gives way only to a member's key or on request, because `fleet approve` would then remove its member.
 
 use std::collections::BTreeMap;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_node::{generate_seed, read_key_file, write_key_file};
-use stockade_types::SecretKey;
+use stockade_types::{GroupFile, SecretKey};
 
 use super::{
     HostOptions,
     certificates::read_or_generate_key,
-    manifest::{HostFile, InstanceEntry, Manifest},
+    manifest::{HostFile, Instance, InstanceEntry, Manifest},
     state_directory::{StateDirectory, TLS_KEY_FILE, UNUSED_KEY_MARKER},
 };
 use crate::{files::update_file, output::OutputFormat};
@@ -23,29 +24,64 @@ use crate::{files::update_file, output::OutputFormat};
 pub struct KeygenArguments {
     #[command(flatten)]
     host: HostOptions,
+    /// Publish new keys in place of lost ones; `fleet approve` then replaces this host's members
+    #[arg(long)]
+    replace_keys: bool,
     #[command(flatten)]
     format: OutputFormat,
+}
+
+/// Returns whether `instance` has its `published` key, or one that its group has adopted.
+fn has_current_key(
+    manifest: &Manifest,
+    state: &StateDirectory,
+    instance: &Instance,
+    published: &InstanceEntry,
+) -> anyhow::Result<bool> {
+    let key_path = state.get_instance_path(instance).join("replica.key");
+    if !key_path.try_exists()? {
+        return Ok(false);
+    }
+    let (public_key, group_path) =
+        (read_key_file(&key_path)?.get_public_key(), manifest.get_group_path(instance.group_name));
+    if public_key == published.public_key || !group_path.try_exists()? {
+        return Ok(public_key == published.public_key);
+    }
+    let epochs = GroupFile::read_from(&group_path)?.epochs;
+    Ok(epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key))
 }
 
 pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {
     let (manifest, host_name) =
         (Manifest::read_from(&arguments.host.manifest.manifest)?, &arguments.host.host);
     let (state, host_path) = (StateDirectory::open(&manifest, host_name)?, manifest.get_host_path(host_name));
-    let mut entries = match host_path.exists() {
+    let mut entries = match host_path.try_exists()? {
         true => manifest.read_host_file(host_name)?.instances,
         false => BTreeMap::new(),
     };
+    let instances = manifest.list_instances(host_name)?;
+    for instance in instances.iter().filter(|_| !arguments.replace_keys) {
+        let Some(published) = entries.get(&instance.name) else { continue };
+        ensure!(
+            has_current_key(&manifest, &state, instance, published)?,
+            "hosts/{host_name}.toml publishes a key for {} that {} does not hold. Check --host and the mounts, restore \
+             replica.key, or after a rotation run `stockade group update`. If the key is lost, pass --replace-keys",
+            instance.name,
+            state.get_instance_path(instance).display()
+        );
+    }
     let mut generated = Vec::new();
-    for instance in manifest.list_instances(host_name)? {
+    for instance in instances {
         let directory = state.get_instance_path(&instance);
         let key_path = directory.join("replica.key");
-        if !key_path.exists() {
+        if !key_path.try_exists()? {
             state.create_subdirectory(&directory)?;
-            state.update_file(&directory.join(UNUSED_KEY_MARKER), "")?;
-            write_key_file(&key_path, &SecretKey::from_seed(generate_seed()))?;
-            state.assign_owner(&key_path)?;
+            let key = SecretKey::from_seed(generate_seed());
+            state.update_file(&directory.join(UNUSED_KEY_MARKER), &format!("{}\n", key.get_public_key()))?;
+            write_key_file(&key_path, &key)?;
             generated.push(instance.name.clone());
         }
+        state.assign_owner(&key_path)?;
         let find_free_port = || {
             (manifest.base_port.get()..=u16::MAX)
                 .find(|&port| entries.values().all(|entry| entry.port != port))

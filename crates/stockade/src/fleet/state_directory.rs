@@ -6,23 +6,27 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use nix::unistd::{User, geteuid};
 use stockade_node::TlsConfig;
 
-use super::manifest::{Instance, Manifest, TlsMode};
+use super::{
+    certificates::read_or_generate_key,
+    manifest::{Instance, Manifest, TlsMode},
+};
 use crate::client::TlsOptions;
 
 /// No instance has this name, since a group's name has no dot.
 pub const TLS_DIRECTORY: &str = "tls.d";
 pub const TLS_KEY_FILE: &str = "host.key";
-/// Exists from a key's creation until its data directory is initialized. A key without it may have voted, so it never
-/// gets a new voting data directory.
+/// Holds a public key from its creation until its data directory is initialized. Any other key may have voted, so it
+/// never gets a new voting data directory.
 pub const UNUSED_KEY_MARKER: &str = "key-is-unused";
 
 pub struct StateDirectory {
     pub path: PathBuf,
     owner: User,
+    _lock: fs::File,
 }
 
 /// Returns the `[api.tls]` table of an instance.
@@ -49,7 +53,7 @@ pub fn create_tls_options(mode: TlsMode, directory: &Path) -> TlsOptions {
 }
 
 impl StateDirectory {
-    /// Creates the directory if it is missing.
+    /// Creates the directory if it is missing, and waits until no other command uses it. Refuses another host's.
     pub fn open(manifest: &Manifest, host_name: &str) -> anyhow::Result<Self> {
         manifest.get_host(host_name)?;
         let (path, user) = (manifest.get_state_directory(host_name), &manifest.user);
@@ -70,7 +74,30 @@ impl StateDirectory {
             path.canonicalize()
         };
         let path = create_directory().with_context(|| format!("state_directory {}", path.display()))?;
-        Ok(Self { path, owner })
+        let lock = fs::File::open(&path).and_then(|directory| directory.lock().map(|()| directory));
+        let lock = lock.with_context(|| format!("cannot lock state_directory {}", path.display()))?;
+        let state = Self { path, owner, _lock: lock };
+        state.check_host(manifest, host_name)?;
+        Ok(state)
+    }
+
+    /// The TLS key identifies a host, since each host has one whatever its groups are.
+    fn check_host(&self, manifest: &Manifest, host_name: &str) -> anyhow::Result<()> {
+        let key_path = self.get_tls_path().join(TLS_KEY_FILE);
+        if !key_path.try_exists()? {
+            return Ok(());
+        }
+        let key = read_or_generate_key(&key_path)?;
+        let has_key = |name: &str| {
+            manifest.read_host_file(name).is_ok_and(|file| file.tls_public_key == key.public_key_raw())
+        };
+        if let Some(other) = manifest.hosts.keys().find(|name| *name != host_name && has_key(name)) {
+            bail!(
+                "--host is {host_name}, but state_directory {} holds the keys that hosts/{other}.toml publishes",
+                self.path.display()
+            );
+        }
+        Ok(())
     }
 
     pub fn get_instance_path(&self, instance: &Instance) -> PathBuf {

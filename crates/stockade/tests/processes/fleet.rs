@@ -11,7 +11,7 @@ use nix::unistd::{User, geteuid};
 use serde_json::{Value, json};
 
 use crate::harness::{
-    Group, assert_command_fails, create_command, run_command, run_json_command, wait_until,
+    Group, assert_command_fails, create_command, get_binary_path, run_command, run_json_command, wait_until,
 };
 
 const GROUP_NAMES: [&str; 3] = ["orders", "payments", "votes"];
@@ -193,6 +193,12 @@ fn three_groups_come_up_with_tls_and_follow_the_manifest() {
     let expected = "lacks api.tls and snapshots.retention_s";
     assert_command_fails(path, &format!("{initialize} --profile monitor/profile.toml"), expected);
 
+    let initialize = format!(
+        "{initialize} --profile monitor/profile.toml --set api.tls.certificate_file=a --set api.tls.key_file=b"
+    );
+    let expected = "snapshots.retention_s = 1, but the members have 3600";
+    assert_command_fails(path, &format!("{initialize} --set snapshots.retention_s=1"), expected);
+
     // An outdated manifest must not bring a removed key back.
     fleet.edit_manifest("\"host4\"]", "\"host3\"]");
     assert_command_fails(
@@ -259,6 +265,115 @@ fn commands_can_be_repeated_and_never_give_a_used_key_a_voting_disk() {
     fs::remove_file(path.join("state/host0/orders/config.toml")).unwrap();
     assert_eq!(fleet.apply_manifest(0)[1], "created");
     assert!(!path.join("state/host0/orders/data").exists());
+}
+
+#[test]
+fn another_hosts_name_changes_no_key_and_no_certificate() {
+    let fleet = Fleet::install();
+    let path = fleet.get_path();
+    let read_files =
+        || ["fleet/hosts/host0.toml", "state/host1/tls.d/server.pem"].map(|name| fleet.read_file(name));
+    let expected = read_files();
+    fleet.edit_manifest("{host}", "host1");
+    for command in ["keygen", "apply --unit-directory units", "approve"] {
+        let arguments = format!("fleet {command} {MANIFEST} --host host0");
+        assert_command_fails(path, &arguments, "holds the keys that hosts/host1.toml publishes");
+    }
+    // Without that file, only the certificates and the published keys show the mistake.
+    fs::rename(path.join("fleet/hosts/host1.toml"), path.join("host1.toml")).unwrap();
+    let apply = format!("fleet apply {MANIFEST} --host host0 --unit-directory units");
+    assert_command_fails(path, &apply, "do not fit this host");
+    fleet.edit_manifest("state/host1", "state/unmounted");
+    assert_command_fails(path, &format!("fleet keygen {MANIFEST} --host host0"), "--replace-keys");
+    assert_eq!(read_files(), expected);
+
+    fs::copy(path.join("fleet/hosts/host0.toml"), path.join("fleet/hosts/host1.toml")).unwrap();
+    assert_command_fails(path, CREATE, "for both 127.0.0.1");
+}
+
+#[test]
+fn a_restored_key_gets_no_voting_disk_in_place_of_a_new_one() {
+    let fleet = Fleet::install();
+    let (path, key) = (fleet.get_path(), fleet.read_file("state/host0/orders/replica.key"));
+    fs::remove_dir_all(path.join("state/host0")).unwrap();
+    fs::remove_file(path.join("fleet/hosts/host0.toml")).unwrap();
+    fleet.edit_manifest("[groups.payments]\nsettings.max_disk_bytes = 1_000_000_000\n[groups.votes]", "");
+    fleet.run_on_host("keygen", 0);
+    fs::write(path.join("state/host0/orders/replica.key"), key).unwrap();
+    fleet.run_on_host("keygen", 0);
+    run_command(path, CREATE);
+    assert_eq!(fleet.apply_manifest(0), ["created"]);
+    assert!(!path.join("state/host0/orders/data").exists());
+}
+
+#[test]
+fn overlapping_and_interrupted_commands_leave_every_data_directory() {
+    let fleet = Fleet::new();
+    let path = fleet.get_path();
+    let names: Vec<_> = (0..20).map(|index| format!("group{index}")).collect();
+    fleet.edit_manifest(
+        "[groups.votes]",
+        &names.iter().map(|name| format!("[groups.{name}]\n")).collect::<String>(),
+    );
+    // The first write of a key fails, as on a full disk.
+    fs::create_dir_all(path.join("state/host0")).unwrap();
+    let script = format!("trap '' XFSZ; ulimit -f 0; exec \"$0\" fleet keygen {MANIFEST} --host host0");
+    let mut shell = std::process::Command::new("sh");
+    assert!(
+        !shell
+            .args(["-c", &script])
+            .arg(get_binary_path())
+            .current_dir(path)
+            .output()
+            .unwrap()
+            .status
+            .success()
+    );
+    (0..4).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    // The PEM files of a second `create` have a byte order mark.
+    run_command(path, CREATE);
+    let authority = "fleet/certificates/write-ca.pem";
+    fs::write(path.join(authority), format!("\u{feff}{}", fleet.read_file(authority))).unwrap();
+    run_command(path, CREATE);
+
+    let marker = fleet.read_file("state/host0/orders/key-is-unused");
+    std::thread::scope(|scope| (0..4).for_each(|_| drop(scope.spawn(|| fleet.apply_manifest(0)))));
+    assert!(names.iter().all(|name| path.join(format!("state/host0/{name}/data/log")).exists()));
+
+    // A command was killed between the data directory and the configuration.
+    fs::write(path.join("state/host0/orders/key-is-unused"), marker).unwrap();
+    fs::remove_file(path.join("state/host0/orders/config.toml")).unwrap();
+    assert_eq!(fleet.apply_manifest(0)[names.len()], "created");
+}
+
+#[test]
+fn leaving_hosts_approve_and_the_leader_order_is_kept() {
+    let mut fleet = Fleet::new();
+    let path = &fleet.get_path().to_owned();
+    fleet.edit_manifest("\"host3\"]", "\"host3\", \"host4\"]");
+    (0..5).for_each(|host| _ = fleet.run_on_host("keygen", host));
+    run_command(path, CREATE);
+    (0..5).for_each(|host| _ = fleet.apply_manifest(host));
+    let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";
+    run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    (0..5).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    run_command(path, "drain --timeout-s 60 --config state/host0/votes/config.toml");
+    run_command(path, "drain --undo --config state/host0/votes/config.toml");
+
+    let check = "config check --config state/host0/votes/config.toml";
+    let get_memory_bytes = || run_json_command(path, check)["worst_case"]["memory_bytes"].as_u64().unwrap();
+    let first_memory_bytes = get_memory_bytes();
+    let settings = "]\nleader_order = [0, 1, 2, 3]\nparameters.max_live_messages = 20_000_000";
+    fleet.edit_manifest(", \"host4\"]", settings);
+    for (host, expected) in
+        [(4, "pending"), (0, "pending"), (1, "pending"), (2, "adopted"), (4, "not_member")]
+    {
+        assert_eq!(list_states(&fleet.run_on_host("approve", host)), [expected; 3]);
+    }
+    fleet.wait_until_healthy(1);
+    assert_eq!(list_states(&fleet.run_on_host("approve", 3)), ["unchanged"; 3]);
+    assert!(get_memory_bytes() > first_memory_bytes, "the group file is outdated, but the replica is not");
 }
 
 #[test]

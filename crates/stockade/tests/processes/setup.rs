@@ -178,3 +178,23 @@ fn config_check_loads_the_tls_files() {
     fs::write(path.join("replica-0/api.key"), first.signing_key.serialize_pem()).unwrap();
     assert_eq!(run_json_command(path, check)["verdict"], "passed");
 }
+
+#[test]
+fn wrong_key_does_not_bind_a_new_volume() {
+    let group = Group::initialize("");
+    let path = group.get_path();
+    fs::remove_dir_all(path.join("replica-0/data")).unwrap();
+    fs::create_dir_all(path.join("replica-0/data/lost+found")).unwrap();
+    fs::copy(path.join("replica-1/replica.key"), path.join("replica-0/replica.key")).unwrap();
+    assert_command_fails(path, "run --config replica-0/config.toml", "replica.key");
+    assert_eq!(fs::read_dir(path.join("replica-0/data")).unwrap().count(), 1);
+}
+
+#[test]
+fn init_refuses_a_directory_that_another_command_is_writing() {
+    let group = Group::new();
+    let directory = fs::File::open(group.get_path()).unwrap();
+    directory.lock().unwrap();
+    let arguments = "init --replicas 4 --output-directory .";
+    assert_command_fails(group.get_path(), arguments, "another command is writing to it");
+}
