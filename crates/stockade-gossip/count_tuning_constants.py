@@ -48,7 +48,14 @@ FORMAT_CONSTANTS = re.compile(
 )
 # Defined or used in a file of SCOPE, for a rule that is outside it.
 OTHER_RULES = {
-    "admission": {"MAX_UNMEASURED_GROUP_BYTES", "MIN_RETRY_DELAY", "COMMIT_INTERVALS"},
+    "admission": {
+        "MAX_UNMEASURED_GROUP_BYTES",
+        "BULK_TRANSFER_ALLOWANCE",
+        "MAX_BULK_BURST",
+        "LEADER_LINK_TIMEOUT",
+        "MIN_RETRY_DELAY",
+        "COMMIT_INTERVALS",
+    },
     "proposal budget": {
         "BUDGET_FACTOR",
         "MIN_SPARE_DIVISOR",

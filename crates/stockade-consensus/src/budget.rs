@@ -63,6 +63,8 @@ pub(crate) struct Budget {
     recorded_at: Instant,
     /// Until when the leader counts as making lanes wait.
     limiting_until: Instant,
+    /// A large message waits until the capacity's backlog has room for it.
+    pub drains_backlog: bool,
 }
 
 impl Default for Budget {
@@ -73,6 +75,7 @@ impl Default for Budget {
             controller: CongestionController::default(),
             recorded_at: Instant::default(),
             limiting_until: Instant::default(),
+            drains_backlog: false,
         }
     }
 }
@@ -148,9 +151,15 @@ impl Budget {
         let spare_rate = get_min_budget_rate(parameters).max(get_min_budget_rate(&Parameters::default()))
             as f64
             * self.controller.get_spare_fraction(timing.pipeline_age);
+        // The backlog drains by half of what established lanes leave of the capacity.
+        let max_bytes = if self.drains_backlog {
+            budget_bytes.min(capacity_bytes - capacity_bytes / (2 * BUDGET_FACTOR))
+        } else {
+            budget_bytes
+        };
         let spare_bytes = (spare_rate as u64 * timing.base_interval.as_millis() as u64 / 1_000)
             .saturating_add(self.compute_burst_bytes(&remainders, member_count))
-            .min(budget_bytes - steady_bytes);
+            .min(max_bytes.saturating_sub(steady_bytes));
         let share_bytes =
             compute_fair_share(remainders.iter().map(|(_, bytes)| *bytes).collect(), spare_bytes);
         for (light_bytes, &(_, bytes)) in light_bytes.iter_mut().zip(demands) {

@@ -5,10 +5,16 @@
 //!   time (start-time fair queueing).
 //! - A body holds at most the budget and one batch, and the excess is taken from the next budgets. A large message
 //!   therefore travels with several blocks, and the last of them orders it.
+//! - A large message that lacks room accumulates it. The capacity's backlog drains until the message fits, and younger
+//!   messages leave the oldest one room to travel.
 //!
 //! Memory: O(lanes).
 
-use std::{cmp::Reverse, collections::BinaryHeap, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BinaryHeap, VecDeque},
+    sync::Arc,
+};
 
 use stockade_types::{Batch, LaneId, LaneTip, MAX_LANES, Membership, ReplicaId};
 
@@ -72,6 +78,10 @@ pub(crate) struct CutScheduler {
     /// Each lane's newest batch that has travelled.
     carried_tips: [Option<LaneTip>; MAX_LANES],
     excess_bytes: u64,
+    /// The tip before a large message that did not fit the capacity's backlog.
+    awaiting_backlog_room: Option<LaneTip>,
+    /// The tips before the messages that did not fit [`MAX_ADVANCE_BYTES`], oldest first; at most one per lane.
+    awaiting_advance_room: VecDeque<LaneTip>,
 }
 
 impl Default for CutScheduler {
@@ -81,6 +91,8 @@ impl Default for CutScheduler {
             virtual_time: 0,
             carried_tips: [None; MAX_LANES],
             excess_bytes: 0,
+            awaiting_backlog_room: None,
+            awaiting_advance_room: VecDeque::new(),
         }
     }
 }
@@ -112,6 +124,12 @@ impl CutScheduler {
             (queue.previous.lane, queue.get_bytes(queue.batches.len()) - queue.get_bytes(choice.carried.end))
         };
         let demands: Vec<_> = queues.iter().zip(&choices).map(get_demand).collect();
+        let find_queue = |tip: LaneTip| queues.iter().position(|queue| queue.previous == tip);
+        self.awaiting_backlog_room.take_if(|tip| find_queue(*tip).is_none());
+        self.awaiting_advance_room
+            .retain(|&tip| find_queue(tip).is_some_and(|index| choices[index].carried.end == 0));
+        let oldest_index = self.awaiting_advance_room.front().and_then(|&tip| find_queue(tip));
+        budget.drains_backlog = self.awaiting_backlog_room.is_some();
         let Allowance { total_bytes: budget_bytes, light_bytes } =
             budget.plan_block(&demands, timing, membership);
         let mut advance_bytes: u64 = queues
@@ -137,6 +155,9 @@ impl CutScheduler {
             .map(|index| create_turn(index, &choices[index], get_start_time(&queues[index])))
             .collect();
         while let Some(Reverse((is_heavy, start_time, index))) = turns.pop() {
+            let oldest_bytes = oldest_index
+                .filter(|&oldest| oldest != index && choices[oldest].carried.end == 0)
+                .map_or(0, |oldest| queues[oldest].get_bytes(queues[oldest].round_up(1)));
             let (queue, choice) = (&queues[index], &mut choices[index]);
             let (first, message_end) = (choice.carried.end, queue.round_up(choice.ordered_count + 1));
             let message_bytes = queue.get_bytes(message_end) - queue.get_bytes(choice.ordered_count);
@@ -150,16 +171,22 @@ impl CutScheduler {
                 if message_bytes + if is_heavy || first > choice.ordered_count { reserved_room } else { 0 }
                     > backlog_room
                 {
+                    if queue.previous.lane.is_bulk() && choice.ordered_count == 0 {
+                        self.awaiting_backlog_room.get_or_insert(queue.previous);
+                    }
                     continue;
                 }
                 backlog_room -= message_bytes;
                 (choice.carried.end, choice.ordered_count) = (first.max(message_end), message_end);
             } else if first > choice.ordered_count {
                 choice.carried.end += 1;
-            } else if advance_bytes + message_bytes <= MAX_ADVANCE_BYTES {
+            } else if advance_bytes + oldest_bytes + message_bytes <= MAX_ADVANCE_BYTES {
                 advance_bytes += message_bytes;
                 choice.carried.end += 1;
             } else {
+                if first == 0 && !self.awaiting_advance_room.contains(&queue.previous) {
+                    self.awaiting_advance_room.push_back(queue.previous);
+                }
                 continue;
             }
             let added_bytes = queue.get_bytes(choice.carried.end) - queue.get_bytes(first);
@@ -180,5 +207,52 @@ impl CutScheduler {
                 choice.carried.end.checked_sub(1).map(|index| queue.batches[index].to_tip());
         }
         choices
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stockade_types::{Instant, MAX_PAYLOAD_BYTES, Message, Parameters, testing::TestGroup};
+
+    use super::*;
+    use crate::LaneWriter;
+
+    /// Every other lane always has its next message. The largest one arrives after 10 blocks.
+    #[test]
+    fn smaller_messages_do_not_overtake_the_largest_one_for_ever() {
+        const INTERVAL: Duration = Duration::from_millis(40);
+        let group = TestGroup::with_parameters(
+            40,
+            Parameters { capacity_bytes_per_s: 4_500_000, ..Default::default() },
+        );
+        let (membership, group_id) = (&group.membership, group.membership.group_id);
+        let create_queue = |index: usize| {
+            let tips = LaneId::both_of(ReplicaId::from_index(index)).map(LaneTip::empty);
+            let payload =
+                vec![0; if index == 39 { MAX_PAYLOAD_BYTES } else { 150_000 + 61_000 * (index % 7) }];
+            let mut writer = LaneWriter::new(group_id, group.keys[index].clone(), 0, 0, tips);
+            writer.queue_message(Message::new(group_id, b"", 0, &payload).unwrap());
+            LaneQueue::new(tips[1], writer.seal_fragments(tips[1]).unwrap(), false)
+        };
+        let queues: Vec<_> = (0..40).map(create_queue).collect();
+        let (mut scheduler, mut budget) = (CutScheduler::default(), Budget::default());
+        let is_ordered = (0..500).any(|height| {
+            let now = Instant(0) + INTERVAL * height;
+            let timing = BlockTiming {
+                now,
+                interval: INTERVAL,
+                base_interval: INTERVAL,
+                pipeline_age: Duration::ZERO,
+            };
+            let waiting = &queues[..if height < 10 { 39 } else { 40 }];
+            let choices = scheduler.choose_batches(waiting, &mut budget, timing, 0, membership);
+            for (index, _) in choices.iter().enumerate().filter(|(_, choice)| choice.ordered_count > 0) {
+                scheduler.discard_choices(ReplicaId::from_index(index));
+            }
+            choices.get(39).is_some_and(|choice| choice.ordered_count > 0)
+        });
+        assert!(is_ordered, "the largest message was not ordered within 500 blocks");
     }
 }

@@ -22,7 +22,7 @@ pub const MAX_PENDING_LARGE_BYTES: u64 = 8 * BULK_WINDOW_BYTES;
 
 #[derive(Debug)]
 pub struct LaneWriter {
-    group_id: Digest,
+    signing_id: Digest,
     key: SecretKey,
     incarnation: u64,
     start_id: u32,
@@ -46,14 +46,14 @@ pub fn is_large_message(message: &Message) -> bool {
 
 impl LaneWriter {
     pub fn new(
-        group_id: Digest,
+        signing_id: Digest,
         key: SecretKey,
         incarnation: u64,
         start_id: u32,
         tips: [LaneTip; 2],
     ) -> Self {
         Self {
-            group_id,
+            signing_id,
             key,
             incarnation,
             start_id,
@@ -139,6 +139,15 @@ impl LaneWriter {
         self.seal_batch(0, BatchContent::Record(record))
     }
 
+    /// Drops the oldest large messages that wait for the window, if they expired before `block_time_ms`.
+    pub fn drop_expired_messages(&mut self, block_time_ms: u64) {
+        while let Some(message) =
+            self.pending_large.pop_front_if(|message| message.get_expiry_ms() < block_time_ms)
+        {
+            self.pending_large_bytes -= get_fragments_charge(&message);
+        }
+    }
+
     /// Seals the oldest large message if it fits the window of the bulk lane, whose final tip is `final_tip`.
     pub fn seal_fragments(&mut self, final_tip: LaneTip) -> Option<Vec<Arc<Batch>>> {
         let room_bytes = (final_tip.offset + BULK_WINDOW_BYTES).saturating_sub(self.tips[1].offset);
@@ -157,7 +166,7 @@ impl LaneWriter {
 
     fn seal_batch(&mut self, tip_index: usize, content: BatchContent) -> Arc<Batch> {
         let batch = Batch::seal_with_start_id(
-            self.group_id,
+            self.signing_id,
             &self.key,
             self.incarnation,
             self.start_id,

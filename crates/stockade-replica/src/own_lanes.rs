@@ -42,7 +42,8 @@ pub(crate) struct OwnLanes {
     /// The own batches of the log, by digest, until the replica becomes a voter.
     recovered: BTreeMap<Digest, Arc<Batch>>,
     is_space_low: bool,
-    queue_delay: QueueDelay,
+    /// Of the main lane and of the bulk lane.
+    queue_delays: [QueueDelay; 2],
     cadence: Cadence,
     /// When pending messages were last sealed for a block, and when they are next unless they fill a batch earlier.
     sealed_at: Instant,
@@ -82,6 +83,19 @@ fn get_unmeasured_limit(context: &Context) -> u64 {
         .max(MAX_BATCH_BODY_BYTES as u64)
 }
 
+/// Returns what the bulk lane may hold before any delay is measured: its share of the capacity for [`MAX_BULK_BURST`].
+fn get_unmeasured_bulk_limit(context: &Context) -> u64 {
+    let group_bytes = context.get_parameters().capacity_bytes_per_s * MAX_BULK_BURST.as_secs();
+    group_bytes / context.membership.thresholds.member_count as u64
+}
+
+/// Returns whether the leader was heard recently. Large messages have no overdue path, so they need its link.
+fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
+    let leader = orderer.get_leader(context.membership);
+    let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
+    leader == context.id || context.peers[leader].heard_at.is_some_and(is_recent)
+}
+
 impl OwnLanes {
     pub fn restore_batch(&mut self, batch: Arc<Batch>) {
         // A later copy comes from a leader's body, in which the signature may be altered.
@@ -100,7 +114,7 @@ impl OwnLanes {
         start_id: u32,
         tips: [LaneTip; 2],
     ) {
-        self.writer = Some(LaneWriter::new(context.membership.group_id, key, incarnation, start_id, tips));
+        self.writer = Some(LaneWriter::new(context.membership.signing_id, key, incarnation, start_id, tips));
         self.synced_sequences = tips.map(|tip| tip.sequence);
         let recovered = std::mem::take(&mut self.recovered);
         for (sender, tip) in self.senders.iter_mut().zip(tips) {
@@ -180,17 +194,19 @@ impl OwnLanes {
             return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
         }
         let is_large = is_large_message(&message);
+        if is_large && !has_leader_link(context, orderer) {
+            return Admission::Unavailable;
+        }
         let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
         let unordered_bytes = writer.get_unordered_bytes(final_tip);
         let unordered_count = if is_large { 0 } else { unordered_bytes / MIN_MESSAGE_CHARGE_BYTES };
         if self.is_space_low
             || !writer.has_room_for_message(&message, final_tip, parameters)
-            || !(is_large
-                || self.queue_delay.try_admit(
-                    context.now.instant,
-                    writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
-                    get_unmeasured_limit(context),
-                ))
+            || !self.queue_delays[usize::from(is_large)].try_admit(
+                context.now.instant,
+                writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
+                if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) },
+            )
             || !ledger.has_room_for(context.id, unordered_count + 1, parameters)
         {
             return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
@@ -230,7 +246,11 @@ impl OwnLanes {
     ) -> Vec<Arc<Batch>> {
         let Some(writer) = &mut self.writer else { return Vec::new() };
         let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
-        let mut batches: Vec<_> = std::iter::from_fn(|| writer.seal_fragments(bulk_tip)).flatten().collect();
+        let seal_fragments = || {
+            writer.drop_expired_messages(orderer.get_ledger().get_head().timestamp_ms);
+            writer.seal_fragments(bulk_tip)
+        };
+        let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
         let is_group_active =
             self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
         while writer.has_room_for_batch(main_tip, context.get_parameters()) {
@@ -327,7 +347,7 @@ impl OwnLanes {
     pub fn restart_sending(&mut self, now: Instant) {
         self.resend_batches();
         self.turn = (0, now);
-        (self.queue_delay, self.bulk_waiting) = Default::default();
+        (self.queue_delays, self.bulk_waiting) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
@@ -369,8 +389,12 @@ impl OwnLanes {
             // A proposal that has to be requested is seen late, although its batches did not wait.
             normal_wait += 2 * context.timing.round_trip;
         }
-        let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
-        self.queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
+        let bulk_tip = orderer.get_proposed_tip(LaneId::bulk_of(context.id));
+        let lanes = [(tip, normal_wait), (bulk_tip, normal_wait + BULK_TRANSFER_ALLOWANCE)];
+        for (queue_delay, (tip, normal_wait)) in self.queue_delays.iter_mut().zip(lanes) {
+            let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
+            queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
+        }
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
         self.unproposed.retain(|&(published_sequence, _)| published_sequence > sequence);
         if sequence != self.advanced.0 {
@@ -394,7 +418,7 @@ impl OwnLanes {
                     idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL
                 }
         };
-        let bulk_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
+        let bulk_sequence = bulk_tip.sequence;
         let is_bulk_waiting = !is_contended && self.senders[1].get_batch(bulk_sequence + 1).is_some();
         self.bulk_waiting = self
             .bulk_waiting

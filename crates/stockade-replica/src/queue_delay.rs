@@ -1,4 +1,4 @@
-//! Limits how long the batches of the replica's main lane wait for a proposal.
+//! Limits how long the batches of one of the replica's lanes wait for a proposal.
 //!
 //! Invariant: within the unmeasured limit, nothing is refused until a byte has waited for the target delay while the
 //! leader proposed other lanes. A burst that the group absorbs, slow commits and a view change therefore cause no

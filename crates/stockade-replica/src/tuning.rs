@@ -51,6 +51,12 @@ pub(crate) const ENFORCED_CHAIN_INTERVAL_SHARE: f64 = 0.75;
 /// Hashing an overdue chain costs about as much as this many signature checks.
 pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 
+/// A large message travels with several blocks, so it may normally wait this much longer for its proposal.
+pub(crate) const BULK_TRANSFER_ALLOWANCE: Duration = from_ms(2_000);
+/// Before their delay is measured, all bulk lanes together admit this much of the capacity: half of the API's timeout.
+pub(crate) const MAX_BULK_BURST: Duration = from_ms(5_000);
+/// Large messages are refused once the leader is silent for this long, which outlasts a normal view change.
+pub(crate) const LEADER_LINK_TIMEOUT: Duration = from_ms(1_000);
 /// A large message counts as omitted once it has waited this long while blocks had room.
 pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 

@@ -30,3 +30,5 @@ check_replacement pace-falls $pace 'self.agreed.saturating_sub(PACE_STEP)' self.
 check_replacement pace-hysteresis $pace 'MAX_WAITING_SHARE / 2.0' MAX_WAITING_SHARE
 check_replacement pace-of-a-quorum $pace ', thresholds.quorum)' ', 1)'
 check_replacement pace-of-voters-only $pace '<= MAX_PIPELINE_DEPTH as u64' '<= u64::MAX - 1'
+
+check_replacement oldest-message-gets-room stockade-consensus/src/cut.rs '+ oldest_bytes +' '+ oldest_bytes * 0 +'

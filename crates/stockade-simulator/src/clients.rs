@@ -105,6 +105,13 @@ impl Simulation {
         self.start_request(entry, message, true)
     }
 
+    /// Submits `message` to `entry` once, and waits for no receipt.
+    pub fn offer_message(&mut self, entry: HostId, message: Message) -> Admission {
+        self.schedule_wake(entry, self.events.now);
+        let now = self.hosts[entry].read_clocks(self.events.now);
+        self.get_protocol_mut(entry).submit_message(now, message)
+    }
+
     pub fn get_completion(&self, request_index: usize) -> Option<Completion> {
         self.clients.completions.get(&request_index).copied()
     }

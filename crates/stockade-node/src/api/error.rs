@@ -61,7 +61,8 @@ impl ApiError {
             Some(problem) => Self::from_problem(ErrorCode::Unavailable, problem),
             None => Self::new(
                 ErrorCode::Unavailable,
-                "the replica is catching up, is not a voter, has no quorum, or has had no recent block",
+                "the replica is catching up, is not a voter, has no quorum, has had no recent block, or lacks \
+                 the link to the leader that a message above 32 KiB needs",
             ),
         }
     }

@@ -4,7 +4,7 @@ use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use stockade_consensus::Phase;
 use stockade_replica::{
-    ReplicaStatus,
+    Admission, ReplicaStatus,
     wire::{Artifact, Control, Frame, Status},
 };
 pub use stockade_simulator::adversaries::create_control_frame;
@@ -13,7 +13,8 @@ use stockade_simulator::{
     adversaries::{Context, LeaderBlock, Outgoing, Strategy, StrategyFactory},
 };
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, Digest, LaneId, LaneTip, MemberSet, Proposal, ReplicaId,
+    Batch, BatchContent, BlockHeader, Change, ChangeProposal, Digest, LaneId, LaneTip, MemberSet, Proposal,
+    Record, ReplicaId,
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -72,6 +73,29 @@ pub fn start_steady_group(config: Config) -> Result<Simulation, Violation> {
 pub fn submit_payload(simulation: &mut Simulation, entry: HostId, payload_bytes: usize) -> usize {
     let message = simulation.create_message(payload_bytes, LIFETIME);
     simulation.submit_message(entry, message)
+}
+
+/// Submits a new message to `entry` once, and returns the immediate result.
+pub fn offer_payload(simulation: &mut Simulation, entry: HostId, payload_bytes: usize) -> Admission {
+    let message = simulation.create_message(payload_bytes, LIFETIME);
+    simulation.offer_message(entry, message)
+}
+
+/// Submits a quorum's approvals of `change`. It returns before they are ordered, except the proposer's.
+pub fn submit_approvals(simulation: &mut Simulation, change: Change) -> TestResult {
+    let proposal = ChangeProposal {
+        base_epoch: get_epoch_number(simulation),
+        proposer: to_replica(0),
+        created_at_ms: simulation.get_unix_ms(),
+        changes: vec![change],
+    };
+    for host in 0..simulation.get_epochs().get_newest().thresholds.quorum {
+        let (key, group_id) = (simulation.get_key(host), simulation.get_epochs().get_group_id());
+        let approval = Record::create_approval(key, group_id, to_replica(host), proposal.clone());
+        simulation.submit_record(host, &approval).unwrap();
+        simulation.run_for(Duration::from_secs(u64::from(host == 0)))?;
+    }
+    Ok(())
 }
 
 /// Submits a new message to `entry` and returns the time until its receipt.

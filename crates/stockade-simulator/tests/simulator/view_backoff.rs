@@ -4,7 +4,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, time::Duration};
 
 use stockade_replica::wire::{Frame, Position};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
-use stockade_types::{Change, ChangeProposal, ComplaintStatement, Reason, Record};
+use stockade_types::{Change, ComplaintStatement, Reason, Record};
 
 use crate::script::*;
 
@@ -125,19 +125,11 @@ fn failover_time_is_normal_30_seconds_after_a_run_of_paused_leaders() -> TestRes
 #[test]
 fn demoted_member_leads_when_the_other_entries_of_the_leader_order_have_crashed() -> TestResult {
     let mut simulation = start_steady_group(create_wide_area_config(4))?;
-    let proposal = ChangeProposal {
-        base_epoch: get_epoch_number(&simulation),
-        proposer: to_replica(0),
-        created_at_ms: simulation.get_unix_ms(),
-        changes: vec![Change::SetLeaderOrder { leader_order: vec![to_replica(0), to_replica(1)] }],
-    };
-    for host in 0..3 {
-        let (key, group_id) = (simulation.get_key(host), simulation.get_epochs().get_group_id());
-        let approval = Record::create_approval(key, group_id, to_replica(host), proposal.clone());
-        simulation.submit_record(host, &approval).unwrap();
-        simulation.run_for(Duration::from_secs(1))?;
-    }
-    wait_for_honest_members(&mut simulation, |status| status.epoch > proposal.base_epoch && status.is_ready)?;
+    submit_approvals(
+        &mut simulation,
+        Change::SetLeaderOrder { leader_order: vec![to_replica(0), to_replica(1)] },
+    )?;
+    wait_for_honest_members(&mut simulation, |status| status.epoch > 0 && status.is_ready)?;
     for host in [2, 3] {
         let (membership, unix_ms) = (simulation.get_epochs().get_newest(), simulation.get_unix_ms());
         let statement = ComplaintStatement::new(

@@ -1,0 +1,109 @@
+//! An admitted large message is saved, and one that would wait too long is refused. All times are simulated.
+
+use std::time::Duration;
+
+use stockade_replica::Admission;
+use stockade_simulator::{Fault, HostId, Simulation, Violation};
+use stockade_types::{Change, MAX_PAYLOAD_BYTES, Message, Parameters};
+
+use crate::script::*;
+
+const CAPACITY_BYTES_PER_S: u64 = 4_500_000;
+const STEP: Duration = Duration::from_millis(40);
+
+fn start_sized_group(member_count: usize) -> Result<Simulation, Violation> {
+    let mut config = create_wide_area_config(member_count);
+    config.parameters.capacity_bytes_per_s = CAPACITY_BYTES_PER_S;
+    config.network.round_trip = Duration::from_millis(2)..=Duration::from_millis(2);
+    start_steady_group(config)
+}
+
+/// Offers `message_count` messages per [`STEP`] to each of `entries`, without retries. Returns how many were admitted.
+fn offer_load(
+    simulation: &mut Simulation,
+    entries: impl Iterator<Item = HostId> + Clone,
+    (message_count, payload_bytes): (usize, usize),
+    duration_s: u64,
+) -> Result<usize, Violation> {
+    let mut admitted_count = 0;
+    for _ in 0..25 * duration_s {
+        for entry in entries.clone().flat_map(|entry| std::iter::repeat_n(entry, message_count)) {
+            admitted_count +=
+                usize::from(offer_payload(simulation, entry, payload_bytes) == Admission::Admitted);
+        }
+        simulation.run_for(STEP)?;
+    }
+    Ok(admitted_count)
+}
+
+/// Submits a message of the largest size. A retry would take the place of other load, and so make room.
+fn admit_largest_message(simulation: &mut Simulation, entry: HostId) -> Message {
+    let message = simulation.create_message(MAX_PAYLOAD_BYTES, LIFETIME);
+    assert_eq!(simulation.offer_message(entry, message.clone()), Admission::Admitted);
+    message
+}
+
+fn count_saved_messages(simulation: &Simulation, messages: &[Message]) -> usize {
+    let saved = simulation.get_blocks().iter().flat_map(|block| &block.messages);
+    saved.filter(|saved| messages.iter().any(|message| message.get_id() == saved.id)).count()
+}
+
+#[test]
+fn saves_concurrent_large_messages_while_small_ones_exceed_the_capacity() -> TestResult {
+    let mut simulation = start_sized_group(4)?;
+    offer_load(&mut simulation, 0..4, (8, 8_000), 3)?;
+    let messages = [1, 2].map(|entry| admit_largest_message(&mut simulation, entry));
+    offer_load(&mut simulation, 0..4, (8, 8_000), 8)?;
+    assert_eq!((count_saved_messages(&simulation, &messages), get_highest_view(&simulation)), (2, 0));
+    Ok(())
+}
+
+#[test]
+fn saves_large_messages_under_full_load_after_the_capacity_is_lowered() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(4))?;
+    let parameters = simulation.get_epochs().get_newest().epoch.parameters.clone();
+    let parameters = Parameters { capacity_bytes_per_s: 2_000_000, ..parameters };
+    submit_approvals(&mut simulation, Change::SetParameters { parameters })?;
+    offer_load(&mut simulation, 0..4, (3, 8_000), 2)?;
+    let messages = [1, 2].map(|entry| admit_largest_message(&mut simulation, entry));
+    offer_load(&mut simulation, 0..4, (3, 8_000), 20)?;
+    assert_eq!((get_epoch_number(&simulation), count_saved_messages(&simulation, &messages)), (1, 2));
+    Ok(())
+}
+
+#[test]
+fn burst_of_large_messages_leaves_a_queue_of_a_few_seconds() -> TestResult {
+    let mut simulation = start_sized_group(7)?;
+    let admitted_count = offer_load(&mut simulation, 0..7, (1, 100_000), 5)?;
+    simulation.run_for(Duration::from_secs(6))?;
+    assert_eq!(simulation.get_status(0).unwrap().message_count, admitted_count as u64);
+    assert!(admitted_count > 200, "admitted_count={admitted_count}");
+    Ok(())
+}
+
+fn cut_leader_link(simulation: &mut Simulation, host: HostId) -> TestResult {
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![0], receivers: vec![host] })?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![host], receivers: vec![0] })
+}
+
+#[test]
+fn refuses_large_messages_without_a_link_to_the_leader() -> TestResult {
+    let mut simulation = start_sized_group(4)?;
+    cut_leader_link(&mut simulation, 3)?;
+    simulation.run_for(Duration::from_millis(1_200))?;
+    let admissions = [100, 40_000].map(|payload_bytes| offer_payload(&mut simulation, 3, payload_bytes));
+    assert_eq!(admissions, [Admission::Admitted, Admission::Unavailable]);
+    Ok(())
+}
+
+/// Only the main lane has an overdue path.
+#[test]
+#[should_panic(expected = "the admitted large message was not saved within 10 s")]
+fn saves_a_large_message_that_is_admitted_just_after_the_link_to_the_leader_fails() {
+    let mut simulation = start_sized_group(4).unwrap();
+    cut_leader_link(&mut simulation, 3).unwrap();
+    assert_eq!(offer_payload(&mut simulation, 3, 40_000), Admission::Admitted);
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    let message_count = simulation.get_status(1).unwrap().message_count;
+    assert_eq!(message_count, 1, "the admitted large message was not saved within 10 s");
+}
