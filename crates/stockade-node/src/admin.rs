@@ -18,7 +18,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use stockade_replica::PeerStatus;
+use stockade_replica::{PeerStatus, ReplicaStatus};
 use stockade_types::{Epoch, ReplicaId};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
@@ -65,15 +65,24 @@ pub struct DrainReport {
     /// Height of this replica's newest delivered block.
     #[serde(default)]
     pub height: u64,
-    /// Each counted member, with the height in the status that shows that it is not draining.
+    /// Each counted member, with its [`Self::get_evidence_height`].
     #[serde(default)]
     pub counted_heights: Vec<(ReplicaId, u64)>,
+    /// The other members that are draining.
+    #[serde(default)]
+    pub draining_members: Vec<ReplicaId>,
 }
 
 impl DrainReport {
     /// Returns whether an operation may rely on `peer` for a quorum.
     pub fn is_counted(peer: &PeerStatus) -> bool {
         peer.is_voting() && peer.has_retained_history && !peer.is_draining && !peer.has_violated_protocol
+    }
+
+    /// Returns the height at which `peer` has both voted and sent its newest status. A member whose disk hangs still
+    /// delivers blocks, so its status alone does not show that it votes.
+    pub fn get_evidence_height(status: &ReplicaStatus, peer: &PeerStatus) -> u64 {
+        peer.height.min(status.height.saturating_sub(peer.vote_lag_blocks))
     }
 
     fn from_snapshot(snapshot: &NodeSnapshot) -> Self {
@@ -88,7 +97,15 @@ impl DrainReport {
             spare_vote_count: counted.len() as i64 - snapshot.epochs.get_newest().thresholds.quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
-            counted_heights: counted.iter().map(|peer| (peer.replica, peer.height)).collect(),
+            counted_heights: counted
+                .iter()
+                .map(|peer| (peer.replica, Self::get_evidence_height(status, peer)))
+                .collect(),
+            draining_members: uncounted
+                .iter()
+                .filter(|peer| peer.is_draining && !peer.is_silent())
+                .map(|peer| peer.replica)
+                .collect(),
         }
     }
 

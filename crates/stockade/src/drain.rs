@@ -2,7 +2,8 @@
 //!
 //! Invariant: of two replicas that drain at once, at most one counts the other. A member counts only if it reports,
 //! while not draining, a height above the one at which this replica began to drain. Its own drain then begins at a
-//! greater height than this replica's, which cannot hold in both directions, whatever the delays and clocks.
+//! greater height than this replica's, which cannot hold in both directions, whatever the delays and clocks. Its vote
+//! for such a height must have arrived too.
 
 use std::{
     path::PathBuf,
@@ -20,8 +21,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Hand over leadership, stop admitting messages, and report whether stopping this replica is safe
 ///
 /// The replica keeps voting until it is stopped. The command waits until the replica has drained and the other
-/// members form a quorum without it, and exits with status 1 if that does not happen within --timeout-s. The
-/// replica drains until it restarts or until `drain --undo`.
+/// members form a quorum without it, and exits with status 1 if that does not happen within --timeout-s. A
+/// command that fails ends the drain that it began. Otherwise the replica drains until it restarts or until `drain --undo`.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade drain --config /var/lib/stockade/payments/config.toml \
                         && systemctl restart stockade@payments")]
@@ -85,11 +86,22 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         })
     };
     let deadline = Instant::now() + arguments.timeout_s;
+    let is_own_drain = !undo && !call_replica(AdminRequest::GetDrainReport)?.is_draining;
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
-    let mut drain_height = None;
-    let (report, obstacles) = loop {
+    let (mut drain_height, mut is_yielding) = (None, false);
+    let (mut report, obstacles) = loop {
         std::thread::sleep(POLL_INTERVAL);
         let mut report = call_replica(AdminRequest::GetDrainReport)?;
+        // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
+        let must_yield = is_own_drain
+            && report.spare_vote_count < min_spare_votes.into()
+            && report.draining_members.iter().any(|&member| member < report.replica);
+        // A new drain begins only after the previous one was seen to end, or it could take that one's height.
+        if must_yield != is_yielding && must_yield == report.is_draining {
+            is_yielding = must_yield;
+            call_replica(if must_yield { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
+        }
+        report.is_draining &= !is_yielding;
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
         discount_stale_members(&mut report, drain_height.unwrap_or(0));
         let obstacles = list_obstacles(&report, min_spare_votes);
@@ -97,6 +109,11 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
             break (report, obstacles);
         }
     };
+    let mut advice = "It keeps voting; `stockade drain --undo` ends the drain";
+    if is_own_drain && !obstacles.is_empty() {
+        call_replica(AdminRequest::UndoDrain)?;
+        (report.is_draining, advice) = (false, "The drain was undone");
+    }
     let DrainReport { replica, leader, spare_vote_count, is_draining, .. } = report;
     let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
     let outcome = match (undo, is_draining) {
@@ -105,10 +122,9 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         (false, _) if obstacles.is_empty() => Ok(format!(
             "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}"
         )),
-        (false, _) => Err(format!(
-            "replica {replica} is not safe to stop: {}. It keeps voting; `stockade drain --undo` ends the drain",
-            obstacles.join("; ")
-        )),
+        (false, _) => {
+            Err(format!("replica {replica} is not safe to stop: {}. {advice}", obstacles.join("; ")))
+        }
     };
     match outcome {
         Ok(text) => format.print_result(&result, text),

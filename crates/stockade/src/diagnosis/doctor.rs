@@ -259,7 +259,10 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
             true => view.status.role == Role::Voter,
             false => view.find_peer(*replica).is_some_and(PeerStatus::is_voting),
         });
+        // The others tolerate many blocks without a vote, but the member knows at once that it cannot sign.
+        let problem = after.get(replica).and_then(|view| view.problem.as_ref());
         supporters.count() >= witness_count
+            && problem.is_none_or(|problem| problem.cause != stockade_node::Cause::SyncStalled)
     };
     let (voters, absent): (Vec<_>, Vec<_>) = membership.members.iter().partition(is_voting);
     let spare_vote_count = height.map(|_| voters.len() as i64 - thresholds.quorum as i64);
@@ -328,7 +331,7 @@ pub(super) fn diagnose_group(membership: &Membership, before: &Views, after: &Vi
     let ordered_bytes_per_s = measure_ordered_rates(membership, before, after);
     let likely_fillers = list_fillers(membership, &ordered_bytes_per_s);
     let busy_per_s = measure_busy_rates(before, after);
-    let small_hosts = list_small_hosts(after, height.unwrap_or(0));
+    let small_hosts = list_small_hosts(membership, after, height.unwrap_or(0));
     let total_bytes_per_s = sum_rates(&ordered_bytes_per_s);
     let is_degraded = !absent.is_empty()
         || !likely_fillers.is_empty()

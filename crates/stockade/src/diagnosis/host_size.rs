@@ -23,12 +23,15 @@ fn is_short_of_cores(load: &EventLoopLoad) -> bool {
 }
 
 /// A member that is catching up runs for all the time that it gets, so only its waiting counts.
-pub(super) fn list_small_hosts(views: &Views, group_height: u64) -> Vec<SmallHost> {
+pub(super) fn list_small_hosts(membership: &Membership, views: &Views, group_height: u64) -> Vec<SmallHost> {
     let hosts = views.iter().filter_map(|(&replica, view)| {
         let is_catching_up = !view.status.is_ready && view.status.height < group_height;
-        let load = view
-            .event_loop
-            .filter(|load| load.is_saturated() && (!is_catching_up || is_short_of_cores(load)))?;
+        // A longer interval lowers the load below saturation, and so would hide its own cause.
+        let is_slowed = view.status.block_interval_ms > membership.epoch.parameters.block_interval_ms;
+        let load = view.event_loop.filter(|load| match is_short_of_cores(load) {
+            true => load.is_saturated() || is_slowed,
+            false => load.is_saturated() && !is_catching_up,
+        })?;
         Some(SmallHost { replica, load })
     });
     hosts.collect()

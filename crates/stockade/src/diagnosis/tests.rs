@@ -258,3 +258,12 @@ fn advises_other_parameters_only_if_f_plus_one_hosts_are_too_small() {
         assert_eq!(diagnosis.to_string().contains("--parameter block_interval_ms="), expected, "{diagnosis}");
     }
 }
+
+#[test]
+fn hosts_that_lengthen_the_block_interval_are_too_small() {
+    let views = create_views(0..MEMBER_COUNT, 20, |_, view| {
+        view["event_loop"] = json!({"running_share": 0.08, "waiting_share": 0.38});
+        view["block_interval_ms"] = json!(120);
+    });
+    assert_eq!(diagnose_views(&views).small_hosts.len(), MEMBER_COUNT);
+}

@@ -19,7 +19,7 @@ pub struct Observation {
     is_caught_up: Option<bool>,
 }
 
-/// A peer must have reached `min_height`, the observer's height when the check began. `learners` count, since the
+/// A peer must have voted for and reached `min_height`, the observer's height when the check began. `learners` count, since the
 /// adoption waits for them.
 pub fn check_next_quorum(
     current: &Epoch,
@@ -41,7 +41,9 @@ pub fn check_next_quorum(
     let is_available = |member: &&Member| match member.replica == status.replica {
         true => status.role == Role::Voter && !status.is_draining && *is_caught_up != Some(false),
         false => status.peers.iter().any(|peer| {
-            peer.replica == member.replica && peer.height >= min_height && DrainReport::is_counted(peer)
+            peer.replica == member.replica
+                && DrainReport::get_evidence_height(status, peer) >= min_height
+                && DrainReport::is_counted(peer)
         }),
     };
     let (unchanged, changed): (Vec<_>, Vec<_>) = next.epoch.members.iter().partition(is_unchanged);
@@ -86,6 +88,7 @@ mod tests {
         for (pointer, value) in [
             ("/peers/4/is_connected", json!(false)),
             ("/peers/4/height", json!(9)),
+            ("/peers/4/vote_lag_blocks", json!(1)),
             ("/peers/4/is_draining", json!(true)),
             ("/peers/4/has_retained_history", json!(false)),
             ("/is_draining", json!(true)),

@@ -11,7 +11,7 @@ use std::{
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
-use crate::harness::{Group, create_command, create_request, wait_until};
+use crate::harness::{Group, assert_command_fails, create_command, create_request, wait_until};
 
 /// A replica with `host_faults.c` preloaded, which is killed when this is dropped.
 struct FaultyReplica(Child);
@@ -140,6 +140,21 @@ fn stalled_sync_and_wrong_clock_are_named() {
         fs::remove_file(group.get_path().join(file_name)).unwrap();
         wait_until("the replica is ready again", || group.get(3, "/readyz").0 == 200);
     }
+}
+
+#[test]
+fn member_with_a_stalled_sync_is_not_counted_as_a_vote() {
+    let mut group = Group::initialize("");
+    (0..3).for_each(|replica| group.start_replica(replica));
+    let _replica = FaultyReplica::start(&group, 3);
+    group.wait_until_ready();
+    let path = group.get_path();
+    fs::write(path.join("stall-sync"), "").unwrap();
+    wait_for_cause(&group, 3, "sync_stalled");
+    assert_command_fails(path, "drain --config replica-1/config.toml --timeout-s 4", "would be -1");
+    wait_until("the failed drain has ended", || group.get(1, "/readyz").0 == 200);
+    let output = create_command(path, "doctor --json --group group.toml --interval-s 0.1").output().unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&output.stdout).unwrap()["spare_vote_count"], 0);
 }
 
 #[test]

@@ -25,6 +25,26 @@ fn at_most_one_of_two_concurrent_drains_is_safe() {
     assert_eq!(run_json_command(path, &drains[0])["is_safe_to_stop"], true);
 }
 
+#[test]
+fn one_of_simultaneous_drains_succeeds_and_the_others_end() {
+    let group = Group::start("");
+    let start_drain = |replica| {
+        let arguments = format!("drain --timeout-s 15 --config replica-{replica}/config.toml");
+        create_command(group.get_path(), &arguments)
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .spawn()
+            .unwrap()
+    };
+    let results = [0, 1, 2, 3].map(start_drain).map(|mut child| child.wait().unwrap().success());
+    assert_eq!(results.iter().filter(|is_safe| **is_safe).count(), 1, "{results:?}");
+    for (replica, is_safe) in results.into_iter().enumerate() {
+        wait_until("only the successful drain lasts", || {
+            group.get(replica, "/v1/status").1["is_draining"] == is_safe
+        });
+    }
+}
+
 fn describe_new_member(group: &Group, replica: usize, sockets: &mut Vec<UdpSocket>) -> String {
     let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
     sockets.push(UdpSocket::bind("127.0.0.1:0").unwrap());
