@@ -153,10 +153,25 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
     }
     let previous_commit = other_slot.decode_commit(sequence.saturating_sub(1));
     match slot.decode_commit(sequence) {
-        Some(commit) if has_unwritten_records(disk, file, &commit) => previous_commit.or(Some(commit)),
+        Some(commit) if has_unwritten_records(disk, file, &commit) => {
+            previous_commit.map(|previous| keep_last_prepare(previous, &commit)).or(Some(commit))
+        }
         Some(commit) => Some(commit),
         None => previous_commit.filter(|_| slot.is_incomplete(sequence)),
     }
+}
+
+/// Damage to a completed sync can look like unwritten records, and a second prepare for its height would then convict
+/// the replica. Unlike a certificate or a lane tip, a prepare promises no stored record, so `previous` can take it over.
+fn keep_last_prepare(mut previous: Commit, torn: &Commit) -> Commit {
+    if let Some(state) = &mut previous.signing_state
+        && let Some(SigningState { last_prepare: Some(block), rejoin_nonce, .. }) = torn.signing_state
+        && (block.epoch, rejoin_nonce) == (state.epoch, state.rejoin_nonce)
+    {
+        state.view = state.view.max(block.view);
+        state.last_prepare = state.last_prepare.max(Some(block));
+    }
+    previous
 }
 
 /// Returns whether the commit reached the disk before its records did. Its signing state may then name an own

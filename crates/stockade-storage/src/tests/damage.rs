@@ -3,7 +3,7 @@
 use std::{fs, sync::Arc};
 
 use fastrand::Rng;
-use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
+use stockade_types::{BlockRef, Checkpoint, Digest, HistoryReader, SigningState, encode};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -116,6 +116,38 @@ fn distinguishes_a_torn_last_sync_from_a_damaged_one() {
         recover_view_after(|content| content.truncate(get_written_length(content) - 2000)),
         Some(1000)
     );
+}
+
+/// Syncs a prepare and a commit vote for a block of view 1000. A power loss then drops the completion marker, and
+/// erases one synced sector. Returns that block and the recovered signing state.
+fn recover_votes_after_erased_sector() -> (BlockRef, SigningState) {
+    let (history, directory) = (History::generate(3, 8), create_directory());
+    let config = StorageConfig { segment_bytes: 256 << 10, ..create_config(directory.path(), &history) };
+    let fixture = Fixture::open(&config).unwrap();
+    fixture.sync_state(Some(create_state(500))).unwrap();
+    history.records.iter().for_each(|record| fixture.writer.append(record.clone()));
+    let block = create_state(1000).prepared.unwrap().block;
+    fixture.sync_state(Some(SigningState { last_prepare: Some(block), ..create_state(1000) })).unwrap();
+    drop(fixture);
+    mutate_file(&get_newest_segment(&config), |content| {
+        let marker_offset = get_written_length(content) - COMPLETION_MARKER.len();
+        content[marker_offset - SECTOR_BYTES..].fill(0);
+    });
+    (block, Fixture::open(&config).unwrap().recovered.signing_state.unwrap())
+}
+
+#[test]
+fn keeps_the_last_prepare_if_a_power_loss_erases_a_synced_sector() {
+    let (block, state) = recover_votes_after_erased_sector();
+    assert_eq!((state.view, state.last_prepare), (block.view, Some(block)));
+}
+
+#[test]
+#[should_panic(expected = "the certificate of a reported commit vote is lost")]
+fn keeps_the_last_certificate_if_a_power_loss_erases_a_synced_sector() {
+    let (block, state) = recover_votes_after_erased_sector();
+    let prepared_block = state.prepared.map(|certificate| certificate.block);
+    assert_eq!(prepared_block, Some(block), "the certificate of a reported commit vote is lost");
 }
 
 #[test]
