@@ -7,6 +7,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BULK_WINDOW_BYTES, Digest, FORMAT_VERSION, LaneId, MemberSet, PublicKey, ReplicaId};
 
+/// The `format_version` of the epochs from a recovery on. In them, each recovery changes
+/// [`crate::Membership::signing_id`]. Earlier releases, which would verify the wrong history, refuse this version.
+pub const RECOVERED_EPOCH_VERSION: u16 = 2;
+
 /// Smallest group that tolerates a faulty member.
 pub const MIN_MEMBERS: usize = 4;
 /// Upper bound on the group name and on each address.
@@ -108,7 +112,9 @@ pub struct Epoch {
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EpochError {
-    #[error("format_version {0} is not supported; this release reads version {FORMAT_VERSION}")]
+    #[error(
+        "format_version {0} is not supported; this release reads up to version {RECOVERED_EPOCH_VERSION}"
+    )]
     UnsupportedVersion(u16),
     #[error("member count {0} is below the minimum {MIN_MEMBERS}")]
     TooFewMembers(usize),
@@ -156,7 +162,7 @@ impl Epoch {
 
     /// Checks everything except the keys' encoding, which [`crate::Membership::new`] checks.
     pub(crate) fn validate(&self) -> Result<(), EpochError> {
-        if self.format_version != FORMAT_VERSION {
+        if ![FORMAT_VERSION, RECOVERED_EPOCH_VERSION].contains(&self.format_version) {
             return Err(EpochError::UnsupportedVersion(self.format_version));
         }
         if self.members.len() < MIN_MEMBERS {

@@ -13,6 +13,22 @@ use crate::{BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, Membe
 /// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
 pub const RECOVERY_VIEW: u64 = 1 << 52;
 
+impl BlockHeader {
+    /// Returns whether a recovery created the header. A voter refuses a header whose view exceeds its own.
+    pub fn is_of_recovery(&self) -> bool {
+        self.view >= RECOVERY_VIEW
+    }
+}
+
+/// Names a recovery, and orders it among the recoveries of all histories of a group.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct RecoveryId {
+    /// The time of its closing block.
+    pub timestamp_ms: u64,
+    /// The epoch that it starts.
+    pub epoch: u64,
+}
+
 /// Proves that the previous epoch's members adopted `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct EpochProof {
@@ -96,7 +112,7 @@ impl EpochChain {
             return Err(EpochChainError::NotNamed(epoch.number));
         }
         self.verify_certificate(certificate)?;
-        self.memberships.push(Arc::new(newest.create_successor(epoch.clone())?));
+        self.memberships.push(Arc::new(newest.create_successor(closing_header, epoch.clone())?));
         self.proofs.push(proof);
         Ok(())
     }
@@ -109,6 +125,20 @@ impl EpochChain {
             self.get_membership(epoch).ok_or(ReceiptError::UnknownEpoch { epoch, newest_known })?;
         self.check_block(epoch, height, digest)?;
         Ok(certificate.verify(membership)?)
+    }
+
+    /// Fails if a known closing block contradicts the newest block of a log that has reached `delivered_epochs`.
+    pub fn check_log_end(
+        &self,
+        delivered_epochs: &Self,
+        height: u64,
+        digest: Digest,
+    ) -> Result<(), ReceiptError> {
+        match delivered_epochs.proofs.last() {
+            Some(proof) if proof.closing_header.height == height => self.check_header(&proof.closing_header),
+            None if height == 0 => Ok(()),
+            _ => self.check_block(delivered_epochs.get_newest().epoch.number, height, digest),
+        }
     }
 
     /// Fails if a known closing block shows that `header` is not on this chain's history.

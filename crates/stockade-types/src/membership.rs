@@ -8,7 +8,8 @@ use std::sync::Arc;
 use ed25519_zebra::VerificationKey;
 
 use crate::{
-    Digest, Epoch, EpochError, MAX_MEMBERS, Member, MemberSet, ReplicaId, Signature, Statement, Thresholds,
+    BlockHeader, Digest, Epoch, EpochError, MAX_MEMBERS, Member, MemberSet, RECOVERED_EPOCH_VERSION,
+    RecoveryId, ReplicaId, Signature, Statement, Thresholds,
     batch_verification::{DecompressedKey, verify_batch},
 };
 
@@ -17,6 +18,8 @@ pub struct Membership {
     pub group_id: Digest,
     /// What every signature in this epoch covers in order to name its history: the group id until the first recovery.
     pub signing_id: Digest,
+    /// The newest recovery before this epoch.
+    pub last_recovery: Option<RecoveryId>,
     pub epoch: Epoch,
     pub epoch_digest: Digest,
     pub members: MemberSet,
@@ -58,6 +61,7 @@ impl Membership {
         Ok(Self {
             group_id,
             signing_id: group_id,
+            last_recovery: None,
             epoch_digest: epoch.compute_digest(),
             members: epoch.get_member_set(),
             thresholds: Thresholds::from_member_count(epoch.members.len()),
@@ -67,13 +71,28 @@ impl Membership {
     }
 
     /// Like [`Self::new`]. It shares the parsed keys, of 50 kB, if they are unchanged, since a chain keeps every epoch.
-    pub(crate) fn create_successor(&self, epoch: Epoch) -> Result<Self, EpochError> {
-        let get_key = |member: &Member| (member.replica, member.public_key);
-        if !self.epoch.members.iter().map(get_key).eq(epoch.members.iter().map(get_key)) {
-            return Self::new(self.group_id, epoch);
+    pub(crate) fn create_successor(
+        &self,
+        closing_header: &BlockHeader,
+        epoch: Epoch,
+    ) -> Result<Self, EpochError> {
+        let Self { mut signing_id, mut last_recovery, .. } = *self;
+        if closing_header.is_of_recovery() {
+            last_recovery =
+                Some(RecoveryId { timestamp_ms: closing_header.timestamp_ms, epoch: epoch.number });
+            if epoch.format_version == RECOVERED_EPOCH_VERSION {
+                signing_id =
+                    Digest::of_value("stockade/signing-id", &(signing_id, closing_header.compute_digest()));
+            }
         }
-        epoch.validate()?;
-        Ok(Self { epoch_digest: epoch.compute_digest(), epoch, keys: self.keys.clone(), ..*self })
+        let get_key = |member: &Member| (member.replica, member.public_key);
+        let successor = if self.epoch.members.iter().map(get_key).eq(epoch.members.iter().map(get_key)) {
+            epoch.validate()?;
+            Self { epoch_digest: epoch.compute_digest(), epoch, keys: self.keys.clone(), ..*self }
+        } else {
+            Self::new(self.group_id, epoch)?
+        };
+        Ok(Self { signing_id, last_recovery, ..successor })
     }
 
     pub fn get_leader(&self, view: u64) -> ReplicaId {

@@ -35,8 +35,8 @@ def compute_hash(domain: str, content: bytes) -> bytes:
     return sha256(encode_domain(domain) + content).digest()
 
 
-def build_signed_bytes(domain: str, group_id: bytes, statement: bytes) -> bytes:
-    return encode_domain(domain) + b"\x01\x00" + group_id + statement
+def build_signed_bytes(domain: str, signing_id: bytes, statement: bytes) -> bytes:
+    return encode_domain(domain) + b"\x01\x00" + signing_id + statement
 
 
 def compute_tree_root(leaves: Sequence[bytes]) -> bytes:

@@ -10,9 +10,11 @@ import tomllib
 from collections import defaultdict
 from itertools import pairwise
 
-from .crypto import VerificationError, build_signed_bytes, is_valid_public_key, is_valid_signature
+from .crypto import VerificationError, build_signed_bytes, compute_hash, is_valid_public_key, is_valid_signature
 from .formats import (
     PARAMETERS,
+    RECOVERED_EPOCH_VERSION,
+    RECOVERY_VIEW,
     BlockHeader,
     BlockProof,
     BlockRef,
@@ -53,6 +55,7 @@ class EpochChain:
         validate_epoch(genesis)
         self.group_id = genesis.digest
         self.epochs = [genesis]
+        self.signing_ids = [genesis.digest]
         # Element K closed epoch K.
         self.closing_headers: list[BlockHeader] = []
         self.members = [{member.replica: member for member in genesis.members}]
@@ -69,8 +72,12 @@ class EpochChain:
             raise VerificationError(f"replica {replica} is not a member of epoch {epoch_number}")
         return member
 
-    def verify_signature(self, member: Member, domain: str, statement: bytes, signature: bytes) -> None:
-        if not is_valid_signature(member.public_key, build_signed_bytes(domain, self.group_id, statement), signature):
+    def verify_signature(
+        self, epoch_number: int, replica: int, domain: str, statement: bytes, signature: bytes
+    ) -> None:
+        member = self.get_member(epoch_number, replica)
+        signed_bytes = build_signed_bytes(domain, self.signing_ids[epoch_number], statement)
+        if not is_valid_signature(member.public_key, signed_bytes, signature):
             raise VerificationError(f"{domain} signature of replica {member.replica} is invalid")
 
     def verify_certificate(self, certificate: Certificate) -> None:
@@ -93,7 +100,7 @@ class EpochChain:
             if vote[1] > 1:
                 raise VerificationError(f"attests_summary {vote[1]} is not 0 or 1")
             statement = struct.pack("<QQQ32s", *block) + (b"\x01" + certificate.summary if vote[1] else b"\x00")
-            self.verify_signature(self.get_member(block.epoch, vote[0]), "stockade/commit", statement, vote[2:])
+            self.verify_signature(block.epoch, vote[0], "stockade/commit", statement, vote[2:])
             verified_votes.add(vote)
         attestation_count = sum(vote[1] for vote in votes)
         if attestation_count <= compute_max_faulty(member_count):
@@ -125,6 +132,10 @@ class EpochChain:
             raise VerificationError(f"certificate of epoch {epoch.number} is not for its closing header")
         self.verify_certificate(certificate)
         validate_epoch(epoch)
+        signing_id = self.signing_ids[-1]
+        if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
+            signing_id = compute_hash("stockade/signing-id", signing_id + header.digest)
+        self.signing_ids.append(signing_id)
         self.epochs.append(epoch)
         self.closing_headers.append(header)
         self.members.append({member.replica: member for member in epoch.members})

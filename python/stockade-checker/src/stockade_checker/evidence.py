@@ -49,13 +49,17 @@ def verify_equivocation(chain: EpochChain, proof: Json) -> Finding:
     if first[0] != second[0] or first[1] == second[1]:
         raise VerificationError(f"the two {kind} statements do not conflict")
     if kind == "batch":
-        member = chain.get_member(statement["incarnation"], statement["lane"] // 2)
+        epoch_number = statement["incarnation"]
+        member = chain.get_member(epoch_number, statement["lane"] // 2)
         if member.incarnation != statement["incarnation"]:
             raise VerificationError(f"replica {member.replica} never had incarnation {statement['incarnation']}")
     else:
-        member = chain.get_member(statement["block"]["epoch"], proof["signer"])
+        epoch_number = statement["block"]["epoch"]
+        member = chain.get_member(epoch_number, proof["signer"])
     for parts, signature in ((first, proof["first"][1]), (second, proof["second"][1])):
-        chain.verify_signature(member, f"stockade/{kind}", b"".join(parts), decode_hex(signature, 64))
+        chain.verify_signature(
+            epoch_number, member.replica, f"stockade/{kind}", b"".join(parts), decode_hex(signature, 64)
+        )
     return Finding(member, "provable")
 
 
@@ -78,7 +82,9 @@ def verify_complaint(chain: EpochChain, certificate: Json, complaint: Json) -> N
         raise VerificationError(f"{prefix} is not in force at timestamp_ms {certificate['timestamp_ms']}")
     tags = accuser.replica, accused.replica, CLASSES.index(reason_class), REASONS.index(statement["reason"])
     encoding = struct.pack("<QBBBBQQ", statement["epoch"], *tags, timestamp_ms, expires_at_ms)
-    chain.verify_signature(accuser, "stockade/complaint", encoding, decode_hex(complaint["signature"], 64))
+    chain.verify_signature(
+        statement["epoch"], accuser.replica, "stockade/complaint", encoding, decode_hex(complaint["signature"], 64)
+    )
 
 
 def verify_complaint_certificate(chain: EpochChain, certificate: Json) -> Finding:

@@ -9,6 +9,8 @@ from .crypto import VerificationError, compute_hash
 T = TypeVar("T")
 
 FORMAT_VERSION = 1
+RECOVERED_EPOCH_VERSION = 2
+RECOVERY_VIEW = 1 << 52
 MAX_NONCE_BYTES = 32
 MAX_PAYLOAD_BYTES = 2_097_152
 COMMIT_SIGNATURE_BYTES = 66
@@ -30,6 +32,7 @@ class Member(NamedTuple):
 
 class Epoch(NamedTuple):
     digest: bytes
+    format_version: int
     number: int
     previous: bytes
     leader_order: list[int]
@@ -69,6 +72,7 @@ class BlockProof(NamedTuple):
 
 class BlockHeader(NamedTuple):
     digest: bytes
+    view: int
     height: int
     parent: bytes
     next_epoch: bytes | None
@@ -114,9 +118,10 @@ class Reader:
             raise VerificationError(f"name or address of {byte_count} bytes exceeds 255")
         self.read_bytes(byte_count).decode()
 
-    def check_version(self) -> None:
-        if (version := self.read_integer(2)) != FORMAT_VERSION:
-            raise VerificationError(f"format_version {version} is not {FORMAT_VERSION}")
+    def check_version(self, max_version: int = FORMAT_VERSION) -> int:
+        if not FORMAT_VERSION <= (version := self.read_integer(2)) <= max_version:
+            raise VerificationError(f"format_version {version} is not in 1 to {max_version}")
+        return version
 
     def hash_since(self, domain: str, start: int) -> bytes:
         return compute_hash(domain, self.encoding[start : self.offset])
@@ -145,13 +150,14 @@ def read_member(reader: Reader) -> Member:
 
 def read_epoch(reader: Reader) -> Epoch:
     start = reader.offset
-    reader.check_version()
+    version = reader.check_version(RECOVERED_EPOCH_VERSION)
     reader.skip_string()
     number, previous = reader.read_fields("<Q32s")
     leader_order = list(reader.read_bytes(reader.read_integer(4)))
     parameters = {name: reader.read_integer(8) for name in PARAMETERS}
     members = [read_member(reader) for _ in range(reader.read_integer(4))]
-    return Epoch(reader.hash_since("stockade/epoch", start), number, previous, leader_order, parameters, members)
+    digest = reader.hash_since("stockade/epoch", start)
+    return Epoch(digest, version, number, previous, leader_order, parameters, members)
 
 
 def read_certificate(reader: Reader) -> Certificate:
@@ -172,10 +178,10 @@ def read_block_proof(reader: Reader) -> BlockProof:
 def read_block_header(reader: Reader) -> BlockHeader:
     start = reader.offset
     reader.check_version()
-    _group_id, _epoch, _view, height, parent, *_ = reader.read_fields("<32sQQQ32sQQ")
+    _group_id, _epoch, view, height, parent, *_ = reader.read_fields("<32sQQQ32sQQ")
     reader.read_chunks(struct.calcsize("<BQQ32s"))
     next_epoch = reader.read_optional_digest()
-    return BlockHeader(reader.hash_since("stockade/block", start), height, parent, next_epoch)
+    return BlockHeader(reader.hash_since("stockade/block", start), view, height, parent, next_epoch)
 
 
 def read_epoch_proof(reader: Reader) -> EpochProof:

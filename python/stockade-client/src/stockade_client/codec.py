@@ -9,6 +9,9 @@ from .errors import VerificationError
 from .hashing import BLOCK_DOMAIN, EPOCH_DOMAIN, SUMMARY_DOMAIN
 
 FORMAT_VERSION = 1
+# The version of the epochs from a recovery on, and the lowest view of a header that a recovery creates.
+RECOVERED_EPOCH_VERSION = 2
+RECOVERY_VIEW = 1 << 52
 LANE_TIP_BYTES = 49
 SUMMARY_LAYOUT = "<32sQ32sQQI32s"
 SUMMARY_BYTES = struct.calcsize(SUMMARY_LAYOUT)
@@ -45,6 +48,7 @@ class Epoch:
     leader_order: bytes
     parameters: dict[str, int]
     members: list[Member]
+    format_version: int
 
     def get_max_faulty(self) -> int:
         return (len(self.members) - 1) // 3
@@ -79,6 +83,7 @@ class ClosingHeader(NamedTuple):
     height: int
     parent: bytes
     next_epoch: bytes | None
+    view: int
 
 
 class Decoder:
@@ -121,10 +126,11 @@ class Decoder:
             raise VerificationError(f"option tag {tag} is not 0 or 1")
         return self.read_bytes(32) if tag else None
 
-    def check_version(self) -> None:
-        (version,) = self.read_struct("<H")
-        if version != FORMAT_VERSION:
-            raise VerificationError(f"format_version {version} is not supported, expected {FORMAT_VERSION}")
+    def check_version(self, max_version: int = FORMAT_VERSION) -> int:
+        version: int = self.read_struct("<H")[0]
+        if not FORMAT_VERSION <= version <= max_version:
+            raise VerificationError(f"format_version {version} is not supported, expected 1 to {max_version}")
+        return version
 
     def _compute_digest(self, domain: bytes, start: int) -> bytes:
         return sha256(domain + self._encoding[start : self._offset]).digest()
@@ -137,14 +143,14 @@ class Decoder:
 
     def read_epoch(self) -> Epoch:
         start = self._offset
-        self.check_version()
+        version = self.check_version(RECOVERED_EPOCH_VERSION)
         name = self.read_string()
         number, previous = self.read_struct("<Q32s")
         leader_order = self.read_bytes(self.read_count())
         parameters = dict(zip(PARAMETER_RANGES, self.read_struct(f"<{len(PARAMETER_RANGES)}Q"), strict=True))
         members = [self.read_member() for _ in range(self.read_count())]
         digest = self._compute_digest(EPOCH_DOMAIN, start)
-        return Epoch(digest, name, number, previous, leader_order, parameters, members)
+        return Epoch(digest, name, number, previous, leader_order, parameters, members, version)
 
     def read_certificate(self) -> Certificate:
         epoch, view, height, block, summary = self.read_struct("<3Q32s32s")
@@ -159,10 +165,10 @@ class Decoder:
     def read_closing_header(self) -> ClosingHeader:
         start = self._offset
         self.check_version()
-        height, parent = self.read_struct("<32s3Q32s2Q")[3:5]
+        view, height, parent = self.read_struct("<32s3Q32s2Q")[2:5]
         self.read_bytes(LANE_TIP_BYTES * self.read_count())
         next_epoch = self.read_optional_digest()
-        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, parent, next_epoch)
+        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, parent, next_epoch, view)
 
 
 def prefix_length(content: bytes) -> bytes:

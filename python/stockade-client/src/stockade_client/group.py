@@ -7,12 +7,15 @@ Memory: O(epochs).
 import struct
 import threading
 import tomllib
+from hashlib import sha256
 from itertools import pairwise
 from typing import Self
 
 from .codec import (
     FORMAT_VERSION,
     PARAMETER_RANGES,
+    RECOVERED_EPOCH_VERSION,
+    RECOVERY_VIEW,
     Certificate,
     ClosingHeader,
     Decoder,
@@ -22,7 +25,7 @@ from .codec import (
     parse_digest,
 )
 from .errors import ConfigurationError, UnknownEpochError, VerificationError
-from .hashing import COMMIT_DOMAIN
+from .hashing import COMMIT_DOMAIN, SIGNING_ID_DOMAIN
 from .options import FilePath
 from .signatures import has_small_order, is_curve_point, is_valid_signature
 
@@ -72,8 +75,8 @@ class Group:
         if len(replicas) > genesis.get_max_faulty():
             raise VerificationError(f"public_key of replicas {replicas} has small order, so anyone can sign for them")
         self.group_id = genesis.digest
-        # Each epoch with the height of the block that closed its predecessor.
-        self._epochs = [(genesis, 0)]
+        # Each epoch with the height of the block that closed its predecessor, and the id that its signatures cover.
+        self._epochs = [(genesis, 0, genesis.digest)]
         # Indexed by the number of the epoch that each one closes.
         self._closing_headers: list[ClosingHeader] = []
         self._append_lock = threading.Lock()
@@ -121,12 +124,19 @@ class Group:
                 return
             if (epoch.number - 1, certificate.epoch, epoch.previous) != (newest.number, newest.number, newest.digest):
                 raise VerificationError(f"epoch {epoch.number} is not the successor of epoch {newest.number}")
-            if header != ClosingHeader(certificate.block, certificate.height, header.parent, epoch.digest):
+            if (header.digest, header.height, header.next_epoch) != (
+                certificate.block,
+                certificate.height,
+                epoch.digest,
+            ):
                 raise VerificationError(f"the certified header does not introduce epoch {epoch.number}")
             self.verify_certificate(certificate)
             validate_epoch(epoch)
+            signing_id = self._epochs[-1][2]
+            if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
+                signing_id = sha256(SIGNING_ID_DOMAIN + signing_id + header.digest).digest()
             self._closing_headers.append(header)
-            self._epochs.append((epoch, header.height))
+            self._epochs.append((epoch, header.height, signing_id))
 
     def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
         """Return whether the closing header of `epoch_number` excludes the block from the log.
@@ -153,15 +163,17 @@ class Group:
                 f"certificate is of epoch {number}, but the newest known epoch is {self.get_newest_epoch().number}; "
                 "run `stockade group update`"
             )
-        epoch, start_height = epochs[0]
+        epoch, start_height, signing_id = epochs[0]
         if height <= start_height or (len(epochs) == 2 and height > epochs[1][1]):
             raise VerificationError(f"height {height} does not belong to epoch {number}")
+        if self.is_abandoned(number, height, certificate.block):
+            raise VerificationError(f"block {height} is not an ancestor of the block that closed epoch {number}")
         quorum = epoch.get_quorum()
         if len(votes) < quorum or sum(vote[1] for vote in votes) <= epoch.get_max_faulty():
             raise VerificationError(f"certificate has {len(votes)} of {quorum} signatures, or too few attestations")
         unused_keys = {member.replica: member.public_key for member in epoch.members}
         prefix = COMMIT_DOMAIN + struct.pack(
-            "<H32s3Q32s", FORMAT_VERSION, self.group_id, number, certificate.view, height, certificate.block
+            "<H32s3Q32s", FORMAT_VERSION, signing_id, number, certificate.view, height, certificate.block
         )
         statements = {0: prefix + b"\x00", 1: prefix + b"\x01" + certificate.summary}
         for signer, attests_summary, signature in votes:

@@ -17,6 +17,7 @@ COMMIT_DOMAIN = build_domain("commit")
 EPOCH_DOMAIN = build_domain("epoch")
 MESSAGE_DOMAIN = build_domain("message")
 NODE_DOMAIN = build_domain("node")
+SIGNING_ID_DOMAIN = build_domain("signing-id")
 SUMMARY_DOMAIN = build_domain("summary")
 
 # The known nodes by index, for each level below the root.
