@@ -97,3 +97,15 @@ def test_unknown_outcome_names_the_sequence(group, capsys):
     group.wait_for_result = fail_wait
     assert run_transfer() == 2
     assert "repeat it only with --sequence 0" in capsys.readouterr().err
+
+
+def test_transfer_is_not_reported_as_rejected_by_outdated_ledgers(group, capsys):
+    def refuse_query(query):
+        raise stockade_client.InvalidQueryError(f"an account has 32 bytes, but the query has {len(query)}")
+
+    group.wait_for_result = lambda _: b"rejected: a transfer has 144 bytes, but the payload has 176"
+    assert (run_transfer(), len(group.log)) == (2, 1)
+    assert "may have been made" in capsys.readouterr().err
+    group.query_service = refuse_query
+    assert (run_transfer(), len(group.log)) == (2, 1)
+    assert "nothing was submitted" in capsys.readouterr().err

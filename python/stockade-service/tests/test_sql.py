@@ -214,3 +214,20 @@ def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
     path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
     with pytest.raises(ValueError, match="ignored PRAGMA foreign_keys"):
         State(ScriptRunner("PRAGMA foreign_keys = ON;" + StatementRunner.schema), path)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "CREATE INDEX by_value ON items (value)",
+        "DROP TRIGGER copy",
+        "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; DROP TABLE new",
+    ],
+)
+def test_upgraded_and_replayed_databases_have_the_same_digest(tmp_path, script):
+    path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(script)
+    replayed = State(ScriptRunner(), tmp_path / "replayed")
+    replayed.restore_snapshot(0, io.BytesIO((RELEASED_DIRECTORY / "snapshot").read_bytes()))
+    assert apply_statements(State(ScriptRunner(), path), 2)[1] == apply_statements(replayed, 1, script)[1]

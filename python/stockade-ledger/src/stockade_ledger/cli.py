@@ -8,12 +8,13 @@ import sys
 from pathlib import Path
 
 from nacl.signing import SigningKey
-from stockade_client import Client, ClientOptions, Profile, StockadeError
+from stockade_client import Client, ClientOptions, InvalidQueryError, Profile, StockadeError
 from stockade_service import REJECTION_PREFIX, run_service
 
-from .ledger import ACCOUNT_BYTES, SUPPLY, Ledger, create_transfer
+from .ledger import ACCOUNT_BYTES, SUPPLY, VERSION_1_LEDGER_RESULT, VERSION_2_QUERY_SUFFIX, Ledger, create_transfer
 
 KEY_PREFIX = "stockade-ledger-key:"
+OUTDATED_LEDGERS = "some ledgers of the group run an earlier release; upgrade all of them before this command"
 
 
 def parse_account(text: str) -> bytes:
@@ -67,11 +68,17 @@ def print_balance(arguments: argparse.Namespace) -> None:
 def submit_transfer(arguments: argparse.Namespace) -> None:
     key, sequence = read_key(arguments.key_file), arguments.sequence
     with create_client(arguments) as client:
+        try:
+            account = json.loads(client.query_service(bytes(key.verify_key) + VERSION_2_QUERY_SUFFIX).result)
+        except InvalidQueryError:
+            raise ValueError(f"nothing was submitted: {OUTDATED_LEDGERS}") from None
         if sequence is None:
-            sequence = json.loads(client.query_service(bytes(key.verify_key)).result)["next_sequence"]
+            sequence = account["next_sequence"]
         try:
             receipt = client.submit_message(create_transfer(client, key, arguments.to, arguments.amount, sequence))
-            result = client.wait_for_result(receipt)
+            # Upgraded ledgers execute such a transfer when they replay the log.
+            if (result := client.wait_for_result(receipt)) == VERSION_1_LEDGER_RESULT:
+                raise StockadeError(OUTDATED_LEDGERS)
         except (StockadeError, KeyboardInterrupt):
             print(f"the transfer may have been made; repeat it only with --sequence {sequence}", file=sys.stderr)
             raise

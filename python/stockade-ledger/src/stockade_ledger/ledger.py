@@ -21,6 +21,9 @@ BOUND_SIGNATURE_DOMAIN = b"stockade-ledger/transfer/2"
 # The SHA-256 hash of the message's expiry and nonce follows the fields of version 1.
 BINDING_BYTES = 32
 ACCOUNT_BYTES = 32
+# A ledger that knows only version 1 refuses a query with this suffix, and gives a transfer of version 2 this result.
+VERSION_2_QUERY_SUFFIX = b"\x02"
+VERSION_1_LEDGER_RESULT = b"rejected: a transfer has 144 bytes, but the payload has 176"
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
 
@@ -111,6 +114,8 @@ class Ledger(Service):
         return b"accepted"
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
+        if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
+            query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")
         balance, next_sequence = read_account(database, query)

@@ -1,7 +1,7 @@
 """A service's schema: its pragmas, its checks, and its record in the state.
 
-`SCHEMA_TABLE` is empty until a message changes the schema. It then holds every statement of the schema, so snapshots
-and the digest cover the schema like other rows.
+`SCHEMA_TABLE` is empty while the schema equals the initial one. Otherwise it holds all of its statements, so
+snapshots and the digest cover the schema like other rows.
 """
 
 import contextlib
@@ -67,10 +67,12 @@ def list_objects(database: Connection) -> list[tuple[str, str, str]]:
     return database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE).fetchall()
 
 
-def record_schema(database: Connection) -> None:
+def record_schema(database: Connection, initial_objects: list[tuple[str, str, str]]) -> None:
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
+    if (objects := list_objects(database)) == initial_objects:
+        return
     # The first row distinguishes a schema without objects from an unchanged one.
-    for position, (kind, _, statement) in enumerate([("", "", ""), *list_objects(database)]):
+    for position, (kind, _, statement) in enumerate([("", "", ""), *objects]):
         database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?)", position, kind, statement)
 
 

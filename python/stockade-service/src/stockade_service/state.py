@@ -4,6 +4,7 @@ Invariant: the schema, the rows, the height and the digest change in one transac
 """
 
 import contextlib
+import functools
 import itertools
 import queue
 import sqlite3
@@ -65,12 +66,22 @@ class State:
                 f"{self._path} was written by a version that ignored PRAGMA foreign_keys. Remove the pragma from "
                 "`schema` on every replica, because it would change the results of the stored messages"
             )
-        columns = read_columns(database)
         database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (position PRIMARY KEY, type, statement) WITHOUT ROWID")
-        if not is_new:
-            with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-                if columns != read_columns(initial):
-                    schema.record_schema(database)
+        if is_new:
+            return
+        # Messages may have changed the schema of an earlier release's database. Statements are not compared, since
+        # the text of `schema` may have been edited since.
+        with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
+            names = [{name for _, name, _ in schema.list_objects(source)} for source in (database, initial)]
+            columns = read_columns(database)
+            del columns[SCHEMA_TABLE]
+            if names[0] != names[1] or columns != read_columns(initial):
+                schema.record_schema(database, schema.list_objects(initial))
+
+    @functools.cached_property
+    def _initial_objects(self) -> list[tuple[str, str, str]]:
+        with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
+            return schema.list_objects(initial)
 
     @contextlib.contextmanager
     def _open_transaction(self) -> Iterator[Connection]:
@@ -124,7 +135,7 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 refresh_digest(database)
-                schema.record_schema(database)
+                schema.record_schema(database, self._initial_objects)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
             reported = (position for position, error in rejections.items() if isinstance(error, InadmissibleError))
@@ -214,12 +225,9 @@ class State:
                 break
         objects = [(str(values[1]), str(values[2])) for table, values in leading_rows if table == SCHEMA_TABLE]
         if not objects:
-            with contextlib.ExitStack() as stack:
-                source = database
-                if database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone():
-                    source = schema.create_initial_database(self._service, self._pragmas)
-                    stack.callback(source.close)
-                objects = [(kind, statement) for kind, _, statement in schema.list_objects(source)]
+            is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
+            initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
+            objects = [(kind, statement) for kind, _, statement in initial_objects]
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
