@@ -36,9 +36,6 @@ use crate::{
     },
 };
 
-/// Threads for the API's reads of stored history.
-const MAX_READ_THREADS: usize = 4;
-
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]
@@ -225,7 +222,6 @@ fn start_runtime(
 ) -> io::Result<tokio::runtime::Runtime> {
     let runtime = tokio::runtime::Builder::new_multi_thread()
         .worker_threads(config.api_thread_count.get())
-        .max_blocking_threads(MAX_READ_THREADS)
         .thread_name("api")
         .enable_all()
         .build()?;

@@ -31,7 +31,10 @@ pub struct TlsOptions {
 
 impl TlsOptions {
     pub fn to_client_config(&self) -> anyhow::Result<ClientConfig> {
-        let read_pem = |path: &PathBuf| read_input(path, MAX_PEM_BYTES);
+        let read_pem = |path: &PathBuf| {
+            read_input(path, MAX_PEM_BYTES)
+                .map(|bytes| String::from_utf8_lossy(&bytes).replace('\u{feff}', ""))
+        };
         let identity = match (&self.tls_certificate_file, &self.tls_key_file) {
             (None, None) => None,
             (Some(certificate), Some(key)) => {

@@ -59,6 +59,9 @@ pub struct TlsConfig {
     /// Authorities of the role `monitor`, which may neither submit nor read messages.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monitor_client_ca_file: Option<PathBuf>,
+    /// Public keys and certificates, possibly none. A client whose chain has one of these keys is refused.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub denied_client_keys_file: Option<PathBuf>,
 }
 
 impl Default for ApiConfig {
@@ -120,6 +123,7 @@ impl ApiConfig {
         for path in [&mut tls.certificate_file, &mut tls.key_file]
             .into_iter()
             .chain(authorities.into_iter().flatten())
+            .chain(&mut tls.denied_client_keys_file)
         {
             *path = directory.join(&*path);
         }

@@ -45,7 +45,7 @@ use super::{
     grpc::{self, GrpcRouter},
     json, lock,
     metered_stream::MeteredStream,
-    quota::{ClientKey, ClientQuota},
+    quota::{Charge, ClientKey, ClientQuota},
     tls::find_earliest_expiry_ms,
 };
 use crate::snapshot::get_unix_ms;
@@ -203,25 +203,16 @@ impl Server {
                 admission = Ok(client.connections.force_charge(1));
             }
             let handshake_marker = Arc::new(());
-            match admission {
-                Ok(charge) => {
-                    let (server, marker) = (self.clone(), Arc::downgrade(&handshake_marker));
-                    let task = connections.spawn(async move {
-                        server.serve_socket(socket, client, None, handshake_marker).await;
-                        drop(charge);
-                    });
-                    handshakes.extend(self.api.tls.is_some().then_some((marker, task)));
-                }
-                Err(error) => {
-                    refused_connections.make_room().await;
-                    let task = connections.spawn(self.clone().serve_socket(
-                        socket,
-                        client,
-                        Some(error),
-                        handshake_marker,
-                    ));
-                    refused_connections.0.push_back((Instant::now(), task));
-                }
+            let (marker, is_admitted) = (Arc::downgrade(&handshake_marker), admission.is_ok());
+            if !is_admitted {
+                refused_connections.make_room().await;
+            }
+            let task =
+                connections.spawn(self.clone().serve_socket(socket, client, admission, handshake_marker));
+            if !is_admitted {
+                refused_connections.0.push_back((Instant::now(), task));
+            } else if self.api.tls.is_some() {
+                handshakes.push_back((marker, task));
             }
         }
     }
@@ -230,9 +221,10 @@ impl Server {
         self: Arc<Self>,
         socket: TcpStream,
         address_client: Arc<ClientQuota>,
-        refusal: Option<ApiError>,
+        admission: Result<Charge, ApiError>,
         handshake_marker: Arc<()>,
     ) {
+        let (mut refusal, mut charge) = (admission.as_ref().err().cloned(), admission.ok());
         // This fails only for a socket that is already closed.
         let _ = socket.set_nodelay(true);
         let Some(mut tls) = self.api.tls.clone() else {
@@ -252,6 +244,13 @@ impl Server {
             if role == ClientRole::Write { ClientKey::Certificate } else { ClientKey::ReadOnlyCertificate };
         let key = chain.first().map(|der| create_key(Digest::of_parts("stockade/client", [&der[..]])));
         let client = key.map_or_else(|| address_client.clone(), |key| self.api.quotas.get_client(key));
+        // The address pays for the handshake, and for the brief life of a connection that the certificate cannot pay for.
+        if key.is_some() && charge.take().is_some() {
+            let admission = client.connections.try_charge(1);
+            refusal = admission.as_ref().err().cloned();
+            charge = Some(admission.unwrap_or_else(|_| address_client.connections.force_charge(1)));
+        }
+        let _charge = charge;
         let wait_for_role_change = async {
             let expires_at_ms = find_earliest_expiry_ms(&chain).unwrap_or(0);
             loop {

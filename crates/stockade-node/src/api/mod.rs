@@ -18,6 +18,7 @@ mod metered_stream;
 mod monitoring;
 mod queries;
 mod quota;
+mod read_pool;
 mod result_stream;
 mod service_calls;
 mod submit;
@@ -49,6 +50,8 @@ pub enum ServeError {
     Tls { name: &'static str, path: PathBuf, cause: String },
     #[error("cannot use the listening socket: {0}")]
     Listener(#[from] io::Error),
+    #[error("cannot start the read threads: {0}")]
+    ReadThreads(io::Error),
 }
 
 /// The newest certified block.
@@ -70,6 +73,7 @@ struct Api {
     waiters: Mutex<waiters::Waiters>,
     samples: Mutex<monitoring::SampleLog>,
     history: Arc<history::History>,
+    read_pool: read_pool::ReadPool,
     head: watch::Sender<Head>,
     passed_barrier: watch::Sender<barrier::PassedBarrier>,
 }
@@ -103,6 +107,7 @@ pub(crate) async fn serve_api(config: NodeConfig, resources: ApiResources) -> Re
         waiters: Mutex::default(),
         samples: Mutex::default(),
         history: Arc::new(history::History::new(reader, node.clone())),
+        read_pool: read_pool::ReadPool::start().map_err(ServeError::ReadThreads)?,
         head: watch::Sender::new(head),
         passed_barrier: watch::Sender::default(),
         settings: queries::Settings::from_config(&config),

@@ -116,7 +116,7 @@ impl Api {
         let _ = tokio::time::timeout(CERTIFICATE_TIMEOUT, head.wait_for(|head| head.height >= height)).await;
     }
 
-    /// Runs `read` on a blocking thread, within the client's limit on concurrent reads. `complete_height` is from
+    /// Runs `read` on a read thread, within the client's limit on concurrent reads. `complete_height` is from
     /// [`Self::wait_for_complete_log`], unless the only negative answer is `pruned`, which is about this replica.
     pub async fn read_once<T: Send + 'static>(
         &self,
@@ -127,7 +127,7 @@ impl Api {
         let (history, delivered_height) =
             (self.history.clone(), self.get_delivered_height().max(self.head.borrow().height));
         let permit = client.reads.clone().acquire_owned().await;
-        let job = tokio::task::spawn_blocking(move || {
+        let job = self.read_pool.run_read(move || {
             // The permit lives as long as the read, even if the client disconnects.
             let _permit = permit;
             let wait_for_height = |height, timeout| match history.reader.wait_for_height(height, timeout) {
@@ -141,7 +141,7 @@ impl Api {
             let evidence = complete_height.and_then(|height| wait_for_height(height, Duration::ZERO));
             read(&history, evidence.clone()).map_err(|error| withhold_pruned(error, &evidence))
         });
-        job.await.map_err(|error| ApiError::new(ErrorCode::Unavailable, error))?
+        job.await
     }
 
     /// Like [`Self::read_once`], and reads again after a barrier if the answer needs evidence. A positive answer

@@ -1,6 +1,6 @@
 //! Loads the TLS files, and derives a client's role from the authority that issued its certificate.
 
-use std::{fmt, path::Path, sync::Arc};
+use std::{collections::BTreeSet, fmt, path::Path, sync::Arc};
 
 use stockade_types::read_text_file;
 use tokio_rustls::{
@@ -10,11 +10,12 @@ use tokio_rustls::{
         crypto::ring,
         pki_types::{
             CertificateDer, PrivateKeyDer, UnixTime,
-            pem::{self, PemObject},
+            pem::{self, PemObject, SectionKind},
         },
         server::{WebPkiClientVerifier, danger::ClientCertVerifier},
     },
 };
+use x509_parser::{prelude::FromDer, x509::SubjectPublicKeyInfo};
 
 use super::{ServeError, TlsConfig, access::ClientRole};
 
@@ -25,6 +26,8 @@ pub(crate) struct TlsContext {
     pub(super) acceptor: TlsAcceptor,
     /// In descending order of role. Empty if clients need no certificate.
     verifiers: Vec<(ClientRole, Arc<dyn ClientCertVerifier>)>,
+    /// The values of the field subjectPublicKey.
+    denied_keys: BTreeSet<Vec<u8>>,
     /// The earliest expiry in the server's certificate chain, as Unix time.
     pub(super) expires_at_ms: u64,
 }
@@ -33,17 +36,52 @@ fn describe_failure<E: fmt::Display>(name: &'static str, path: &Path) -> impl Fn
     move |cause| ServeError::Tls { name, path: path.to_owned(), cause: cause.to_string() }
 }
 
-/// Returns at least one item. A byte order mark is ignored.
+/// Each of several concatenated files may have a byte order mark, which would hide its first item.
+fn read_pem_text(name: &'static str, path: &Path) -> Result<String, ServeError> {
+    Ok(read_text_file(path, MAX_PEM_FILE_BYTES)
+        .map_err(describe_failure(name, path))?
+        .replace('\u{feff}', ""))
+}
+
+/// Returns at least one item.
 fn read_pem_items<T: PemObject>(name: &'static str, path: &Path) -> Result<Vec<T>, ServeError> {
-    let text = read_text_file(path, MAX_PEM_FILE_BYTES).map_err(describe_failure(name, path))?;
-    let items: Result<Vec<T>, _> =
-        T::pem_slice_iter(text.trim_start_matches('\u{feff}').as_bytes()).collect();
+    decode_pem_items(name, path, &read_pem_text(name, path)?)
+}
+
+fn decode_pem_items<T: PemObject>(name: &'static str, path: &Path, text: &str) -> Result<Vec<T>, ServeError> {
+    let items: Result<Vec<T>, _> = T::pem_slice_iter(text.as_bytes()).collect();
     // The library's other errors quote lines of the file, which may hold a key.
     match items {
         Ok(items) if !items.is_empty() => Ok(items),
         Ok(_) => Err(describe_failure(name, path)(pem::Error::NoItemsFound)),
         Err(_) => Err(describe_failure(name, path)("the PEM encoding is malformed")),
     }
+}
+
+fn decode_certificate_key(encoding: &[u8]) -> Option<Vec<u8>> {
+    let (_, certificate) = x509_parser::parse_x509_certificate(encoding).ok()?;
+    Some(certificate.public_key().subject_public_key.data.to_vec())
+}
+
+/// An item that is not understood is an error, since its client would keep its access.
+fn read_denied_keys(path: &Path) -> Result<BTreeSet<Vec<u8>>, ServeError> {
+    let name = "denied_client_keys_file";
+    let text = read_pem_text(name, path)?;
+    if text.lines().map(str::trim).all(|line| line.is_empty() || line.starts_with('#')) {
+        return Ok(BTreeSet::new());
+    }
+    let items = decode_pem_items::<(SectionKind, Vec<u8>)>(name, path, &text)?;
+    let decode_key = |(kind, encoding): &(SectionKind, Vec<u8>)| match kind {
+        SectionKind::Certificate => decode_certificate_key(encoding),
+        SectionKind::PublicKey => {
+            Some(SubjectPublicKeyInfo::from_der(encoding).ok()?.1.subject_public_key.data.to_vec())
+        }
+        _ => None,
+    };
+    let keys: Option<BTreeSet<_>> = items.iter().map(decode_key).collect();
+    // The library skips items of unknown kinds.
+    keys.filter(|_| items.len() == text.matches("-----BEGIN ").count())
+        .ok_or_else(|| describe_failure(name, path)("an item is not a valid PUBLIC KEY or CERTIFICATE"))
 }
 
 /// Returns a Unix time; `u64::MAX` for an empty chain.
@@ -77,6 +115,14 @@ impl TlsConfig {
             handshake_verifier = builder.build().map_err(describe_failure(name, path))?;
             verifiers.push((role, handshake_verifier.clone()));
         }
+        let denied_keys = match &self.denied_client_keys_file {
+            Some(path) if verifiers.is_empty() => {
+                let cause = "without client_ca_file or another authority, clients present no key";
+                return Err(describe_failure("denied_client_keys_file", path)(cause));
+            }
+            Some(path) => read_denied_keys(path)?,
+            None => BTreeSet::new(),
+        };
         let chain = read_pem_items::<CertificateDer>("certificate_file", &self.certificate_file)?;
         let expires_at_ms = find_earliest_expiry_ms(&chain)
             .map_err(describe_failure("certificate_file", &self.certificate_file))?;
@@ -88,18 +134,24 @@ impl TlsConfig {
             })
             .map_err(describe_failure("key_file", &self.key_file))?;
         config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-        Ok(TlsContext { acceptor: Arc::new(config).into(), verifiers, expires_at_ms })
+        Ok(TlsContext { acceptor: Arc::new(config).into(), verifiers, denied_keys, expires_at_ms })
     }
 }
 
 impl TlsContext {
     /// Returns the highest role of a client that has completed the handshake with `chain`, or `None` if no
-    /// authority of this context issued it.
+    /// authority of this context issued it or one of its keys is denied.
     pub(super) fn find_role(&self, chain: &[CertificateDer<'_>]) -> Option<ClientRole> {
         if self.verifiers.is_empty() {
             return Some(ClientRole::Write);
         }
         let (certificate, intermediates) = chain.split_first()?;
+        let is_denied = |encoding: &CertificateDer<'_>| {
+            decode_certificate_key(encoding).is_none_or(|key| self.denied_keys.contains(&key))
+        };
+        if !self.denied_keys.is_empty() && chain.iter().any(is_denied) {
+            return None;
+        }
         let mut verifiers = self.verifiers.iter();
         verifiers
             .find(|(_, verifier)| {

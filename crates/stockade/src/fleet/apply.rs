@@ -83,6 +83,7 @@ impl Installer<'_> {
                 client_ca_file,
                 read_client_ca_file,
                 monitor_client_ca_file,
+                denied_client_keys_file: None,
             };
             ApiConfig { tls: Some(tls), ..ApiConfig::default() }.check_tls_files().with_context(|| {
                 format!("the certificates of --host {host_name} do not fit this host; run `stockade fleet keygen` and `create`")

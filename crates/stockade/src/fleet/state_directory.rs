@@ -39,6 +39,7 @@ pub fn create_tls_settings(mode: TlsMode) -> Option<TlsConfig> {
         client_ca_file: get_authority("write-ca.pem"),
         read_client_ca_file: get_authority("read-ca.pem"),
         monitor_client_ca_file: get_authority("monitor-ca.pem"),
+        denied_client_keys_file: None,
     })
 }
 

@@ -166,6 +166,12 @@ fn unread_responses_do_not_grow_the_replica() {
 }
 
 #[test]
+fn no_brief_http2_attack_grows_the_replica() {
+    let growths_mib = ATTACKS.map(|attack| run_attack(attack, 20, 0));
+    assert!(growths_mib.iter().all(|&growth_mib| growth_mib < 128), "growths_mib are {growths_mib:?}");
+}
+
+#[test]
 #[ignore = "takes several minutes; run it with --release"]
 fn no_http2_attack_grows_the_replica() {
     let growths_mib = ATTACKS.map(|attack| run_attack(attack, 500, 30));
@@ -192,4 +198,15 @@ fn idle_connections_leave_descriptors_for_the_log() {
         });
     }
     drop(connections);
+}
+
+/// A replica at its limit on threads would abort.
+#[test]
+fn read_starts_no_thread() {
+    let group = Group::initialize("");
+    let replica = ReplicaProcess::start(&group, 1024);
+    let count_threads = || fs::read_dir(format!("/proc/{}/task", replica.0.id())).unwrap().count();
+    let initial_count = count_threads();
+    assert_eq!(group.get(0, "/v1/evidence").0, 200);
+    assert!(count_threads() <= initial_count);
 }

@@ -114,7 +114,7 @@ fn sighup_reloads_certificates_and_keeps_them_if_the_new_files_are_unusable() {
         let certified = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
         fs::write(path.join("api.key"), certified.signing_key.serialize_pem()).unwrap();
         for file_name in ["api.pem", name] {
-            fs::write(path.join(file_name), certified.cert.pem()).unwrap();
+            fs::write(path.join(file_name), format!("\u{feff}{}", certified.cert.pem())).unwrap();
         }
     };
     let is_trusted = |name: &str| {

@@ -104,7 +104,7 @@ def read_pem_file(name: str, path: FilePath | None) -> bytes | None:
         raise ConfigurationError(f"cannot read {name} {path}: {error.strerror}") from error
     if b"-----BEGIN " not in content:
         raise ConfigurationError(f"{name} {path} is not a PEM file")
-    return content.removeprefix(b"\xef\xbb\xbf")
+    return content.replace(b"\xef\xbb\xbf", b"")
 
 
 def create_credentials(tls: TlsOptions) -> grpc.ChannelCredentials:

@@ -56,6 +56,7 @@ async fn issuer_of_the_client_certificate_decides_its_role() {
         client_ca_file: Some(write_file("writers.pem", &writer.0)),
         read_client_ca_file: Some(write_file("readers.pem", &reader.0)),
         monitor_client_ca_file: Some(write_file("monitors.pem", &monitor.0)),
+        denied_client_keys_file: None,
     };
     let mut config = ApiConfig { tls: Some(tls), ..ApiConfig::default() };
     config.resolve_paths(directory.path());
@@ -158,6 +159,7 @@ fn start_with_roles(config: ApiConfig) -> (TestServer, [Pem; 3]) {
         client_ca_file: Some(write_file("writers.pem", &writer.0)),
         read_client_ca_file: None,
         monitor_client_ca_file: Some(write_file("monitors.pem", &monitor.0)),
+        denied_client_keys_file: None,
     };
     (TestServer::start(ApiConfig { tls: Some(tls), ..config }), [own, writer, monitor])
 }
@@ -185,4 +187,57 @@ async fn requests_of_a_monitor_take_no_room_from_submissions() {
     };
     assert!(refusal.message().contains("limit max_in_flight_bytes"), "{refusal}");
     assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(&writer))).await, [None; 3]);
+}
+
+#[tokio::test]
+async fn connection_limit_applies_to_the_certificate_and_not_to_its_address() {
+    let config = ApiConfig { client_max_connections: 2, ..ApiConfig::default() };
+    let (server, [own, writer, monitor]) = start_with_roles(config);
+    let mut stubs = Vec::new();
+    for (client, expected) in [
+        (&monitor, None),
+        (&monitor, None),
+        (&writer, None),
+        (&writer, None),
+        (&writer, Some(ErrorCode::Busy)),
+    ] {
+        let mut stub = create_tls_stub(&server, &own, Some(client));
+        let error = stub.get_status(proto::StatusRequest {}).await.err();
+        assert_eq!(error.as_ref().map(ErrorCode::from_status), expected);
+        stubs.push(stub);
+    }
+}
+
+#[tokio::test]
+async fn denied_key_loses_its_open_and_new_connections() {
+    let [own, first, second, third] = [(); 4].map(|()| create_identity());
+    let directory = tempfile::tempdir().unwrap();
+    let write_file = |name, pem: &str| directory.path().join(write_pem(directory.path(), name, pem));
+    let tls = TlsConfig {
+        certificate_file: write_file("server.pem", &own.0),
+        key_file: write_file("server.key", &own.1),
+        client_ca_file: Some(write_file("writers.pem", &[&*first.0, &second.0, &third.0].join("\u{feff}"))),
+        denied_client_keys_file: Some(write_file("denied.pem", "")),
+        ..TlsConfig::default()
+    };
+    let server = TestServer::start(ApiConfig { tls: Some(tls.clone()), ..ApiConfig::default() });
+    let mut stub = create_tls_stub(&server, &own, Some(&first));
+    let mut subscription = stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner();
+
+    let second_key = rcgen::KeyPair::from_pem(&second.1).unwrap().public_key_pem();
+    write_file("denied.pem", &[&*first.0, &second_key].join("\u{feff}"));
+    server.tls.as_ref().unwrap().send_replace(tls.load_context().unwrap().into());
+    let wait_for_disconnect = async { while subscription.message().await.is_ok() {} };
+    tokio::time::timeout(Duration::from_secs(30), wait_for_disconnect).await.unwrap();
+    let disconnected = Some(ErrorCode::Unspecified);
+    for (client, expected) in [(&first, disconnected), (&second, disconnected), (&third, None)] {
+        assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(client))).await, [expected; 3]);
+    }
+
+    let unknown_item = second_key.replace("PUBLIC KEY", "RSA PUBLIC KEY");
+    for text in ["host7".into(), first.1, first.0 + &unknown_item] {
+        write_file("denied.pem", &text);
+        let error = tls.load_context().err().expect("the file is not usable");
+        assert!(error.to_string().contains("denied_client_keys_file"), "{error}");
+    }
 }
