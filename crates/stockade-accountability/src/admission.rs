@@ -3,11 +3,11 @@
 //! Invariant: the checks that need no signature run first, so a replayed or redundant record costs only decoding.
 
 use stockade_types::{
-    ApprovalStatement, ComplaintStatement, EpochChain, EvidenceError, Membership, PublicKey, Record,
-    ReplicaId,
+    ApprovalStatement, ComplaintStatement, EpochChain, EvidenceError, JoinStatement, Membership, PublicKey,
+    Record, ReplicaId,
 };
 
-use crate::{ChangeError, Governance, apply_changes};
+use crate::{ChangeError, Governance, apply_changes, schedule::check_proposal_is_current};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
@@ -21,6 +21,12 @@ pub enum RecordError {
         "proposal has base_epoch {base_epoch}, but operators changed the group in epoch {operator_epoch}"
     )]
     OutdatedProposal { base_epoch: u64, operator_epoch: u64 },
+    #[error("proposal has base_epoch {base_epoch}, but a member was removed since; make the proposal again")]
+    ChangedMembers { base_epoch: u64 },
+    #[error("a quorum has approved other learners in a proposal with created_at_ms {newer_created_at_ms}")]
+    SupersededLearners { newer_created_at_ms: u64 },
+    #[error("this kind of record does not count under rules version {0}")]
+    RulesVersion(u16),
     #[error("the approved proposal is not the open proposal of replica {0}")]
     UnknownProposal(ReplicaId),
     #[error(
@@ -56,10 +62,16 @@ impl Governance {
         let membership = epochs.require_membership(self.epoch)?;
         match record {
             Record::Proof(proof) => {
-                membership.check_incarnation(proof.get_culprit(), proof.get_epoch())?;
+                if !self.is_liable_after_rejoin(proof.get_culprit(), proof.get_epoch()) {
+                    membership.check_incarnation(proof.get_culprit(), proof.get_epoch())?;
+                }
                 (!self.sanctions.has_proof(proof.get_culprit())).then_some(()).ok_or(RecordError::Redundant)
             }
             Record::Complaint(complaint) => self.check_complaint(membership, &complaint.statement, time_ms),
+            Record::Join(join) => self.check_join(epochs, &join.statement),
+            Record::Rejoin(_) if self.has_current_rules() => {
+                Err(RecordError::RulesVersion(self.rules_version))
+            }
             Record::Rejoin(rejoin) => {
                 self.check_author(membership, rejoin.statement.replica)?;
                 self.schedule.check_rejoin(membership, &rejoin.statement)
@@ -69,13 +81,35 @@ impl Governance {
                     self.check_author(membership, approval.statement.approver)?;
                 }
                 time_ms.map_or(Ok(()), |time_ms| approval.statement.proposal.check_time(time_ms))?;
-                self.schedule.check_approval(membership, &approval.statement)
+                self.schedule.check_approval(membership, &approval.statement)?;
+                if self.has_current_rules() {
+                    let newest = self.schedule.newest_learner_proposal;
+                    check_proposal_is_current(&approval.statement.proposal, (epochs, membership), newest)?;
+                }
+                Ok(())
             }
             &Record::RemovalRequest { epoch } => (epoch == self.epoch
                 && self.schedule.is_removal_delayed(membership, &self.sanctions))
             .then_some(())
             .ok_or(RecordError::Redundant),
         }
+    }
+
+    /// Returns whether `member` has rejoined by itself, and still answers for what it did in `epoch`.
+    pub fn is_liable_after_rejoin(&self, member: ReplicaId, epoch: u64) -> bool {
+        self.liable_epochs.get(&member).is_some_and(|&first| (first..=self.epoch).contains(&epoch))
+    }
+
+    /// Checks that the log needs a record of `statement`. Its age is checked when a block orders it.
+    pub fn check_join(&self, epochs: &EpochChain, statement: &JoinStatement) -> Result<(), RecordError> {
+        let membership = epochs.require_membership(self.epoch)?;
+        if !self.has_current_rules() {
+            return Err(RecordError::RulesVersion(self.rules_version));
+        }
+        if !self.find_learner_proposal().is_some_and(|open| open.get_learners().contains(statement.replica)) {
+            self.check_author(membership, statement.replica)?;
+        }
+        self.schedule.check_join(membership, statement)
     }
 
     pub(crate) fn check_complaint(
@@ -90,10 +124,15 @@ impl Governance {
         (!self.sanctions.is_redundant(statement)).then_some(()).ok_or(RecordError::Redundant)
     }
 
-    /// Returns the approver's key if it is a learner, and the proposal that names it waits for this approval.
-    fn find_learner_key(&self, statement: &ApprovalStatement) -> Option<PublicKey> {
-        let (learner, proposal) = self.find_awaited_learner(statement.approver)?;
-        (*proposal == statement.proposal).then_some(learner.public_key)
+    /// Returns the approver's key if it is a learner, and the proposal that names it waits for this approval, as it does
+    /// under rules version 1.
+    fn find_learner_key(
+        &self,
+        ApprovalStatement { approver, proposal }: &ApprovalStatement,
+    ) -> Option<PublicKey> {
+        let open = self.find_learner_proposal().filter(|_| !self.has_current_rules())?;
+        let learner = proposal.list_learners().find(|learner| learner.replica == *approver)?;
+        (*open.proposal == *proposal && !open.approvers.contains(*approver)).then_some(learner.public_key)
     }
 
     fn check_author(&self, membership: &Membership, author: ReplicaId) -> Result<(), RecordError> {
@@ -115,12 +154,20 @@ impl Governance {
             Record::Rejoin(signed) => {
                 membership.check_signature(signed.statement.replica, &signed.statement, &signed.signature)?;
             }
+            Record::Join(signed) => {
+                let replica = signed.statement.replica;
+                (self.find_joining_key(epochs, replica))
+                    .filter(|key| {
+                        key.verify_statement(membership.signing_id, &signed.statement, &signed.signature)
+                    })
+                    .ok_or(EvidenceError::InvalidSignature(replica))?;
+            }
             Record::Approval(signed) => {
                 let (approver, proposal) = (signed.statement.approver, &signed.statement.proposal);
                 match self.find_learner_key(&signed.statement) {
                     Some(key)
                         if key.verify_statement(
-                            membership.group_id,
+                            membership.signing_id,
                             &signed.statement,
                             &signed.signature,
                         ) => {}

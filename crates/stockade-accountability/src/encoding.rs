@@ -24,12 +24,17 @@ impl BorshSerialize for Governance {
             schedule,
             check_budgets,
             deadline_ms,
+            liable_epochs,
             limited: _,
         } = self;
         if self.has_current_rules() {
             CURRENT_RULES_TAG.serialize(writer)?;
         }
-        (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)
+        (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)?;
+        if self.has_current_rules() {
+            (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs).serialize(writer)?;
+        }
+        Ok(())
     }
 }
 
@@ -51,8 +56,13 @@ impl BorshDeserialize for Governance {
             schedule,
             check_budgets,
             deadline_ms,
+            liable_epochs: Default::default(),
             limited,
         };
+        if state.has_current_rules() {
+            (state.schedule.joins, state.schedule.newest_learner_proposal, state.liable_epochs) =
+                BorshDeserialize::deserialize_reader(reader)?;
+        }
         state.update_limited_members();
         Ok(state)
     }

@@ -7,11 +7,12 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BlockHeader, ChangeProposal, Epoch, EpochChain, FORMAT_VERSION, Member, MemberSet, Membership,
-    RULES_VERSION, Record, ReplicaId, Thresholds,
+    BlockHeader, Epoch, EpochChain, FORMAT_VERSION, Member, MemberSet, Membership, PublicKey, RULES_VERSION,
+    Record, ReplicaId, Thresholds,
 };
 
 use crate::{
+    join_requests::JOIN_LIFETIME_MS,
     rate_limit::RateLimit,
     sanctions::Sanctions,
     schedule::{OpenProposal, Schedule},
@@ -34,6 +35,8 @@ pub struct Governance {
     pub(crate) check_budgets: BTreeMap<ReplicaId, CheckBudget>,
     /// Before this block time, only a record or a closing block changes the state.
     pub(crate) deadline_ms: u64,
+    /// For a member that has rejoined under the current rules, the first epoch for whose proofs it is still liable.
+    pub(crate) liable_epochs: BTreeMap<ReplicaId, u64>,
     /// Derived from the tallies, so it is not part of the stored format.
     pub(crate) limited: MemberSet,
 }
@@ -49,6 +52,7 @@ impl Governance {
             schedule: Schedule::new(genesis),
             check_budgets: BTreeMap::new(),
             deadline_ms: u64::MAX,
+            liable_epochs: BTreeMap::new(),
             limited: MemberSet::EMPTY,
         }
     }
@@ -76,7 +80,8 @@ impl Governance {
         let get_membership = |epoch| epochs.get_membership(epoch).expect("epochs holds the applied epochs");
         let time_ms = header.timestamp_ms;
         if header.states_current_rules() && !this.has_current_rules() {
-            Arc::make_mut(this).rules_version = RULES_VERSION;
+            let state = Arc::make_mut(this);
+            (state.rules_version, state.deadline_ms) = (RULES_VERSION, time_ms);
         }
         let mut is_evaluation_due = time_ms >= this.deadline_ms;
         if is_evaluation_due {
@@ -92,8 +97,8 @@ impl Governance {
         }
         let mut leader_view = header.view;
         if header.next_epoch.is_some() {
-            let next = get_membership(this.epoch + 1);
-            Arc::make_mut(this).enter_epoch(next, time_ms);
+            let (previous, next) = (get_membership(this.epoch), get_membership(this.epoch + 1));
+            Arc::make_mut(this).enter_epoch(previous, next, time_ms);
             (is_evaluation_due, leader_view) = (true, 0);
         }
         if is_evaluation_due {
@@ -101,8 +106,18 @@ impl Governance {
             let membership = get_membership(state.epoch);
             state.sanctions.evaluate_thresholds(membership, time_ms);
             state.update_limited_members();
-            let freeze_at_ms =
-                state.schedule.plan_epoch(epochs, membership, &state.sanctions, leader_view, time_ms);
+            let has_current_rules = state.has_current_rules();
+            if has_current_rules {
+                state.schedule.erase_outdated_consent(epochs, membership, &state.sanctions, time_ms);
+            }
+            let freeze_at_ms = state.schedule.plan_epoch(
+                epochs,
+                membership,
+                &state.sanctions,
+                leader_view,
+                time_ms,
+                has_current_rules,
+            );
             state.deadline_ms = freeze_at_ms
                 .min(state.sanctions.get_next_expiry_ms())
                 .min(state.schedule.get_next_expiry_ms());
@@ -124,7 +139,13 @@ impl Governance {
         if this.check_relevance(epochs, &record, Some(time_ms)).is_err() {
             return false;
         }
-        let is_single_check = matches!(record, Record::Complaint(_) | Record::Rejoin(_));
+        // Only block time is compared with block time, so no carrier's clock can delay a join.
+        if let Record::Join(join) = &record
+            && !(1..JOIN_LIFETIME_MS).contains(&time_ms.saturating_sub(join.statement.block_time_ms))
+        {
+            return false;
+        }
+        let is_single_check = matches!(record, Record::Complaint(_) | Record::Rejoin(_) | Record::Join(_));
         budget.consume_tokens(time_ms, if is_single_check { 1 } else { 2 });
         let state = Arc::make_mut(this);
         state.check_budgets.insert(lane_owner, budget);
@@ -135,6 +156,11 @@ impl Governance {
             Record::Proof(proof) => state.sanctions.insert_proof(proof, time_ms),
             Record::Complaint(complaint) => state.sanctions.insert_complaint(complaint),
             Record::Rejoin(rejoin) => state.schedule.insert_rejoin(rejoin.statement, time_ms),
+            Record::Join(join) => {
+                if let Some(public_key) = state.find_joining_key(epochs, join.statement.replica) {
+                    state.schedule.insert_join(join.statement, public_key, time_ms);
+                }
+            }
             Record::Approval(approval) => state.schedule.insert_approval(approval.statement),
             Record::RemovalRequest { .. } => state.schedule.lift_rate_limit(),
         }
@@ -142,19 +168,27 @@ impl Governance {
     }
 
     /// Erases what the departed members and incarnations left, before any threshold of `next` is evaluated.
-    fn enter_epoch(&mut self, next: &Membership, time_ms: u64) {
+    fn enter_epoch(&mut self, previous: &Membership, next: &Membership, time_ms: u64) {
         let departed = self.members - next.members;
         let new_incarnations =
             next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number);
         for member in new_incarnations {
             self.sanctions.erase_complaints(member.replica);
-            // A member's own rejoin request lifts no sanction; only operators do.
-            if member.rejoin_nonce.is_none() {
-                self.sanctions.lift_sanctions(member.replica);
+            // A member's own rejoin request lifts no sanction and ends no liability; only operators do.
+            match previous.epoch.get_member(member.replica).filter(|_| member.rejoin_nonce.is_some()) {
+                Some(rejoined) if self.has_current_rules() => {
+                    self.liable_epochs.entry(member.replica).or_insert(rejoined.incarnation);
+                }
+                Some(_) => {}
+                None => {
+                    self.sanctions.lift_sanctions(member.replica);
+                    self.liable_epochs.remove(&member.replica);
+                }
             }
         }
+        self.liable_epochs.retain(|&replica, _| next.members.contains(replica));
         departed.iter().for_each(|replica| self.sanctions.erase_complaints(replica));
-        self.schedule.enter_epoch(next, departed, time_ms);
+        self.schedule.enter_epoch(next, departed, time_ms, self.has_current_rules());
         self.removed = (self.removed | departed) - next.members;
         (self.epoch, self.members) = (next.epoch.number, next.members);
     }
@@ -164,7 +198,7 @@ impl Governance {
         self.schedule.get_pending_epoch()
     }
 
-    fn find_learner_proposal(&self) -> Option<&OpenProposal> {
+    pub(crate) fn find_learner_proposal(&self) -> Option<&OpenProposal> {
         self.schedule.find_learner_proposal(Thresholds::from_member_count(self.members.len()).quorum)
     }
 
@@ -173,10 +207,11 @@ impl Governance {
         self.find_learner_proposal().into_iter().flat_map(|open| open.proposal.list_learners()).collect()
     }
 
-    /// Returns the entry of learner `replica` and the proposal that waits for its approval.
-    pub fn find_awaited_learner(&self, replica: ReplicaId) -> Option<(Member, &ChangeProposal)> {
-        let open = self.find_learner_proposal().filter(|open| !open.approvers.contains(replica))?;
-        Some((open.proposal.list_learners().find(|learner| learner.replica == replica)?, &open.proposal))
+    /// Returns the key of `replica` as a member, or else as a learner.
+    pub(crate) fn find_joining_key(&self, epochs: &EpochChain, replica: ReplicaId) -> Option<PublicKey> {
+        let member = epochs.get_membership(self.epoch)?.epoch.get_member(replica).cloned();
+        let find_learner = || self.list_learners().into_iter().find(|learner| learner.replica == replica);
+        member.or_else(find_learner).map(|member| member.public_key)
     }
 
     /// Returns the members with which no connection is kept: at most `f`.

@@ -34,6 +34,7 @@ mod admission;
 mod changes;
 mod encoding;
 mod governance;
+mod join_requests;
 mod rate_limit;
 mod report;
 mod reporter;

@@ -235,7 +235,9 @@ impl Governance {
             epoch: self.epoch,
             quorum: Thresholds::from_member_count(self.members.len()).quorum,
             proposals: proposals.collect(),
-            rejoining: self.schedule.rejoin_requests.keys().copied().collect(),
+            rejoining: (self.schedule.rejoin_requests.keys().copied())
+                .chain((self.schedule.joins.get_requesters() & self.members).iter())
+                .collect(),
             last_adopted: self.schedule.last_adoption.map(|(epoch, id)| AdoptedProposal { id, epoch }),
         }
     }

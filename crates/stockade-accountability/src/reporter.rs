@@ -22,6 +22,8 @@ const MAX_RECORDS_PER_SOURCE: usize = 48;
 /// Time from the first offer of an entry to the second. It doubles with each offer.
 const BASE_RETRY_MS: u64 = 2_000;
 const MAX_RETRY_DOUBLINGS: u32 = 3;
+/// Marks an observation that the log covers, until the next epoch or observation.
+const TALLIED_DUE_AT_MS: u64 = u64::MAX;
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Retry {
@@ -72,9 +74,7 @@ pub struct Reporter {
 fn has_same_subject(first: &Record, second: &Record) -> bool {
     match (first, second) {
         (Record::Proof(first), Record::Proof(second)) => first.get_culprit() == second.get_culprit(),
-        (Record::Rejoin(first), Record::Rejoin(second)) => {
-            first.statement.replica == second.statement.replica
-        }
+        (Record::Join(first), Record::Join(second)) => first.statement.replica == second.statement.replica,
         (Record::Complaint(first), Record::Complaint(second)) => {
             let [first, second] = [first.statement, second.statement];
             (first.accuser, first.accused, first.class) == (second.accuser, second.accused, second.class)
@@ -97,7 +97,12 @@ impl Reporter {
     pub fn report_misbehavior(&mut self, now: Now, accused: ReplicaId, reason: Reason) {
         let observation = Observation { reason, unix_ms: now.unix_ms, retry: Retry::default() };
         (self.observations.entry((accused, reason.get_class())))
-            .and_modify(|earlier| (earlier.reason, earlier.unix_ms) = (reason, now.unix_ms))
+            .and_modify(|earlier| {
+                (earlier.reason, earlier.unix_ms) = (reason, now.unix_ms);
+                if earlier.retry.due_at_ms == TALLIED_DUE_AT_MS {
+                    earlier.retry = Retry::default();
+                }
+            })
             .or_insert(observation);
     }
 
@@ -131,8 +136,12 @@ impl Reporter {
         let membership = epochs.get_membership(governance.epoch)?;
         if self.epoch != governance.epoch {
             let observed_epoch = std::mem::replace(&mut self.epoch, governance.epoch);
-            self.observations
-                .retain(|&(accused, _), _| membership.check_incarnation(accused, observed_epoch).is_ok());
+            self.observations.retain(|&(accused, class), _| {
+                membership.check_incarnation(accused, observed_epoch).is_ok()
+                    || (class != Class::Statistical
+                        && governance.is_liable_after_rejoin(accused, observed_epoch))
+            });
+            self.observations.values_mut().for_each(|observation| observation.retry = Retry::default());
         }
         let time_ms = now.instant.0 / 1_000;
         if time_ms < self.output_limit.get_available_at_ms(1).max(self.next_record_at_ms) {
@@ -173,11 +182,21 @@ impl Reporter {
                 observation.unix_ms,
             )
         };
-        self.observations.retain(|&(accused, _), observation| {
+        self.observations.retain(|&(accused, class), observation| {
             observation.retry.due_at_ms > time_ms
-                || governance
-                    .check_complaint(membership, &create_statement(accused, observation), Some(now.unix_ms))
-                    .is_ok()
+                || match governance.check_complaint(
+                    membership,
+                    &create_statement(accused, observation),
+                    Some(now.unix_ms),
+                ) {
+                    Ok(()) => true,
+                    // A rejoin of either member erases the tallied complaint, so the next epoch checks it again.
+                    Err(RecordError::Redundant) if class != Class::Statistical => {
+                        observation.retry.due_at_ms = TALLIED_DUE_AT_MS;
+                        true
+                    }
+                    Err(_) => false,
+                }
         });
         let (&(accused, _), observation) = (self.observations.iter_mut())
             .filter(|(_, observation)| observation.retry.due_at_ms <= time_ms)
@@ -211,7 +230,13 @@ impl Reporter {
                     queued.retry.record_attempt(time_ms);
                     self.last_source = Some(source);
                     self.relay_limit.consume_tokens(time_ms, u64::from(source != replica));
-                    return Some(queued.record.clone());
+                    let record = queued.record.clone();
+                    // Its author repeats a join request for as long as it needs one, each time with a newer block time.
+                    if matches!(record, Record::Join(_)) {
+                        queue.remove(index);
+                        self.queues.retain(|_, queue| !queue.is_empty());
+                    }
+                    return Some(record);
                 }
                 // The local log has not reached the record's epoch yet.
                 Err(RecordError::Evidence(EvidenceError::UnknownEpoch { .. })) => {

@@ -4,32 +4,38 @@
 //! within the `f` of the last membership that operators approved, and leave at least [`MIN_MEMBERS`].
 //! Rationale: each epoch change pauses ordering for about three one-way delays, so changes that members can cause
 //! without a quorum are coalesced and rate-limited.
+//! Under the current rules, an epoch rests only on approvals that were given for the current member set, and on confirmed
+//! requests of the processes that it gives an incarnation ([`crate::join_requests`]).
 //! Memory: one proposal, one rejoin request and one backoff per member.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, MIN_MEMBERS,
-    MemberSet, Membership, RejoinStatement, ReplicaId,
+    ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, JoinStatement,
+    MIN_MEMBERS, MemberSet, Membership, PublicKey, RejoinStatement, ReplicaId,
 };
 
 use crate::{
     RecordError,
     changes::{apply_changes, create_successor, remove_member},
+    join_requests::JoinRequests,
     rate_limit::RateLimit,
     sanctions::Sanctions,
 };
 
-/// Time for which a rejoin request waits for others.
+/// Time for which a rejoin request waits for others, under rules version 1.
 const REJOIN_COALESCING_MS: u64 = 500;
 /// Time for which a removal waits for others. The member is disconnected meanwhile.
 const REMOVAL_COALESCING_MS: u64 = 2_000;
 /// Minimum time from a member's rejoin to its next one. It doubles with each repeat.
 const BASE_REJOIN_BACKOFF_MS: u64 = 5_000;
-const MAX_REJOIN_DOUBLINGS: u32 = 7;
+/// Every epoch is kept for good, so the longest backoff, of 23 hours, bounds what a hostile member adds.
+const MAX_REJOIN_DOUBLINGS: u32 = 14;
 /// A rejoin that follows the member's last by more than this time counts as a first one.
-const REJOIN_MEMORY_MS: u64 = 3_600_000;
+const REJOIN_MEMORY_MS: u64 = 7 * 24 * 3_600_000;
+const VERSION_1_MAX_REJOIN_DOUBLINGS: u32 = 7;
+const VERSION_1_REJOIN_MEMORY_MS: u64 = 3_600_000;
 /// Minimum difference in `created_at_ms` between a proposal and the one that it replaces.
 pub const PROPOSAL_INTERVAL_MS: u64 = 1_000;
 
@@ -86,6 +92,49 @@ pub(crate) struct Schedule {
     /// Automatic removals that remain until operators approve another membership.
     pub removal_budget: u64,
     automatic_epochs: AutomaticEpochLimit,
+    /// Under the current rules these replace `rejoin_requests` and the learners' approvals. [`crate::encoding`] stores this
+    /// field and the next.
+    #[borsh(skip)]
+    pub joins: JoinRequests,
+    /// Of the proposals with learners that a quorum has approved since the last operator change.
+    #[borsh(skip)]
+    pub newest_learner_proposal: Option<ProposalRank>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct ProposalRank {
+    created_at_ms: u64,
+    changes_digest: Digest,
+}
+
+impl ProposalRank {
+    fn from_proposal(proposal: &ChangeProposal) -> Self {
+        let changes_digest = Digest::of_value("stockade/changes", &proposal.changes);
+        Self { created_at_ms: proposal.created_at_ms, changes_digest }
+    }
+}
+
+/// Checks, under the current rules, that no removal and no newer proposal with learners has cancelled `proposal`. Erasing
+/// it would not suffice, since anyone can replay its approvals from the log.
+pub(crate) fn check_proposal_is_current(
+    proposal: &ChangeProposal,
+    (epochs, membership): (&EpochChain, &Membership),
+    newest_learner_proposal: Option<ProposalRank>,
+) -> Result<(), RecordError> {
+    let base_epoch = proposal.base_epoch;
+    if epochs.require_membership(base_epoch)?.members != membership.members {
+        return Err(RecordError::ChangedMembers { base_epoch });
+    }
+    match newest_learner_proposal.filter(|_| proposal.list_learners().next().is_some()) {
+        Some(newest)
+            if let rank = ProposalRank::from_proposal(proposal)
+                && rank < newest
+                && rank.changes_digest != newest.changes_digest =>
+        {
+            Err(RecordError::SupersededLearners { newer_created_at_ms: newest.created_at_ms })
+        }
+        _ => Ok(()),
+    }
 }
 
 fn is_membership_change(change: &Change) -> bool {
@@ -109,6 +158,8 @@ impl Schedule {
             last_adoption: None,
             removal_budget: genesis.thresholds.max_faulty as u64,
             automatic_epochs: AutomaticEpochLimit::default(),
+            joins: JoinRequests::default(),
+            newest_learner_proposal: None,
         }
     }
 
@@ -138,12 +189,84 @@ impl Schedule {
         (!is_redundant).then_some(()).ok_or(RecordError::Redundant)
     }
 
-    pub fn insert_rejoin(&mut self, statement: RejoinStatement, time_ms: u64) {
-        let backoff_end_ms = self.last_rejoins.get(&statement.replica).map_or(0, |last| {
-            last.time_ms.saturating_add(BASE_REJOIN_BACKOFF_MS << last.repeat_count.min(MAX_REJOIN_DOUBLINGS))
+    fn get_backoff_end_ms(&self, replica: ReplicaId, max_doublings: u32) -> u64 {
+        self.last_rejoins.get(&replica).map_or(0, |last| {
+            last.time_ms.saturating_add(BASE_REJOIN_BACKOFF_MS << last.repeat_count.min(max_doublings))
+        })
+    }
+
+    pub fn insert_rejoin(&mut self, RejoinStatement { replica, nonce, .. }: RejoinStatement, time_ms: u64) {
+        let eligible_at_ms = self.get_backoff_end_ms(replica, VERSION_1_MAX_REJOIN_DOUBLINGS).max(time_ms);
+        self.rejoin_requests.insert(replica, RejoinRequest { nonce, eligible_at_ms });
+    }
+
+    /// Returns the block time that a request of `replica` must state to be confirmed, besides its own eligibility. A member
+    /// waits for the rate limit, and a learner for the last of the other learners.
+    fn get_earliest_confirmation_ms(&self, membership: &Membership, replica: ReplicaId) -> u64 {
+        if membership.members.contains(replica) {
+            self.automatic_epochs.get_available_at_ms(1)
+        } else {
+            self.joins.get_last_eligibility_ms(self.joins.get_requesters() - membership.members)
+        }
+    }
+
+    /// The caller has checked that the author is a member or a learner.
+    pub fn check_join(&self, membership: &Membership, statement: &JoinStatement) -> Result<(), RecordError> {
+        let (&JoinStatement { epoch, replica, nonce, .. }, current_epoch) =
+            (statement, membership.epoch.number);
+        if epoch != current_epoch {
+            return Err(RecordError::OutdatedRejoin { epoch, current_epoch });
+        }
+        let member = membership.epoch.get_member(replica);
+        let is_useful = self.pending.is_none()
+            && member.is_none_or(|member| nonce.is_some() && nonce != member.rejoin_nonce)
+            && self.joins.is_useful(statement, self.get_earliest_confirmation_ms(membership, replica));
+        is_useful.then_some(()).ok_or(RecordError::Redundant)
+    }
+
+    pub fn insert_join(&mut self, statement: JoinStatement, public_key: PublicKey, time_ms: u64) {
+        let eligible_at_ms = self.get_backoff_end_ms(statement.replica, MAX_REJOIN_DOUBLINGS).max(time_ms);
+        self.joins.insert_statement(statement, public_key, eligible_at_ms);
+    }
+
+    /// Applies the current rules to the open proposals and requests, including those from before their activation.
+    pub fn erase_outdated_consent(
+        &mut self,
+        epochs: &EpochChain,
+        membership: &Membership,
+        sanctions: &Sanctions,
+        time_ms: u64,
+    ) {
+        self.rejoin_requests.clear();
+        self.last_rejoins.retain(|&replica, _| membership.members.contains(replica));
+        let quorum = membership.thresholds.quorum;
+        let is_current = |open: &OpenProposal, newest| {
+            check_proposal_is_current(&open.proposal, (epochs, membership), newest).is_ok()
+        };
+        let approved = (self.proposals.values()).filter(|open| {
+            !open.get_learners().is_empty() && open.has_quorum(quorum) && is_current(open, None)
         });
-        let request = RejoinRequest { nonce: statement.nonce, eligible_at_ms: backoff_end_ms.max(time_ms) };
-        self.rejoin_requests.insert(statement.replica, request);
+        let newest = (approved.map(|open| ProposalRank::from_proposal(&open.proposal)).max())
+            .max(self.newest_learner_proposal);
+        self.newest_learner_proposal = newest;
+        self.proposals.retain(|_, open| is_current(open, newest));
+
+        let served = self.find_learner_proposal(quorum).map(|open| open.proposal.clone());
+        let candidates: Vec<_> = (served.iter().flat_map(|proposal| proposal.list_learners()))
+            .map(|learner| (learner.replica, learner.public_key))
+            .chain(
+                (membership.epoch.members.iter())
+                    .filter(|member| !sanctions.convictions.contains_key(&member.replica))
+                    .map(|member| (member.replica, member.public_key)),
+            )
+            .collect();
+        self.joins
+            .erase_outdated(time_ms, |replica| Some(candidates.iter().find(|entry| entry.0 == replica)?.1));
+        for open in self.proposals.values_mut() {
+            let is_served = served.as_ref().is_some_and(|served| served.changes == open.proposal.changes);
+            let present = if is_served { self.joins.get_requesters() } else { MemberSet::EMPTY };
+            open.approvers = (open.approvers - open.get_learners()) | (present & open.get_learners());
+        }
     }
 
     pub fn check_approval(
@@ -194,14 +317,23 @@ impl Schedule {
     }
 
     pub fn get_next_expiry_ms(&self) -> u64 {
-        self.proposals.values().map(|open| open.proposal.get_expiry_ms()).min().unwrap_or(u64::MAX)
+        let expiries = self.proposals.values().map(|open| open.proposal.get_expiry_ms());
+        expiries.fold(self.joins.get_next_expiry_ms(), u64::min)
     }
 
-    pub fn enter_epoch(&mut self, next: &Membership, departed: MemberSet, time_ms: u64) {
+    pub fn enter_epoch(
+        &mut self,
+        next: &Membership,
+        departed: MemberSet,
+        time_ms: u64,
+        has_current_rules: bool,
+    ) {
+        self.joins = JoinRequests::default();
         match self.pending.take().and_then(|pending| pending.proposal) {
             Some(proposal) => {
                 self.last_adoption = Some((next.epoch.number, proposal.compute_digest()));
                 self.proposals.clear();
+                self.newest_learner_proposal = None;
                 // A reinstated member rejoins next, and operators should not wait for that.
                 self.lift_rate_limit();
                 if proposal.changes.iter().any(is_membership_change) {
@@ -214,12 +346,13 @@ impl Schedule {
             }
         }
         self.rejoin_requests.retain(|&replica, _| !departed.contains(replica));
+        let memory_ms = if has_current_rules { REJOIN_MEMORY_MS } else { VERSION_1_REJOIN_MEMORY_MS };
         for member in next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number) {
             self.rejoin_requests.remove(&member.replica);
             let last_rejoin = self.last_rejoins.remove(&member.replica);
             if member.rejoin_nonce.is_some() {
                 let repeat_count = last_rejoin
-                    .filter(|last| time_ms.saturating_sub(last.time_ms) <= REJOIN_MEMORY_MS)
+                    .filter(|last| time_ms.saturating_sub(last.time_ms) <= memory_ms)
                     .map_or(0, |last| last.repeat_count.saturating_add(1));
                 self.last_rejoins.insert(member.replica, LastRejoin { time_ms, repeat_count });
             }
@@ -234,6 +367,7 @@ impl Schedule {
         sanctions: &Sanctions,
         view: u64,
         time_ms: u64,
+        has_current_rules: bool,
     ) -> u64 {
         let unconvicted = membership.members - sanctions.convictions.keys().copied().collect();
         self.rejoin_requests.retain(|&replica, _| unconvicted.contains(replica));
@@ -243,8 +377,14 @@ impl Schedule {
         if self.pending.is_some() {
             return u64::MAX;
         }
+        let learners = self.joins.get_requesters() - membership.members;
+        let confirmed_learners =
+            self.joins.list_confirmed(learners, self.joins.get_last_eligibility_ms(learners));
         let mut approved = self.proposals.values().filter(|open| {
-            open.has_quorum(membership.thresholds.quorum) && (open.get_learners() - open.approvers).is_empty()
+            let mut learners = open.get_learners().iter();
+            open.has_quorum(membership.thresholds.quorum)
+                && (open.get_learners() - open.approvers).is_empty()
+                && (!has_current_rules || learners.all(|learner| confirmed_learners.contains_key(&learner)))
         });
         let operator_change = approved.find_map(|open| {
             Some((
@@ -256,7 +396,7 @@ impl Schedule {
             Some(operator_change) => operator_change,
             None => {
                 let removals = self.select_removals(membership, sanctions);
-                let due_at_ms = self.get_due_time_ms(&removals);
+                let due_at_ms = self.get_due_time_ms(membership.members, &removals);
                 if time_ms < due_at_ms {
                     return due_at_ms;
                 }
@@ -265,10 +405,18 @@ impl Schedule {
                 (epoch, None)
             }
         };
+        let mut rejoins =
+            self.joins.list_confirmed(membership.members, self.automatic_epochs.get_available_at_ms(1));
+        let eligible = self.rejoin_requests.iter().filter(|(_, request)| request.eligible_at_ms <= time_ms);
+        rejoins.extend(eligible.map(|(&replica, request)| (replica, Some(request.nonce))));
         for member in epoch.members.iter_mut().filter(|member| member.incarnation != epoch.number) {
-            let request = self.rejoin_requests.get(&member.replica);
-            if let Some(request) = request.filter(|request| request.eligible_at_ms <= time_ms) {
-                (member.incarnation, member.rejoin_nonce) = (epoch.number, Some(request.nonce));
+            if let Some(&nonce) = rejoins.get(&member.replica) {
+                (member.incarnation, member.rejoin_nonce) = (epoch.number, nonce);
+            }
+        }
+        for learner in proposal.iter().flat_map(|proposal| proposal.list_learners()) {
+            if let Some(member) = epoch.members.iter_mut().find(|member| member.replica == learner.replica) {
+                member.rejoin_nonce = confirmed_learners.get(&learner.replica).copied().flatten();
             }
         }
         let mut changes = proposal.iter().flat_map(|proposal| &proposal.changes);
@@ -301,7 +449,7 @@ impl Schedule {
         removals
     }
 
-    fn get_due_time_ms(&self, removals: &[(u64, ReplicaId)]) -> u64 {
+    fn get_due_time_ms(&self, members: MemberSet, removals: &[(u64, ReplicaId)]) -> u64 {
         let limit = &self.automatic_epochs;
         let rejoin_times = (self.rejoin_requests.values()).map(|request| {
             request.eligible_at_ms.saturating_add(REJOIN_COALESCING_MS).max(limit.get_available_at_ms(1))
@@ -311,7 +459,8 @@ impl Schedule {
                 .saturating_add(REMOVAL_COALESCING_MS)
                 .max(limit.get_available_at_ms(AUTOMATIC_EPOCH_BURST))
         });
-        rejoin_times.chain(removal_times).min().unwrap_or(u64::MAX)
+        let join_time = self.joins.get_adoption_time_ms(members, limit.get_available_at_ms(1));
+        rejoin_times.chain(join_time).chain(removal_times).min().unwrap_or(u64::MAX)
     }
 }
 

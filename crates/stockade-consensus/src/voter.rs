@@ -83,8 +83,15 @@ impl Voter {
 
     /// Records the incarnation in which this disk votes, and the newest signed batches of its lanes.
     pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
-        (self.state.incarnation, self.state.lane_tips) = (Some(incarnation), lane_tips.to_vec());
-        (self.state.rejoin_nonce, self.is_changed) = (None, true);
+        if self.state.incarnation.replace(incarnation) != Some(incarnation) {
+            self.state.rejoin_nonce = None;
+        }
+        (self.state.lane_tips, self.is_changed) = (lane_tips.to_vec(), true);
+    }
+
+    /// Lets this disk vote in its incarnation, and then in the one that a rejoin request with `nonce` starts.
+    pub fn record_lane_restart(&mut self, nonce: Digest) {
+        (self.state.rejoin_nonce, self.is_changed) = (Some(nonce), true);
     }
 
     /// Ends this disk's incarnation. It may vote again in the one that a rejoin request with `nonce` starts.

@@ -20,8 +20,8 @@ pub(crate) enum Effect {
         coded_body: Option<CodedBody>,
     },
     OwnBatch(Arc<Batch>),
-    /// Requests a sync of the signing state alone.
-    SigningState,
+    /// The nonce of a rejoin request.
+    RejoinNonce(Digest),
 }
 
 /// A value whose covering state is durable.

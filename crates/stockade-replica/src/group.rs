@@ -27,10 +27,13 @@ pub(crate) struct Group {
     pub membership: Arc<Membership>,
     pub governance: Arc<Governance>,
 
-    /// The members to keep links with: those of the newest known epoch, and the learners.
+    /// The members to keep links with: those of the newest known epoch, the learners and the former members.
     pub linked_members: MemberSet,
     /// They only fetch history. Nothing that they claim counts.
     pub learners: Vec<Member>,
+    /// The members that the newest known epoch has dropped, until the log reaches it. They may be the only holders of the
+    /// last blocks before it. They only supply history, which is verified, and nothing that they claim counts.
+    pub former_members: MemberSet,
     pub linked_keys: Vec<(ReplicaId, PublicKey)>,
     /// The members that did something that no correct member does, and those against which a proof is held.
     pub violators: MemberSet,
@@ -74,6 +77,7 @@ impl Group {
             delivered_epochs: &self.delivered_epochs,
             signing_epoch: orderer.get_signing_state().epoch,
             peers: self.linked_members & self.known_epochs.get_newest().members,
+            former_members: self.former_members,
             round_trip: self.timing.round_trip + self.timing.processing_delay / 2,
         }
     }
@@ -111,6 +115,34 @@ impl Group {
         self.learners.iter().any(|learner| learner.replica == peer)
     }
 
+    /// Returns whether an approved proposal names this replica's id and key as a learner.
+    pub fn is_own_learner(&self) -> bool {
+        let mut learners = self.governance.list_learners().into_iter();
+        learners.any(|learner| learner.replica == self.id && learner.public_key == self.key.get_public_key())
+    }
+
+    fn list_former_members(&self) -> Vec<Member> {
+        let (delivered, newest) = (self.membership.epoch.number, &self.known_epochs.get_newest().epoch);
+        if delivered == newest.number {
+            return Vec::new();
+        }
+        let is_previous = delivered + 1 == newest.number;
+        let excluded =
+            if is_previous { self.governance.get_disconnected() } else { MemberSet::EMPTY }.with(self.id);
+        // The transport tells peers apart by these three.
+        let is_distinct = |former: &Member, member: &Member| {
+            former.replica != member.replica
+                && former.public_key != member.public_key
+                && former.peer_address != member.peer_address
+        };
+        let previous = self.known_epochs.get_membership(newest.number - 1);
+        (previous.iter().flat_map(|previous| &previous.epoch.members))
+            .filter(|former| !excluded.contains(former.replica))
+            .filter(|former| newest.members.iter().all(|member| is_distinct(former, member)))
+            .cloned()
+            .collect()
+    }
+
     /// Returns the learners to keep links with. A proposal in an old epoch says nothing about a newer one.
     pub fn list_learners(&self) -> Vec<Member> {
         let is_current = self.known_epochs.get_newest().epoch.number == self.membership.epoch.number;
@@ -127,9 +159,11 @@ impl Group {
             if is_current { self.governance.get_disconnected() } else { MemberSet::EMPTY }.with(self.id);
         self.learners = self.list_learners();
         let members = newest.members.iter().filter(|member| !excluded.contains(member.replica));
-        let linked: Vec<_> = members.chain(&self.learners).cloned().collect();
+        let former_members = self.list_former_members();
+        self.former_members = former_members.iter().map(|member| member.replica).collect();
+        let linked: Vec<_> = members.chain(&self.learners).cloned().chain(former_members).collect();
         self.linked_members = linked.iter().map(|member| member.replica).collect();
-        self.peers.members = self.linked_members & self.membership.members;
+        self.peers.members = (self.linked_members - self.former_members) & self.membership.members;
         linked
     }
 }

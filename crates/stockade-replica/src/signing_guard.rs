@@ -6,11 +6,14 @@
 //! a restart during the rejoin does not cost another rate-limited epoch change.
 //! Those members need not hold the newest batches, so a start may sign a sequence again. Its own start id keeps the
 //! two batches from being a proof.
+//! Nor need they hold the newest proposal. So in a view that it may have led before the start, the replica proposes only
+//! once every other member has answered. Other votes repeat an honest leader's digest, and so are no proof either.
+//! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
 
-use stockade_consensus::Orderer;
+use stockade_consensus::{Orderer, select_largest};
 use stockade_types::{
-    BatchStatement, BlockRef, Digest, Instant, LaneId, LaneTip, Member, MemberSet, Record, ReplicaId,
-    SigningState, encode,
+    BatchStatement, BlockRef, Digest, Instant, LaneId, LaneTip, Member, MemberSet, PrepareStatement,
+    ReplicaId, SigningState,
 };
 
 use crate::{
@@ -26,13 +29,16 @@ pub(crate) enum RoleStep {
     Keep,
     /// Sends `Control::Query` to these members, as often as their repeat timers allow.
     Confirm(MemberSet, Control),
+    /// The same as a voter.
+    Query(MemberSet, Control),
     Vote {
         incarnation: u64,
         tips: [LaneTip; 2],
     },
-    /// Sends the rejoin request, if any, to these members.
-    Observe(Option<(MemberSet, Control)>),
+    Observe,
     DiscardState,
+    /// Keeps voting, and requests a rejoin with this nonce.
+    RestartLanes(Digest),
 }
 
 #[derive(Debug)]
@@ -42,7 +48,8 @@ pub(crate) struct SigningGuard {
     /// What the disk is known to have signed: its state at the start, or nothing while it rejoins.
     initial_state: SigningState,
     answered: MemberSet,
-    requested_at: Option<Instant>,
+    /// The highest epoch and view in which the key may have proposed before the start, until every member has answered.
+    unconfirmed_view: Option<(u64, u64)>,
     gap_since: Option<Instant>,
 }
 
@@ -50,9 +57,11 @@ impl SigningGuard {
     pub fn new(entropy: &[u8; 32], signing_state: Option<SigningState>) -> Self {
         Self {
             nonce: Digest::of_value("stockade/start-nonce", entropy),
-            initial_state: signing_state.filter(|state| state.rejoin_nonce.is_none()).unwrap_or_default(),
+            initial_state: signing_state
+                .filter(|state| state.incarnation.is_some() || state.rejoin_nonce.is_none())
+                .unwrap_or_default(),
             answered: MemberSet::EMPTY,
-            requested_at: None,
+            unconfirmed_view: None,
             gap_since: None,
         }
     }
@@ -70,11 +79,15 @@ impl SigningGuard {
     }
 
     pub fn enter_epoch(&mut self) {
-        (self.answered, self.requested_at) = (MemberSet::EMPTY, None);
+        self.answered = MemberSet::EMPTY;
+    }
+
+    pub fn may_propose(&self, group: &Group, orderer: &Orderer) -> bool {
+        Some((group.membership.epoch.number, orderer.get_view())) > self.unconfirmed_view
     }
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
-        group.role == Role::Recovering && nonce == self.nonce
+        (group.role == Role::Recovering || self.unconfirmed_view.is_some()) && nonce == self.nonce
     }
 
     /// Counts an expected answer. Returns `false` if it shows a statement that the signing state does not cover.
@@ -93,8 +106,8 @@ impl SigningGuard {
     }
 
     fn reveals_forgotten_statement(&self, group: &Group, statements: &NewestStatements) -> bool {
-        let (state, key, group_id) =
-            (&self.initial_state, group.key.get_public_key(), group.membership.group_id);
+        let (state, key, signing_id) =
+            (&self.initial_state, group.key.get_public_key(), group.membership.signing_id);
         let incarnation = group.membership.epoch.get_member(group.id).map_or(0, |member| member.incarnation);
         let is_uncovered = |block: BlockRef, covered: Option<BlockRef>| {
             block.epoch >= state.epoch.max(incarnation) && Some(block) > covered
@@ -106,13 +119,24 @@ impl SigningGuard {
                 && (Some(batch.incarnation), batch.sequence) > (state.incarnation, covered_sequence)
         };
         let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
-        statements.prepare.is_some_and(|(vote, signature)| {
-            is_uncovered(vote.block, state.last_prepare) && key.verify_statement(group_id, &vote, &signature)
-        }) || statements.commit.is_some_and(|(vote, signature)| {
-            is_uncovered(vote.block, prepared) && key.verify_statement(group_id, &vote, &signature)
-        }) || statements.batches.iter().flatten().any(|(batch, signature)| {
-            is_batch_uncovered(batch) && key.verify_statement(group_id, batch, signature)
-        })
+        let uncovered_prepare = statements.prepare.filter(|(vote, signature)| {
+            is_uncovered(vote.block, state.last_prepare) && key.verify_statement(signing_id, vote, signature)
+        });
+        if group.role == Role::Voter {
+            // Since the start, the replica has signed anything but a proposal in these views.
+            return uncovered_prepare.is_some_and(|(PrepareStatement { block }, _)| {
+                Some((block.epoch, block.view)) <= self.unconfirmed_view
+                    && (group.delivered_epochs.get_membership(block.epoch))
+                        .is_none_or(|membership| membership.get_leader(block.view) == group.id)
+            });
+        }
+        uncovered_prepare.is_some()
+            || statements.commit.is_some_and(|(vote, signature)| {
+                is_uncovered(vote.block, prepared) && key.verify_statement(signing_id, &vote, &signature)
+            })
+            || statements.batches.iter().flatten().any(|(batch, signature)| {
+                is_batch_uncovered(batch) && key.verify_statement(signing_id, batch, signature)
+            })
     }
 
     /// Call it in the newest epoch only. `has_lane_gap` tells that a signed, unordered own batch is lost although the
@@ -125,44 +149,54 @@ impl SigningGuard {
         has_lane_gap: bool,
     ) -> RoleStep {
         let now = group.now.instant;
-        let Some(member) = group.get_own_member() else { return RoleStep::Observe(None) };
+        let Some(member) = group.get_own_member() else { return RoleStep::Observe };
+        let state = orderer.get_signing_state();
         let Some(tips) = get_signed_tips(orderer, member) else {
-            return match orderer.get_signing_state().rejoin_nonce {
-                Some(nonce) => {
-                    RoleStep::Observe((!is_lagging).then(|| self.request_rejoin(group, nonce)).flatten())
-                }
-                None => RoleStep::DiscardState,
-            };
+            let is_rejoining = state.rejoin_nonce.is_some() && state.incarnation != Some(member.incarnation);
+            return if is_rejoining { RoleStep::Observe } else { RoleStep::DiscardState };
         };
+        let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
+        let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
-            self.gap_since = self.gap_since.or(Some(now)).filter(|_| has_lane_gap);
-            let is_lost = self.gap_since.is_some_and(|since| now - since > OWN_LANE_GAP_TIMEOUT);
-            return if is_lost { RoleStep::DiscardState } else { RoleStep::Keep };
+            self.unconfirmed_view = self.unconfirmed_view.filter(|_| !unanswered.is_empty());
+            self.gap_since =
+                self.gap_since.or(Some(now)).filter(|_| has_lane_gap && state.rejoin_nonce.is_none());
+            return if !is_resumed {
+                // The lanes of the previous incarnation end.
+                RoleStep::Observe
+            } else if self.gap_since.is_some_and(|since| now - since > OWN_LANE_GAP_TIMEOUT) {
+                RoleStep::RestartLanes(Digest::of_value(
+                    "stockade/lane-nonce",
+                    &(self.nonce, member.incarnation),
+                ))
+            } else if !self.may_propose(group, orderer) && orderer.get_leader(&group.membership) == group.id {
+                RoleStep::Query(unanswered, query)
+            } else {
+                RoleStep::Keep
+            };
         }
         if (self.answered & group.membership.members).len() + 1 >= group.membership.thresholds.quorum
             && !is_lagging
         {
+            self.unconfirmed_view =
+                (is_resumed && !unanswered.is_empty()).then(|| find_highest_entered_view(group, orderer));
             return RoleStep::Vote { incarnation: member.incarnation, tips };
         }
-        RoleStep::Confirm(group.peers.members - self.answered, Control::Query { nonce: self.nonce })
+        RoleStep::Confirm(unanswered, query)
     }
+}
 
-    /// The request is sent only once the replica has caught up, so that it can vote as soon as it is adopted.
-    fn request_rejoin(&mut self, group: &Group, nonce: Digest) -> Option<(MemberSet, Control)> {
-        let now = group.now.instant;
-        let voters = group.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
-        if voters.is_empty()
-            || self.requested_at.is_some_and(|requested_at| now - requested_at < REJOIN_REQUEST_INTERVAL)
-        {
-            return None;
-        }
-        self.requested_at = Some(now);
-        let record = encode(&Record::create_rejoin(&group.key, &group.membership, group.id, nonce));
-        // Consecutive requests go to consecutive members, so hostile carriers only delay the request.
-        let turn = (now.0 / REJOIN_REQUEST_INTERVAL.as_micros() as u64) as usize;
-        let carriers = voters.iter().chain(voters.iter()).skip(3 * turn % voters.len()).take(3);
-        Some((carriers.collect(), Control::Record(record.into())))
+/// Returns the highest epoch and view that a quorum may have entered, as far as `f + 1` members show it. The claims of
+/// fewer could keep the replica from ever leading.
+fn find_highest_entered_view(group: &Group, orderer: &Orderer) -> (u64, u64) {
+    let epoch = group.membership.epoch.number;
+    if group.governance.get_pending_epoch().is_some() {
+        return (epoch + 1, 0);
     }
+    let views = group.peers.iter().map(|peer| (peer.position.epoch, peer.position.view));
+    select_largest(views, group.membership.thresholds.one_honest)
+        .unwrap_or_default()
+        .max((epoch, orderer.get_view()))
 }
 
 /// Returns the newest signed tips of the own lanes in `member`'s incarnation, or `None` if they are unknown.
@@ -178,6 +212,7 @@ fn get_signed_tips(orderer: &Orderer, member: &Member) -> Option<[LaneTip; 2]> {
             .then_some(tips)
     } else {
         // A disk that was just initialized has no nonce, like a member that an operator added.
-        (state.incarnation.is_none() && state.rejoin_nonce == member.rejoin_nonce).then_some(final_tips)
+        let is_waiting = state.incarnation.is_none() || state.rejoin_nonce.is_some();
+        (is_waiting && state.rejoin_nonce == member.rejoin_nonce).then_some(final_tips)
     }
 }

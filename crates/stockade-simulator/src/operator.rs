@@ -18,6 +18,11 @@ pub enum MembershipChange {
     /// Starts a new host on an initialized disk.
     Add(ReplicaId),
     Remove(Vec<ReplicaId>),
+    /// Starts a new host on an initialized disk for each learner. One epoch adds them and removes the others.
+    AddLearners {
+        learners: Vec<ReplicaId>,
+        removed: Vec<ReplicaId>,
+    },
     /// Starts a new host with a new key on an initialized disk. The old host keeps running.
     Replace(ReplicaId),
     /// Once the change has taken effect, destroys the old host and starts one with a new key on an initialized disk.
@@ -68,11 +73,21 @@ impl Simulation {
         Ok(())
     }
 
-    fn start_change(&mut self, change: MembershipChange) -> Result<(), Violation> {
+    /// Returns the key, the peer address and the API address of the next host.
+    fn create_next_identity(&self) -> (SecretKey, [String; 2]) {
         let key = SecretKey::from_seed(Digest::of_value("stockade/simulated-key", &self.hosts.len()).0);
+        (key, [4000, 3000].map(|port| format!("127.0.0.1:{}", port + self.hosts.len())))
+    }
+
+    fn retire_members(&mut self, replicas: Vec<ReplicaId>) -> Vec<Change> {
+        let retired_members = &mut self.checkers.accountability.retired_members;
+        *retired_members = *retired_members | replicas.iter().copied().collect();
+        replicas.into_iter().map(|replica| Change::Remove { replica }).collect()
+    }
+
+    fn start_change(&mut self, change: MembershipChange) -> Result<(), Violation> {
+        let (key, [peer_address, api_address]) = self.create_next_identity();
         let public_key = key.get_public_key();
-        let [peer_address, api_address] =
-            [4000, 3000].map(|port| format!("127.0.0.1:{}", port + self.hosts.len()));
         let changes = match change {
             MembershipChange::Add(replica) => {
                 self.add_host(replica, key)?;
@@ -86,10 +101,21 @@ impl Simulation {
                 self.operators.new_key = Some(key);
                 vec![Change::Rekey { replica, public_key }]
             }
-            MembershipChange::Remove(replicas) => {
-                let retired_members = &mut self.checkers.accountability.retired_members;
-                *retired_members = *retired_members | replicas.iter().copied().collect();
-                replicas.into_iter().map(|replica| Change::Remove { replica }).collect()
+            MembershipChange::Remove(replicas) => self.retire_members(replicas),
+            MembershipChange::AddLearners { learners, removed } => {
+                let mut changes = Vec::new();
+                for replica in learners {
+                    let (key, [peer_address, api_address]) = self.create_next_identity();
+                    changes.push(Change::AddLearner {
+                        replica,
+                        public_key: key.get_public_key(),
+                        peer_address,
+                        api_address,
+                    });
+                    self.add_host(replica, key)?;
+                }
+                changes.extend(self.retire_members(removed));
+                changes
             }
             MembershipChange::Reinstate(replica) => {
                 let hosts = (0..self.hosts.len()).filter(|&host| self.hosts[host].replica == replica);
@@ -144,6 +170,17 @@ impl Simulation {
         let operators: Vec<_> = hosts.map(|host| self.hosts[host].replica).collect();
         if !operators.contains(&proposal.proposer) {
             proposal.proposer = operators[0];
+            self.operators.proposal = Some(proposal.clone());
+        }
+        // A removal cancels the proposal.
+        let epochs = self.get_epochs();
+        if epochs
+            .get_membership(proposal.base_epoch)
+            .is_some_and(|base| base.members != epochs.get_newest().members)
+        {
+            proposal.base_epoch = epochs.get_newest().epoch.number;
+            proposal.created_at_ms = self.get_unix_ms().max(self.operators.next_created_at_ms);
+            self.operators.next_created_at_ms = proposal.created_at_ms + PROPOSAL_INTERVAL_MS;
             self.operators.proposal = Some(proposal.clone());
         }
         let group_id = self.get_epochs().get_group_id();

@@ -393,7 +393,15 @@ impl CatchUp {
         if now >= self.history_until || self.state_sync.is_replacing_log(now) {
             return Vec::new();
         }
-        let claims = self.list_height_claims(context);
+        // Any number of former members may lie, so their claims end at a height that a proof shows to be final.
+        let closing_height =
+            context.position.epochs.get_proofs().last().map_or(0, |proof| proof.closing_header.height);
+        let mut claims = self.list_height_claims(context);
+        claims.extend(
+            (self.linked & context.former_members)
+                .iter()
+                .map(|peer| (peer, self.peers[peer.to_index()].height.min(closing_height))),
+        );
         self.history.get_or_insert_default().get_needs(&context.position, &claims)
     }
 

@@ -24,6 +24,8 @@ pub struct SyncContext<'a> {
     pub signing_epoch: u64,
     /// The other members that the replica keeps links with.
     pub peers: MemberSet,
+    /// Linked replicas that the newest known epoch has dropped. They only supply the blocks before it.
+    pub former_members: MemberSet,
     /// The round trip within which the replica reaches a quorum.
     pub round_trip: Duration,
 }

@@ -23,6 +23,7 @@ pub const PROPOSAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
 pub enum Record {
     Proof(Proof),
     Complaint(Complaint),
+    /// Counts only under rules version 1.
     Rejoin(Rejoin),
     Approval(Approval),
     /// Lets the removals that are due in `epoch` proceed without waiting for the rate limit of automatic epoch changes.
@@ -30,6 +31,8 @@ pub enum Record {
     RemovalRequest {
         epoch: u64,
     },
+    /// Counts only from [`crate::RULES_VERSION`] on.
+    Join(Join),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -48,11 +51,11 @@ impl Record {
         borsh::from_slice(encoding).map_err(|error| RecordDecodeError::Malformed(error.to_string()))
     }
 
-    /// Returns whether release 0.1 could not decode the record, and so ignored it.
+    /// Returns whether release 0.1 could not decode the record, and so ignored it, while it counts under rules version 1.
     fn is_extension(&self) -> bool {
         match self {
             Self::Proof(Proof::Batch { first, second }) => first.0.start_id != 0 || second.0.start_id != 0,
-            Self::Proof(_) | Self::Rejoin(_) => false,
+            Self::Proof(_) | Self::Rejoin(_) | Self::Join(_) => false,
             Self::Complaint(complaint) => complaint.statement.class == Class::Service,
             Self::Approval(approval) => approval.statement.proposal.list_learners().next().is_some(),
             Self::RemovalRequest { .. } => true,
@@ -88,18 +91,22 @@ impl Record {
         nonce: Digest,
     ) -> Self {
         let statement = RejoinStatement { epoch: membership.epoch.number, replica, nonce };
-        Self::Rejoin(Rejoin { signature: key.sign_statement(membership.group_id, &statement), statement })
+        Self::Rejoin(Rejoin { signature: key.sign_statement(membership.signing_id, &statement), statement })
+    }
+
+    pub fn create_join(key: &SecretKey, signing_id: Digest, statement: JoinStatement) -> Self {
+        Self::Join(Join { signature: key.sign_statement(signing_id, &statement), statement })
     }
 
     /// Creates an approval. The proposer's own approval opens the proposal.
     pub fn create_approval(
         key: &SecretKey,
-        group_id: Digest,
+        signing_id: Digest,
         approver: ReplicaId,
         proposal: ChangeProposal,
     ) -> Self {
         let statement = ApprovalStatement { approver, proposal };
-        Self::Approval(Approval { signature: key.sign_statement(group_id, &statement), statement })
+        Self::Approval(Approval { signature: key.sign_statement(signing_id, &statement), statement })
     }
 }
 
@@ -118,6 +125,27 @@ impl Statement for RejoinStatement {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Rejoin {
     pub statement: RejoinStatement,
+    pub signature: Signature,
+}
+
+/// Asks for an incarnation in the next epoch: for a member that rejoins, or for a learner that has caught up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct JoinStatement {
+    pub epoch: u64,
+    pub replica: ReplicaId,
+    /// Becomes [`Member::rejoin_nonce`]. Only a learner on a newly initialized disk has none.
+    pub nonce: Option<Digest>,
+    /// The timestamp of the signer's newest final block.
+    pub block_time_ms: u64,
+}
+
+impl Statement for JoinStatement {
+    const DOMAIN: &'static str = "stockade/join";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Join {
+    pub statement: JoinStatement,
     pub signature: Signature,
 }
 
@@ -161,7 +189,7 @@ pub enum Change {
         leader_order: Vec<ReplicaId>,
     },
     /// Like `Add`, but a quorum's approvals only let the replica fetch the log. The proposal is adopted once the replica
-    /// has caught up and approved it too.
+    /// has caught up and asks to join.
     AddLearner {
         replica: ReplicaId,
         public_key: PublicKey,
@@ -173,7 +201,7 @@ pub enum Change {
 /// Changes that take effect together once a quorum has approved them.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct ChangeProposal {
-    /// The epoch that the proposer saw. An operator change in any later epoch cancels the proposal.
+    /// The epoch that the proposer saw. An operator change or a removal in any later epoch cancels the proposal.
     pub base_epoch: u64,
     pub proposer: ReplicaId,
     /// A member's newer proposal replaces its older one.

@@ -14,6 +14,7 @@ pub struct Log {
     /// The block time of each epoch change.
     pub closing_times_ms: Vec<u64>,
     height: u64,
+    rules_version: u16,
     keys: BTreeMap<PublicKey, SecretKey>,
 }
 
@@ -31,8 +32,15 @@ impl Log {
             view: 0,
             closing_times_ms: Vec::new(),
             height: 0,
+            rules_version: FORMAT_VERSION,
             keys: keys.into_iter().map(|key| (key.get_public_key(), key)).collect(),
         }
+    }
+
+    /// Appends the first block that states the current rules.
+    pub fn activate_current_rules(&mut self) {
+        self.rules_version = RULES_VERSION;
+        self.append_records(&[]);
     }
 
     pub fn get_membership(&self) -> Arc<Membership> {
@@ -68,7 +76,7 @@ impl Log {
     fn create_header(&mut self, next_epoch: Option<Digest>) -> BlockHeader {
         self.height += 1;
         BlockHeader {
-            format_version: FORMAT_VERSION,
+            format_version: if next_epoch.is_some() { FORMAT_VERSION } else { self.rules_version },
             group_id: self.epochs.get_group_id(),
             epoch: self.get_epoch().number,
             view: self.view,

@@ -29,6 +29,12 @@ fn create_records(log: &Log, history: &[Record], (kind, author, subject): (u8, u
                 log.create_complaint(accuser.to_index(), subject, Reason::Withholding, log.time_ms)
             })
             .collect(),
+        4 if is_member && log.governance.has_current_rules() => {
+            let (epoch, nonce) = (log.get_epoch().number, Some(Digest([subject as u8 / 8; 32])));
+            let statement =
+                JoinStatement { epoch, replica: to_replica(author), nonce, block_time_ms: log.time_ms };
+            vec![Record::create_join(log.get_key(author), log.epochs.get_group_id(), statement)]
+        }
         4 if is_member => vec![log.create_rejoin(author)],
         5 if is_member && author < HOSTILE_COUNT => {
             let proposal = log.create_proposal(author, vec![Change::Remove { replica: to_replica(subject) }]);
@@ -51,10 +57,14 @@ proptest! {
     #[test]
     fn honest_members_are_never_expelled_and_checkpoints_lose_nothing(
         steps in prop::collection::vec(((0..10u8, 0..MEMBER_COUNT, 0..MEMBER_COUNT), 0..6_000u64, any::<bool>()), 100),
+        activation_step in 0..120usize,
     ) {
         let (mut log, mut history) = (Log::new(MEMBER_COUNT), Vec::new());
         let genesis_chain = log.epochs.clone();
-        for (action, delay_ms, closes_epoch) in steps {
+        for (step, (action, delay_ms, closes_epoch)) in steps.into_iter().enumerate() {
+            if step == activation_step {
+                log.activate_current_rules();
+            }
             let frozen = log.governance.get_pending_epoch().cloned();
             let records = create_records(&log, &history, action);
             log.time_ms += delay_ms;

@@ -1,15 +1,15 @@
-//! Replicas that fetch the log before they are members.
+//! Replicas that fetch the log before they are members. Their approvals count under rules version 1.
 
 use stockade_accountability::{ChangeError, RecordError, apply_changes};
 use stockade_types::*;
 
 use crate::harness::{Log, to_replica};
 
-fn create_key(index: usize) -> SecretKey {
+pub fn create_key(index: usize) -> SecretKey {
     SecretKey::from_seed([200 + index as u8; 32])
 }
 
-fn create_learner(index: usize) -> Change {
+pub fn create_learner(index: usize) -> Change {
     let address = format!("learner-{index}.example:7000");
     Change::AddLearner {
         replica: to_replica(index),

@@ -2,6 +2,7 @@
 
 mod harness;
 mod invariants;
+mod joins;
 mod lane_limits;
 mod learners;
 mod operator_changes;

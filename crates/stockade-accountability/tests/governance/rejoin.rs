@@ -1,3 +1,5 @@
+//! Rejoins under rules version 1, by which the logs of earlier releases replay.
+
 use stockade_accountability::{MemberState, RecordError};
 use stockade_types::*;
 

@@ -4,11 +4,11 @@ use stockade_types::*;
 
 use crate::harness::{Log, to_replica};
 
-fn get_now(log: &Log) -> Now {
+pub fn get_now(log: &Log) -> Now {
     Now { instant: Instant((log.time_ms % 1_000_000_000) * 1_000), unix_ms: log.time_ms }
 }
 
-fn drain_records(reporter: &mut Reporter, log: &Log, index: usize) -> Vec<(ReplicaId, Bytes)> {
+pub fn drain_records(reporter: &mut Reporter, log: &Log, index: usize) -> Vec<(ReplicaId, Bytes)> {
     let replica = to_replica(index);
     std::iter::from_fn(|| {
         reporter.poll_record(get_now(log), &log.governance, &log.epochs, replica, log.get_key(index))

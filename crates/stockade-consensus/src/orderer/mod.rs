@@ -295,6 +295,11 @@ impl Orderer {
         self.voter.record_lanes(incarnation, lane_tips);
     }
 
+    /// See [`Voter::record_lane_restart`].
+    pub fn record_lane_restart(&mut self, nonce: Digest) {
+        self.voter.record_lane_restart(nonce);
+    }
+
     /// See [`Voter::record_rejoin`].
     pub fn record_rejoin(&mut self, nonce: Digest) {
         self.voter.record_rejoin(nonce);

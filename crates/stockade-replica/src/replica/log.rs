@@ -16,6 +16,7 @@ use crate::{
     checkpoint::{ReplayedLog, create_checkpoint, decode_checkpoint, replay_log},
     conduct::Conduct,
     group::Group,
+    join_sender::JoinSender,
     lag::SkippedMembers,
     memory::get_gossip_limits,
     overdue::OverdueBatches,
@@ -66,7 +67,7 @@ impl Replica {
             monitor: LeaderMonitor::new(now.instant),
             catch_up: CatchUp::new(id),
             guard: SigningGuard::new(&seed, signing_state.clone()),
-            learner: Default::default(),
+            join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
             skipped_members: SkippedMembers::new(),
@@ -86,6 +87,7 @@ impl Replica {
                 governance,
                 linked_members: MemberSet::EMPTY,
                 learners: Vec::new(),
+                former_members: MemberSet::EMPTY,
                 linked_keys: Vec::new(),
                 violators: MemberSet::EMPTY,
                 convicted: MemberSet::EMPTY,
@@ -130,6 +132,30 @@ impl Replica {
             self.deliver_block(delivered, parent_timestamp_ms);
         }
         self.orderer.get_final_height() > height
+    }
+
+    /// Finalizes the rest of the delivered epoch if the proof of its end is known. Those who committed the closing block
+    /// may be the only honest holders of its chain, and a proof is the only certificate that a closed epoch accepts.
+    pub(super) fn finish_closed_epoch(&mut self) {
+        let epoch = self.group.membership.epoch.number;
+        let Some(proof) = self.group.known_epochs.get_proofs().get(epoch as usize).cloned() else { return };
+        // A member that still votes in this epoch cannot complete a quorum with this replica, and may never see the proof.
+        let now = self.group.now.instant;
+        for peer in self.group.linked_members.iter() {
+            if self.group.peers[peer].is_responsive(now) && self.group.peers[peer].position.epoch == epoch {
+                self.send_repeated(peer, &Control::Closing(Arc::new(proof.certificate.clone())));
+            }
+        }
+        if epoch == self.orderer.get_signing_state().epoch {
+            if self.orderer.is_certificate_useful(&proof.certificate) {
+                (self
+                    .orderer
+                    .handle_certificate(&self.group.to_context(), Arc::new(proof.certificate.clone())))
+                .expect("the known chain has verified the certificate");
+            }
+            self.handle_order_events();
+            self.deliver_certified_blocks();
+        }
     }
 
     pub(super) fn deliver_synced_blocks(&mut self) {
@@ -274,7 +300,12 @@ impl Replica {
             if previous.epoch.get_member(replica).map(get_identity)
                 != membership.epoch.get_member(replica).map(get_identity)
             {
+                let (violators, convicted) = (self.group.violators, self.group.convicted);
                 self.reset_member(replica);
+                // A member's own rejoin ends no liability.
+                if self.group.governance.is_liable_after_rejoin(replica, previous.epoch.number) {
+                    (self.group.violators, self.group.convicted) = (violators, convicted);
+                }
             }
         }
         self.orderer.enter_epoch(membership.epoch.number);

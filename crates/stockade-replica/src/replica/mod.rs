@@ -27,8 +27,8 @@ use crate::{
     conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
+    join_sender::JoinSender,
     lag::SkippedMembers,
-    learner::Learner,
     overdue::OverdueBatches,
     own_lanes::OwnLanes,
     proposal_latency::ProposalLatencies,
@@ -64,7 +64,7 @@ pub struct Replica {
     catch_up: CatchUp,
 
     guard: SigningGuard,
-    learner: Learner,
+    join_sender: JoinSender,
     readiness: Readiness,
     read_barrier: ReadBarrier,
     skipped_members: SkippedMembers,
@@ -213,6 +213,9 @@ impl Replica {
                     self.group.role = Role::Recovering;
                     peers.iter().for_each(|peer| self.send_repeated(peer, &query));
                 }
+                RoleStep::Query(peers, query) => {
+                    peers.iter().for_each(|peer| self.send_repeated(peer, &query))
+                }
                 RoleStep::Vote { incarnation, tips } => {
                     tracing::debug!(incarnation, "became a voter");
                     self.group.role = Role::Voter;
@@ -228,23 +231,27 @@ impl Replica {
                     self.monitor.start_grace(self.group.now.instant);
                     self.collect_own_batches();
                 }
-                RoleStep::Observe(request) => {
-                    self.become_observer();
-                    if let Some((carriers, request)) = request {
-                        carriers
-                            .iter()
-                            .for_each(|carrier| self.send_control(carrier, Channel::Control, &request));
-                    }
-                }
+                RoleStep::Observe => self.become_observer(),
                 RoleStep::DiscardState => self.discard_signing_state(),
+                RoleStep::RestartLanes(nonce) => {
+                    tracing::warn!(
+                        "an unordered own batch is lost; the replica votes, and rejoins to restart its lanes"
+                    );
+                    self.orderer.record_lane_restart(nonce);
+                    self.durability.push_effect(Effect::RejoinNonce(nonce));
+                }
             }
+            self.request_join();
         } else if !self.group.known_epochs.get_newest().members.contains(self.group.id) {
             self.become_observer();
-            if !self.is_lagging()
-                && self.catch_up.has_retained_history()
-                && let Some((carrier, approval)) = self.learner.poll_approval(&self.group)
-            {
-                self.send_control(carrier, Channel::Control, &approval);
+            if !self.is_lagging() && self.group.is_own_learner() {
+                // The disk is from an earlier membership of this id, so its incarnation has ended.
+                if self.orderer.get_signing_state().incarnation.is_some() {
+                    self.discard_signing_state();
+                }
+                if self.catch_up.has_retained_history() {
+                    self.request_join();
+                }
             }
         }
         self.readiness.update_barrier(
@@ -255,10 +262,19 @@ impl Replica {
         );
     }
 
+    fn request_join(&mut self) {
+        if !self.is_lagging()
+            && let Some((carriers, request)) = self.join_sender.poll_request(&self.group, &self.orderer)
+        {
+            carriers.iter().for_each(|carrier| self.send_control(carrier, Channel::Control, &request));
+        }
+    }
+
     fn discard_signing_state(&mut self) {
         tracing::warn!("the signing state is lost or stale; the replica stops signing until it has rejoined");
-        self.orderer.record_rejoin(self.guard.discard_state());
-        self.durability.push_effect(Effect::SigningState);
+        let nonce = self.guard.discard_state();
+        self.orderer.record_rejoin(nonce);
+        self.durability.push_effect(Effect::RejoinNonce(nonce));
         self.become_observer();
     }
 
@@ -328,6 +344,7 @@ impl Replica {
         while let Some((_, body)) = self.gossip.poll_body(self.group.now.instant) {
             BlockBody::decode(body).into_iter().for_each(|body| self.handle_body(body));
         }
+        self.finish_closed_epoch();
         if !self.group.is_in_newest_epoch(&self.orderer) {
             return;
         }
@@ -339,11 +356,13 @@ impl Replica {
             self.orderer.make_progress(&self.group.to_context(), self.monitor.get_suspicion());
             self.handle_order_events();
         }
-        self.orderer.propose_block(
-            &self.group.to_context(),
-            |tip| self.overdue.get_chain(tip),
-            |tip| self.collector.get_chain(tip),
-        );
+        if self.guard.may_propose(&self.group, &self.orderer) {
+            self.orderer.propose_block(
+                &self.group.to_context(),
+                |tip| self.overdue.get_chain(tip),
+                |tip| self.collector.get_chain(tip),
+            );
+        }
         self.handle_order_events();
     }
 
@@ -441,6 +460,9 @@ impl Replica {
             if !batch.header.lane.is_bulk() && !self.is_lane_limited() {
                 self.monitor.record_batch(self.group.now.instant, batch.header.sequence);
             }
+        }
+        if let Effect::RejoinNonce(nonce) = *effect {
+            self.join_sender.record_synced_nonce(nonce);
         }
         let Effect::Statement { epoch, view, statement, coded_body } = &*effect else { return };
         if self.group.role != Role::Voter

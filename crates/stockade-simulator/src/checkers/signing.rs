@@ -9,7 +9,8 @@ use bytes::Bytes;
 use stockade_consensus::{Phase, Report};
 use stockade_replica::wire::{Control, Frame, Status, list_batches};
 use stockade_types::{
-    Batch, BatchStatement, BlockRef, Digest, EpochChain, LaneId, Proposal, PublicKey, SigningState,
+    Batch, BatchStatement, BlockRef, Digest, EpochChain, Join, LaneId, Proposal, PublicKey, Record,
+    SigningState,
 };
 
 use super::require;
@@ -85,6 +86,17 @@ impl FrameCheck<'_> {
             Frame::Control { body: Control::Status(status), .. } => self.check_status(&status),
             Frame::Control { body: Control::Report(report), .. } => self.check_report(&report),
             Frame::Control { body: Control::Proposal(signed), .. } => self.check_proposal(&signed.proposal),
+            Frame::Control { body: Control::Record(encoding), .. } => {
+                let Ok(Record::Join(Join { statement, .. })) = Record::decode(&encoding) else {
+                    return Ok(());
+                };
+                require!(
+                    statement.nonce == self.synced.rejoin_nonce,
+                    Signing,
+                    "sent the unsynced {statement:?}"
+                );
+                Ok(())
+            }
             Frame::Batch(_) | Frame::OverdueBatch(_) => {
                 list_batches(&frame).into_iter().try_for_each(|encoding| self.check_batch(encoding))
             }

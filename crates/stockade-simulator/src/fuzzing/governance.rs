@@ -7,8 +7,8 @@ use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_types::{
     BatchStatement, BlockHeader, BlockRef, Change, ChangeProposal, ComplaintStatement, Digest,
-    FORMAT_VERSION, LaneId, MemberSet, Membership, Parameters, PrepareStatement, Proof, Reason, Record,
-    ReplicaId, SecretKey, encode, testing::TestGroup,
+    FORMAT_VERSION, JoinStatement, LaneId, MemberSet, Membership, Parameters, PrepareStatement, Proof,
+    RULES_VERSION, Reason, Record, ReplicaId, SecretKey, encode, testing::TestGroup,
 };
 
 use super::{draw_near, mutate_bytes};
@@ -37,7 +37,15 @@ pub(super) fn draw_record(
             statement.expires_at_ms = draw_near(input, statement.expires_at_ms)?;
             Record::Complaint(statement.sign_with(key, membership))
         }
-        3 => Record::create_rejoin(key, membership, author, digests[0]),
+        3 if input.arbitrary()? => Record::create_rejoin(key, membership, author, digests[0]),
+        3 => {
+            let nonce = input.arbitrary::<bool>()?.then_some(digests[0]);
+            Record::create_join(
+                key,
+                group_id,
+                JoinStatement { epoch, replica: author, nonce, block_time_ms: time_ms },
+            )
+        }
         4 => {
             let (view, height) = (draw_near(input, 0)?, draw_near(input, 1)?);
             let [first, second] = digests.map(|digest| {
@@ -107,8 +115,11 @@ fn apply_records(input: &mut Unstructured, group: &TestGroup) -> Result<()> {
         cut: Vec::new(),
         next_epoch: None,
     };
+    let activation_height = input.int_in_range(0..=32)?;
     while !input.is_empty() {
         header.height += 1;
+        header.format_version =
+            if header.height < activation_height { FORMAT_VERSION } else { RULES_VERSION };
         header.timestamp_ms += u64::from(input.arbitrary::<u8>()?).pow(2);
         let author = ReplicaId::from_index(input.choose_index(HOSTILE_COUNT)?);
         let record =

@@ -1,9 +1,12 @@
 //! Epoch changes with a hostile leader, a lagging replica and retired keys.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc};
+use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
 
 use stockade_consensus::Phase;
-use stockade_replica::wire::{Artifact, Control, Frame};
+use stockade_replica::{
+    SyncRequest,
+    wire::{Artifact, Control, Frame},
+};
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
     BlockHeader, BlockRef, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest, Parameters, encode,
@@ -178,4 +181,70 @@ fn syncs_blocks_from_before_operators_lowered_the_lane_window() -> TestResult {
     change_membership(&mut simulation, MembershipChange::SetParameters(parameters))?;
     change_membership(&mut simulation, MembershipChange::Replace(to_replica(3)))?;
     simulation.verify_recovery().map(drop)
+}
+
+fn is_epoch_proof_request(frame: &Frame) -> bool {
+    matches!(frame, Frame::Request { artifact: Artifact::Sync(SyncRequest::EpochProof { .. }), .. })
+}
+
+/// Only host 3 gets the commit votes. It gives the proof to host 2, which lacks the block, and nothing to the others.
+#[test]
+fn closing_block_becomes_final_when_only_a_member_without_it_gets_the_proof() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    simulation.mark_hostile(3);
+    let closing_digest = RefCell::new(None);
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        if let Some(proposal) = get_proposal(frame).filter(|proposal| proposal.header.next_epoch.is_some()) {
+            closing_digest.replace(Some(proposal.digest));
+        }
+        let Some(closing) = *closing_digest.borrow() else { return true };
+        if let Some(status) = get_status_mut(frame).filter(|_| receiver != 3) {
+            status.votes.retain(|vote| (vote.phase, vote.digest) != (Phase::Commit, closing));
+        }
+        match frame {
+            Frame::Request { .. } if receiver == 3 => sender == 2 && is_epoch_proof_request(frame),
+            Frame::Control { body: Control::Closing(_), .. } => sender != 3,
+            _ if sender == 2 => !is_repair_request(frame),
+            Frame::Control { body: Control::Proposal(signed), .. } => {
+                receiver != 2 || signed.proposal.digest != closing
+            }
+            Frame::Symbol(_) => receiver != 2,
+            _ => true,
+        }
+    });
+    let parameters = Parameters { max_lifetime_ms: 150_000, ..create_idle_config(4).parameters };
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
+    wait_for_honest_members(&mut simulation, |status| status.epoch == 1)
+}
+
+#[test]
+fn learners_fetch_the_last_blocks_from_the_members_that_they_replace() -> TestResult {
+    let mut simulation = start_group(Config::new(4, 0))?;
+    let is_closing = RefCell::new(false);
+    FrameLog::install(&mut simulation, move |_, _, frame| {
+        *is_closing.borrow_mut() |=
+            get_proposal(frame).is_some_and(|proposal| proposal.header.next_epoch.is_some());
+        !*is_closing.borrow() || is_epoch_proof_request(frame) || !matches!(frame, Frame::Request { .. })
+    });
+    let [removed, learners] = [0..4, 4..8].map(|hosts| hosts.map(to_replica).collect());
+    change_membership(&mut simulation, MembershipChange::AddLearners { learners, removed })?;
+    simulation.run_for(Duration::from_secs(3))?;
+    assert!((4..8).all(|host| simulation.get_status(host).unwrap().epoch == 0));
+    simulation.set_frame_filter(|_| true);
+    wait_for_honest_members(&mut simulation, |status| status.is_ready && status.epoch == 1)?;
+    save_message(&mut simulation, 4).map(drop)
+}
+
+#[test]
+fn learner_without_signing_state_votes_in_the_epoch_that_adds_it() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    simulation.apply_fault(Fault::Destroy(3))?;
+    let change = MembershipChange::AddLearners { learners: vec![to_replica(4)], removed: Vec::new() };
+    for fault in [Fault::ChangeMembership(change), Fault::EraseDisk(4), Fault::Restart(4)] {
+        simulation.apply_fault(fault)?;
+    }
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(4).unwrap().is_ready)?;
+    save_message(&mut simulation, 4)?;
+    assert_eq!(get_epoch_number(&simulation), 1);
+    Ok(())
 }

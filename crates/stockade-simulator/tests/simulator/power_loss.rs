@@ -311,3 +311,83 @@ fn own_proposal_that_a_later_one_outranks_is_not_served_after_a_restart() -> Tes
     }
     Ok(())
 }
+
+#[test]
+fn members_that_ran_without_their_disks_keep_voting_once_those_return() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    for host in [2, 3] {
+        for fault in
+            [Fault::Crash(host), Fault::BackUpDisk(host), Fault::EraseDisk(host), Fault::Restart(host)]
+        {
+            simulation.apply_fault(fault)?;
+        }
+    }
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    simulation.run_for(Duration::from_secs(3))?;
+    assert!(frames.has_frame(|_, frame| matches!(frame, Frame::Control { body: Control::Record(_), .. })));
+    for host in [2, 3] {
+        simulation.apply_fault(Fault::RestoreDisk { host, is_exposed: true })?;
+        simulation.apply_fault(Fault::Restart(host))?;
+    }
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_eq!(get_epoch_number(&simulation), 0);
+    save_message(&mut simulation, 2).map(drop)
+}
+
+/// The signing checker fails the test if a request leaves before the sync of its nonce.
+#[test]
+fn rejoin_request_waits_for_the_sync_of_its_nonce() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.disk.sync_latency = Duration::from_millis(500)..=Duration::from_millis(500);
+    let mut simulation = start_group(config)?;
+    simulation.apply_fault(Fault::EraseSigningState(3))?;
+    simulation.verify_recovery()?;
+    assert_eq!(get_epoch_number(&simulation), 1);
+    Ok(())
+}
+
+#[test]
+fn members_that_lost_an_unordered_batch_vote_until_their_lanes_restart() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    for host in [2, 3] {
+        let mut state = simulation.get_disk(host).signing_state.clone().unwrap();
+        state.lane_tips[0] = seal_chain(&mut simulation, host, state.lane_tips[0], [16])[0].to_tip();
+        simulation.write_disk(host, Vec::new(), state);
+    }
+    simulation.verify_recovery()?;
+    for host in [2, 3] {
+        save_message(&mut simulation, host)?;
+        let state = simulation.get_disk(host).signing_state.as_ref().unwrap();
+        assert!(state.incarnation > Some(0) && state.rejoin_nonce.is_none(), "{state:?}");
+    }
+    Ok(())
+}
+
+/// Only host 6 has the proposals that the copy lacks, and it is unreachable when the leader starts.
+#[test]
+fn leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(7))?;
+    let frames = FrameLog::install(&mut simulation, |sender, receiver, _| {
+        [(0, 6), (6, 0)].contains(&(sender, receiver))
+    });
+    simulation.apply_fault(Fault::BackUpDisk(0))?;
+    let copied_height = simulation.get_status(0).unwrap().height;
+    simulation.run_until(TIMEOUT, |_| {
+        frames.has_frame(|_, frame| {
+            get_proposal(frame).is_some_and(|proposal| proposal.header.height > copied_height)
+        })
+    })?;
+    simulation.run_for(Duration::from_millis(100))?;
+    FrameLog::install(&mut simulation, |sender, receiver, _| {
+        (sender == 0 || receiver == 0) && sender.max(receiver) < 6
+    });
+    simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: true })?;
+    simulation.apply_fault(Fault::Restart(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Voter)?;
+    simulation.run_for(Duration::from_millis(100))?;
+    FrameLog::install(&mut simulation, |sender, receiver, _| sender == 0 || receiver == 0);
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Observer)?;
+    simulation.set_frame_filter(|_| true);
+    simulation.verify_recovery().map(drop)
+}

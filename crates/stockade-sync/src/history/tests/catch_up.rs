@@ -74,6 +74,7 @@ impl Fixture {
                     epochs: &self.epochs,
                 },
                 delivered_epochs: &self.epochs,
+                former_members: stockade_types::MemberSet::EMPTY,
                 signing_epoch: self.epochs.get_newest().epoch.number,
                 peers: (1..7).map(ReplicaId::from_index).collect(),
                 round_trip: STEP_DURATION,

@@ -1,0 +1,237 @@
+//! Rejoins, learners and approvals under the current rules.
+
+use std::sync::Arc;
+
+use stockade_accountability::{MemberState, RecordError, Reporter};
+use stockade_types::*;
+
+use crate::{
+    harness::{Log, to_replica},
+    learners::{create_key, create_learner},
+    reporter::{drain_records, get_now},
+};
+
+const NONCE: Option<Digest> = Some(Digest([1; 32]));
+
+/// A running replica that wants an incarnation: its id and its nonce.
+type Process = (usize, Option<Digest>);
+
+fn start_log(member_count: usize) -> Log {
+    let mut log = Log::new(member_count);
+    log.activate_current_rules();
+    log
+}
+
+/// Returns the request of a process that has seen the newest block.
+fn create_join(log: &Log, (index, nonce): Process) -> Record {
+    let member = log.get_epoch().get_member(to_replica(index));
+    let is_founder = member.is_some_and(|member| member.public_key != create_key(index).get_public_key());
+    let key = if is_founder { log.get_key(index).clone() } else { create_key(index) };
+    let statement = JoinStatement {
+        epoch: log.get_epoch().number,
+        replica: to_replica(index),
+        nonce,
+        block_time_ms: log.time_ms,
+    };
+    Record::create_join(&key, log.epochs.get_group_id(), statement)
+}
+
+fn append_next_block(log: &mut Log, records: &[Record]) {
+    log.time_ms += 100;
+    log.append_records(records);
+    log.close_epoch();
+    assert_eq!(Arc::new(borsh::from_slice(&encode(&log.governance)).unwrap()), log.governance);
+}
+
+/// Appends a block every 100 ms, with the requests that the log needs.
+fn run_processes(log: &mut Log, processes: &[Process], duration_ms: u64) {
+    for _ in 0..duration_ms / 100 {
+        let mut records: Vec<_> = processes.iter().map(|&process| create_join(log, process)).collect();
+        records.retain(|record| log.check_record(record).is_ok());
+        append_next_block(log, &records);
+    }
+}
+
+fn get_incarnation(log: &Log, index: usize) -> (u64, Option<Digest>) {
+    (log.get_member(index).incarnation, log.get_member(index).rejoin_nonce)
+}
+
+#[test]
+fn running_processes_share_one_epoch_and_rejoin_once() {
+    let mut log = start_log(7);
+    run_processes(&mut log, &[(1, NONCE)], 400);
+    run_processes(&mut log, &[(1, NONCE), (2, NONCE)], 300);
+    assert_eq!([1, 2].map(|index| get_incarnation(&log, index)), [(1, NONCE); 2]);
+    run_processes(&mut log, &[(1, NONCE), (2, NONCE), (3, None)], 60_000);
+    assert_eq!(log.get_epoch().number, 1);
+}
+
+#[test]
+fn requests_that_were_signed_while_the_group_was_halted_are_never_adopted() {
+    let mut log = start_log(4);
+    let requests = [2, 3].map(|index| create_join(&log, (index, NONCE)));
+    for _ in 0..200 {
+        append_next_block(&mut log, &requests);
+    }
+    assert_eq!((log.get_epoch().number, log.governance.build_proposal_report().rejoining), (0, Vec::new()));
+}
+
+#[test]
+fn request_of_a_process_that_ended_during_the_rate_limit_is_not_adopted_and_blocks_no_other() {
+    let other_nonce = Some(Digest([2; 32]));
+    for successors in [vec![], vec![(3, other_nonce)]] {
+        let mut log = start_log(4);
+        (0..2).for_each(|index| run_processes(&mut log, &[(index, NONCE)], 1_000));
+        run_processes(&mut log, &[(3, NONCE)], 26_000);
+        assert_eq!(log.governance.build_proposal_report().rejoining, [to_replica(3)]);
+        run_processes(&mut log, &successors, 10_000);
+        assert_eq!(
+            get_incarnation(&log, 3),
+            if successors.is_empty() { (0, None) } else { (3, other_nonce) }
+        );
+    }
+}
+
+#[test]
+fn operator_change_adopts_no_unconfirmed_request() {
+    let mut log = start_log(4);
+    run_processes(&mut log, &[(3, NONCE)], 100);
+    log.adopt_changes(vec![Change::SetLeaderOrder { leader_order: [1, 0].map(to_replica).to_vec() }]);
+    assert_eq!((log.get_epoch().number, get_incarnation(&log, 3)), (1, (0, None)));
+}
+
+/// The honest member's requests take 3 s, and the colluders' 100 ms.
+#[test]
+fn colluders_that_confirm_first_neither_starve_an_honest_rejoin_nor_cause_many_epochs() {
+    let mut log = start_log(40);
+    let run_colluders = |log: &mut Log, duration_ms| {
+        let nonce = Some(Digest::of_value("test", &log.get_epoch().number));
+        run_processes(log, &[(log.get_epoch().number as usize % 13, nonce)], duration_ms);
+    };
+    (0..40).for_each(|_| run_colluders(&mut log, 1_000));
+    for _ in 0..10 {
+        let request = create_join(&log, (39, NONCE));
+        (0..3).for_each(|_| run_colluders(&mut log, 1_000));
+        append_next_block(&mut log, &[request]);
+    }
+    assert_eq!(get_incarnation(&log, 39), (4, NONCE));
+}
+
+#[test]
+fn member_that_rejoins_whenever_it_may_causes_one_epoch_per_day() {
+    let mut log = start_log(4);
+    for _ in 0..7 * 24 * 2 {
+        log.time_ms += 1_800_000;
+        let nonce = Some(Digest::of_value("test", &log.time_ms));
+        run_processes(&mut log, &[(0, nonce)], 1_000);
+    }
+    assert!(log.closing_times_ms.len() < 25, "{:?}", log.closing_times_ms);
+    let [.., previous_ms, last_ms] = log.closing_times_ms[..] else { panic!("no repeated rejoin") };
+    assert_eq!((last_ms - previous_ms) / 3_600_000, 23);
+}
+
+#[test]
+fn each_kind_of_request_counts_only_under_its_rules() {
+    let mut log = Log::new(4);
+    for _ in 0..20 {
+        let request = create_join(&log, (1, NONCE));
+        append_next_block(&mut log, &[request]);
+    }
+    assert_eq!(log.get_epoch().number, 0);
+    log.append_rejoin(2);
+    log.activate_current_rules();
+    log.append_rejoin(3);
+    log.advance_time(5_000);
+    assert_eq!(log.get_epoch().number, 0);
+}
+
+#[test]
+fn rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members() {
+    let mut log = start_log(7);
+    let proofs = [log.create_vote_proof(1), log.create_batch_proof(1)];
+    let mut reporters: Vec<_> = (0..3).map(|_| Reporter::default()).collect();
+    let mut file_complaints = |log: &mut Log, is_observed: bool| {
+        for (index, reporter) in reporters.iter_mut().enumerate() {
+            if is_observed {
+                reporter.report_misbehavior(get_now(log), to_replica(2), Reason::InadmissibleMessages);
+            }
+            let records = drain_records(reporter, log, 4 + index);
+            log.append_encodings(&records);
+        }
+    };
+    file_complaints(&mut log, true);
+    log.advance_time(5_000);
+    file_complaints(&mut log, false);
+    run_processes(&mut log, &[(1, NONCE), (2, NONCE)], 1_000);
+    file_complaints(&mut log, false);
+    assert_eq!((log.get_epoch().number, log.governance.get_limited().contains(to_replica(2))), (1, true));
+    assert_eq!(log.check_record(&proofs[1]), Ok(()));
+    log.append_records(&proofs[..1]);
+    assert_eq!(log.get_state(1), MemberState::Disconnected);
+
+    log.adopt_changes(vec![Change::Reinstate { replica: to_replica(1) }]);
+    run_processes(&mut log, &[(1, NONCE)], 1_000);
+    log.append_records(&proofs);
+    assert_eq!((get_incarnation(&log, 1), log.get_state(1)), ((3, NONCE), MemberState::Active));
+}
+
+#[test]
+fn learners_join_only_while_all_run_and_each_with_its_nonce() {
+    let mut log = start_log(4);
+    let proposal = log.create_proposal(0, vec![create_learner(4), create_learner(5)]);
+    log.append_records(&log.create_approvals(0..3, &proposal));
+    let group_id = log.epochs.get_group_id();
+    log.append_records(&[4, 5].map(|index| {
+        Record::create_approval(&create_key(index), group_id, to_replica(index), proposal.clone())
+    }));
+    run_processes(&mut log, &[(4, NONCE)], 20_000);
+    assert_eq!(log.governance.build_proposal_report().proposals[0].awaited_learners, [to_replica(5)]);
+    run_processes(&mut log, &[(5, None)], 20_000);
+    assert_eq!(log.get_epoch().number, 0);
+    run_processes(&mut log, &[(4, NONCE), (5, None)], 300);
+    assert_eq!([4, 5].map(|index| get_incarnation(&log, index)), [(1, NONCE), (1, None)]);
+}
+
+#[test]
+fn restored_learner_does_not_inherit_the_conviction_of_its_id() {
+    let mut log = start_log(5);
+    log.append_proof(4);
+    log.advance_time(3_000);
+    log.adopt_changes(vec![create_learner(4)]);
+    run_processes(&mut log, &[(4, NONCE)], 3_000);
+    assert_eq!((get_incarnation(&log, 4), log.get_state(4)), ((2, NONCE), MemberState::Active));
+}
+
+#[test]
+fn newer_approved_learners_cancel_older_ones_for_good() {
+    let mut log = start_log(4);
+    let older = log.create_approvals(0..4, &log.create_proposal(0, vec![create_learner(4)]));
+    log.append_records(&older);
+    log.advance_time(1_000);
+    let newer = log.create_proposal(3, vec![create_learner(5)]);
+    log.append_records(&log.create_approvals([3, 2, 1], &newer));
+    assert_eq!(log.governance.list_learners(), newer.list_learners().collect::<Vec<_>>());
+    // The newer proposal's proposer withdraws it, and anyone replays the older approvals.
+    log.advance_time(1_000);
+    log.append_records(&log.create_approvals([3], &log.create_proposal(3, vec![create_learner(6)])));
+    assert!(matches!(log.check_record(&older[0]), Err(RecordError::SupersededLearners { .. })));
+    log.append_records(&older);
+    run_processes(&mut log, &[(4, None)], 5_000);
+    assert_eq!((log.get_epoch().number, log.governance.list_learners()), (0, Vec::new()));
+}
+
+#[test]
+fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_group() {
+    let mut log = start_log(5);
+    let changes = vec![log.create_addition(5), log.create_addition(6)];
+    let approvals = log.create_approvals(0..3, &log.create_proposal(0, changes));
+    log.append_records(&approvals);
+    run_processes(&mut log, &[(3, NONCE)], 1_000);
+    assert_eq!(log.governance.build_proposal_report().proposals.len(), 1);
+    log.append_proof(4);
+    log.advance_time(60_000);
+    assert_eq!(log.check_record(&approvals[0]), Err(RecordError::ChangedMembers { base_epoch: 0 }));
+    log.append_records(&approvals);
+    log.advance_time(1_000);
+    assert_eq!((log.get_epoch().number, log.get_epoch().members.len()), (2, 4));
+}
