@@ -4,8 +4,9 @@ Found by a model tester of backups and recovery. The plan took a backup with 553
 
 **Cause.** Only the certified height was compared.
 
-**Fix.** Backups are ranked by a usable snapshot and by missing blocks. The plan carries the newest blocks that the selected backup lacks.
+**Fix.** If another backup has blocks or a snapshot that the longest lacks, `plan` writes a merged backup. A first fix selected the complete backup and carried the newer
+blocks in the plan. They lost their certificates there, and a model tester of the operator tools showed that no member could then fetch more than 1,024 of them.
 
-**Cost.** `plan` verifies every backup.
+**Cost.** `plan` verifies every backup, and may need the space of one more.
 
-**Test.** `selects_a_shorter_backup_that_has_the_history_which_a_longer_one_lacks`.
+**Test.** The three tests in `crates/stockade-recovery/src/tests/merges.rs`.

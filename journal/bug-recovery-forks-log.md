@@ -5,7 +5,7 @@ epoch change, members completed two plans without `--force`.
 
 **Cause.** `apply` looked only at the data directory. `sign` compared its last recovery vote only with a block of the same epoch, and `backup restore` erased that vote.
 
-**Fix.** If the group file already has the plan's epoch, only a disk that signed the plan or voted before it gets a signing state. `sign` refuses if its last recovery vote
+**Fix.** If the group file already has the plan's epoch, only a disk that signed the plan, voted before it or comes from `replica init` gets a signing state. `sign` refuses if its last recovery vote
 is for any block outside the plan, and a restore keeps that vote.
 
 **Cost.** Members that share one group file, have an empty disk and did not sign must rejoin. A key whose disk and group file are both replaced by old ones cannot know what it signed.

@@ -53,9 +53,7 @@ pub struct Backup {
 
 /// Copies the data directory of `source`, whose replica may be running, to the new or empty `output_directory`.
 pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
-    if fs::read_dir(output_directory).is_ok_and(|mut entries| entries.next().is_some()) {
-        return Err(RecoveryError::OutputNotEmpty(output_directory.to_owned()));
-    }
+    check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, u64::MAX)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
@@ -66,9 +64,23 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
         |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());
     let certified_height = (reader.get_first_height()..=reader.get_stored_height()).rfind(is_certified);
     delete_snapshots_above(output_directory, certified_height.unwrap_or(reader.get_first_height() - 1))?;
-    let description =
-        Description { heights: (reader.get_first_height(), reader.get_stored_height()), prepared };
-    write_document(&output_directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND, &description)
+    write_description(output_directory, (reader.get_first_height(), reader.get_stored_height()), prepared)
+}
+
+/// Fails unless `directory` is missing or empty. A new volume has the directory `lost+found`.
+pub(crate) fn check_output_directory(directory: &Path) -> Result<(), RecoveryError> {
+    let mut entries = fs::read_dir(directory).into_iter().flatten();
+    let is_empty = entries.all(|entry| entry.is_ok_and(|entry| entry.file_name() == "lost+found"));
+    is_empty.then_some(()).ok_or_else(|| RecoveryError::OutputNotEmpty(directory.to_owned()))
+}
+
+/// Completes the backup in `directory`.
+pub(crate) fn write_description(
+    directory: &Path,
+    heights: (u64, u64),
+    prepared: Option<Arc<PrepareCertificate>>,
+) -> Result<(), RecoveryError> {
+    write_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND, &Description { heights, prepared })
 }
 
 impl Backup {
@@ -114,6 +126,20 @@ impl Backup {
             (known_epochs.check_header(header))
                 .map_err(|cause| RecoveryError::AbandonedBackup { directory: self.directory.clone(), cause })
         })
+    }
+
+    /// Compares the newest certified block of `shorter` that both backups can read. Returns `false` if there is none.
+    pub(crate) fn compare_logs(&self, shorter: &Self) -> Result<bool, RecoveryError> {
+        let first_height = self.reader.get_first_height().max(shorter.reader.get_first_height());
+        let read_summaries =
+            |height| Some((self.read_block(height).ok()?.summary, shorter.read_block(height).ok()?.summary));
+        match (first_height..=shorter.certified_height).rev().find_map(read_summaries) {
+            Some((own, other)) if own != other => {
+                let (first, second) = (self.directory.clone(), shorter.directory.clone());
+                Err(RecoveryError::ConflictingLogs { first, second, height: own.height })
+            }
+            summaries => Ok(summaries.is_some()),
+        }
     }
 
     pub(crate) fn report_invalid(&self, height: u64, cause: impl ToString) -> RecoveryError {

@@ -3,7 +3,7 @@
 //! Invariant: the directory gets every intact block and snapshot up to the certified height, and nothing above it.
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
-use stockade_types::{LogRecord, RECOVERY_VIEW};
+use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
 
 use crate::{
     Backup, RecoveryError,
@@ -13,18 +13,49 @@ use crate::{
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
 pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), RecoveryError> {
-    import_backup(backup, target, false)
-}
-
-/// With `replaces_blocks`, a log that has blocks is moved to a subdirectory of the data directory.
-pub(crate) fn import_backup(
-    backup: &Backup,
-    target: &StorageConfig,
-    replaces_blocks: bool,
-) -> Result<(), RecoveryError> {
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
     let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
+    import_backup(backup, target, recovery_vote, false)
+}
+
+/// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
+/// The checkpoint and the epochs are those of the first source.
+pub(crate) fn stage_blocks(
+    import: &LogImport,
+    sources: &[&Backup],
+    last_height: u64,
+) -> Result<(), RecoveryError> {
+    let starts =
+        sources.iter().map(|source| (source.reader.get_first_height(), source.reader.get_first_index()));
+    let (first_height, first_index) = starts.min().expect("the caller passes a source");
+    let read_block = |height| {
+        let whole_block = sources.iter().find_map(|source| source.read_whole_block(height).ok());
+        let block =
+            whole_block.or_else(|| sources.iter().find_map(|source| source.read_intact_parts(height).ok()));
+        Some(list_block_records(block?).collect())
+    };
+    let read_records = |height| {
+        let block = (height >= first_height).then(|| read_block(height));
+        let checkpoint =
+            sources[0].recovered.checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
+        let checkpoint = checkpoint.map(|checkpoint| Some(vec![LogRecord::Checkpoint(checkpoint)]));
+        block.into_iter().chain(checkpoint).map(move |records| (height, records))
+    };
+    let records = (first_height - 1..=last_height).flat_map(read_records);
+    import.write_log((first_height, first_index), sources[0].epochs.get_proofs(), records)?;
+    // A failed read would otherwise pass for damage.
+    Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
+}
+
+/// The new log gets `signing_state`. With `replaces_blocks`, a log that has blocks is moved to a subdirectory of the
+/// data directory.
+pub(crate) fn import_backup(
+    backup: &Backup,
+    target: &StorageConfig,
+    signing_state: Option<SigningState>,
+    replaces_blocks: bool,
+) -> Result<(), RecoveryError> {
     let import = LogImport::start(target)?;
     if import.stored_height > 0 && !replaces_blocks {
         let (directory, stored_height) = (target.directory.clone(), import.stored_height);
@@ -35,22 +66,11 @@ pub(crate) fn import_backup(
     if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2] {
         copy_log(&backup.directory, &import.staging)?;
     } else {
-        let read_block = |height| Some(list_block_records(backup.read_intact_parts(height).ok()?).collect());
-        let read_records = |height| {
-            let block = (height >= first_height).then(|| read_block(height));
-            let checkpoint =
-                backup.recovered.checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
-            let checkpoint = checkpoint.map(|checkpoint| Some(vec![LogRecord::Checkpoint(checkpoint)]));
-            block.into_iter().chain(checkpoint).map(move |records| (height, records))
-        };
-        let records = (first_height - 1..=last_height).flat_map(read_records);
-        import.write_log((first_height, reader.get_first_index()), backup.epochs.get_proofs(), records)?;
-        // A failed read would otherwise pass for damage.
-        reader.check_reads()?;
+        stage_blocks(&import, &[backup], last_height)?;
     }
     copy_snapshots(&backup.directory, &import.staging.directory, last_height)?;
-    if recovery_vote.is_some() {
-        LockedDisk::open(&import.staging)?.sync_state(recovery_vote)?;
+    if signing_state.is_some() {
+        LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }
     import.install_log()?;
     Ok(())

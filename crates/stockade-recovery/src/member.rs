@@ -153,17 +153,16 @@ pub fn apply_plan(
     let has_closing_proof =
         |proofs: &[Arc<EpochProof>]| proofs.iter().any(|proof| is_closing_block(proof.certificate.block));
     let is_recovered = has_closing_proof(&recovered.epoch_proofs);
-    let (state, new_state) = (
-        recovered.signing_state.clone().unwrap_or_default(),
-        SigningState { epoch: epoch.number, ..SigningState::default() },
-    );
-    // The group file shows that the plan was applied before, and nothing shows that this disk existed then.
-    let may_have_voted = has_closing_proof(member.known_epochs.get_proofs())
-        && !(state == new_state
+    let state = recovered.signing_state.clone();
+    // Such a state stems from `replica init`, from votes or from this plan, so the key has not moved to another disk.
+    let is_known_disk = state.as_ref().is_some_and(|state| {
+        state.rejoin_nonce.is_none()
             || state.incarnation.is_some()
-            || state.last_prepare.is_some_and(is_closing_block));
-    let has_run =
-        stored_height > base_height + digests.len() as u64 || state.incarnation >= Some(epoch.number);
+            || state.last_prepare.is_some_and(is_closing_block)
+    });
+    let may_have_voted = has_closing_proof(member.known_epochs.get_proofs()) && !is_known_disk;
+    let has_run = stored_height > base_height + digests.len() as u64
+        || state.as_ref().is_some_and(|state| state.incarnation >= Some(epoch.number));
     if is_recovered && has_run {
         return Ok(ApplyOutcome::Unchanged);
     }
@@ -171,7 +170,7 @@ pub fn apply_plan(
         && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
     if has_unusable_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
-        import_backup(backup, &member.storage, has_unusable_blocks)?;
+        import_backup(backup, &member.storage, state, has_unusable_blocks)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
         let shared_height = base_height.max(stored_height);
@@ -196,6 +195,7 @@ pub fn apply_plan(
     }
     // A convicted member keeps its incarnation, so only a rejoin can give it a new signing state.
     let is_new_incarnation = entry.incarnation == epoch.number;
+    let new_state = SigningState { epoch: epoch.number, ..SigningState::default() };
     disk.sync_state((is_new_incarnation && !may_have_voted).then_some(new_state))?;
     Ok(if may_have_voted { ApplyOutcome::RecoveredWithoutSigningState } else { ApplyOutcome::Recovered })
 }

@@ -18,8 +18,8 @@ use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
-    ChangeProposal, CommitSignature, CommitStatement, EpochChain, FORMAT_VERSION, LaneId, Member, MemberSet,
-    Membership, RECOVERY_VIEW, Record, ReplicaId, SecretKey, Signature, encode,
+    ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, LaneId, Member,
+    MemberSet, Membership, RECOVERY_VIEW, Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -83,8 +83,8 @@ pub struct RecoveryReport {
 }
 
 enum Step {
-    /// The first signer is the proposer.
-    Approval,
+    /// With the proposed epoch. The first signer is the proposer.
+    Approval(Box<Epoch>),
     /// The ledger has executed the closing block.
     Commit(CommitStatement),
     Complete,
@@ -101,6 +101,8 @@ pub struct Recovery {
     unexecuted_blocks: VecDeque<BlockContent>,
     blocks: Vec<WholeBlock>,
     step: Step,
+    /// What the closing block of a commit round orders. Only a prepared one orders anything.
+    closing_batches: Vec<Arc<Batch>>,
     /// The index in the plan of the current round's first signature.
     round_start: usize,
     is_change_ordered: bool,
@@ -135,6 +137,7 @@ impl Recovery {
             tail: tail.blocks,
             blocks: Vec::new(),
             step: Step::Complete,
+            closing_batches: Vec::new(),
             round_start: 0,
             is_change_ordered: false,
             first_commit_round: None,
@@ -186,6 +189,11 @@ impl Recovery {
         candidates.select_tail(&self.base.0, &self.base.1)
     }
 
+    /// Returns the epoch that the current round approves, as the successor of the newest of [`Self::get_epochs`].
+    pub fn get_proposed_epoch(&self) -> Option<&Epoch> {
+        if let Step::Approval(epoch) = &self.step { Some(epoch) } else { None }
+    }
+
     /// Returns the block that the current round commits.
     pub(crate) fn get_closing_block(&self) -> Option<BlockRef> {
         if let Step::Commit(statement) = &self.step { Some(statement.block) } else { None }
@@ -198,7 +206,7 @@ impl Recovery {
     /// Returns the current round, or `None` if the plan is complete.
     pub fn get_round(&self) -> Option<Round> {
         let kind = match self.step {
-            Step::Approval => RoundKind::Approval,
+            Step::Approval(_) => RoundKind::Approval,
             Step::Commit(_) => RoundKind::Commit,
             Step::Complete => return None,
         };
@@ -245,7 +253,7 @@ impl Recovery {
     pub(crate) fn create_signature(&self, signer: ReplicaId, key: &SecretKey) -> Option<Signature> {
         let group_id = self.plan.content.group_id;
         match &self.step {
-            Step::Approval => Some(key.sign_statement(group_id, &self.create_approval_statement(signer))),
+            Step::Approval(_) => Some(key.sign_statement(group_id, &self.create_approval_statement(signer))),
             Step::Commit(statement) => Some(key.sign_statement(group_id, statement)),
             Step::Complete => None,
         }
@@ -256,7 +264,7 @@ impl Recovery {
         let membership = self.state.epochs.get_newest();
         self.get_round_signatures().iter().all(|other| other.signer != signer)
             && match &self.step {
-                Step::Approval => {
+                Step::Approval(_) => {
                     self.get_unconvicted_members().contains(signer)
                         && membership.verify_statement(
                             signer,
@@ -337,11 +345,8 @@ impl Recovery {
         let membership = self.state.epochs.get_newest().clone();
         let has_closed = self.blocks.last().is_some_and(|(block, _)| block.next_epoch.is_some());
         let pending_digest = self.state.governance.get_pending_epoch().map(|epoch| epoch.compute_digest());
-        let prepared_header = self.unexecuted_blocks.pop_front().map(|(header, _)| header);
-        if prepared_header
-            .as_ref()
-            .is_some_and(|header| header.next_epoch != pending_digest || !header.cut.is_empty())
-        {
+        let prepared_block = self.unexecuted_blocks.pop_front();
+        if prepared_block.as_ref().is_some_and(|(header, _)| header.next_epoch != pending_digest) {
             return Err(RecoveryError::InvalidPlan("its closing block does not name the pending epoch"));
         }
         self.step = if self.is_change_ordered && has_closed {
@@ -349,11 +354,14 @@ impl Recovery {
         } else if pending_digest.is_some() {
             let interval_ms = membership.epoch.parameters.block_interval_ms;
             let timestamp_ms = self.state.ledger.get_head().timestamp_ms.saturating_add(interval_ms);
-            let header = prepared_header.unwrap_or_else(|| BlockHeader {
-                next_epoch: pending_digest,
-                ..self.create_header(timestamp_ms, &[])
+            let (header, batches) = prepared_block.unwrap_or_else(|| {
+                (
+                    BlockHeader { next_epoch: pending_digest, ..self.create_header(timestamp_ms, &[]) },
+                    Vec::new(),
+                )
             });
-            self.execute_block(&header, &[]);
+            self.execute_block(&header, &batches);
+            self.closing_batches = batches;
             let head = self.state.ledger.get_executed_head();
             let block = BlockRef {
                 epoch: header.epoch,
@@ -365,8 +373,7 @@ impl Recovery {
         } else {
             let proposal = self.create_proposal(membership.get_leader(0));
             proposal.check_new_keys().map_err(ChangeError::from)?;
-            apply_changes(&self.state.epochs, &membership, &proposal.changes)?;
-            Step::Approval
+            Step::Approval(Box::new(apply_changes(&self.state.epochs, &membership, &proposal.changes)?))
         };
         Ok(())
     }
@@ -405,7 +412,8 @@ impl Recovery {
         signatures.sort_by_key(|signature| signature.signer);
         self.first_commit_round.get_or_insert(self.round_start..self.plan.signatures.len());
         let summary = self.state.ledger.get_executed_head().summary;
-        self.finalize_block(Some(Certificate { block: statement.block, summary, signatures }), Vec::new())
+        let batches = std::mem::take(&mut self.closing_batches);
+        self.finalize_block(Some(Certificate { block: statement.block, summary, signatures }), batches)
     }
 
     /// Returns what the plan keeps, and what its signers so far show about the rest.
@@ -443,7 +451,8 @@ impl Recovery {
             certified_height: base.head.height,
             kept_height: last_header.map_or(base.head.height, |header| header.height),
             kept_timestamp_ms: last_header.map_or(base.head.timestamp_ms, |header| header.timestamp_ms),
-            end_index: if is_lossless { self.state.ledger.get_head() } else { base.head }.message_count,
+            end_index: if is_lossless { self.state.ledger.get_executed_head() } else { base.head }
+                .message_count,
             uncertain_block_count: if is_lossless { 0 } else { self.tail.len() },
             intact_members: intact_members.iter().collect(),
             required_intact_count: count_required(membership),

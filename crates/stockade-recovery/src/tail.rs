@@ -56,11 +56,6 @@ impl Candidates {
         self.batches.extend(recovered.batches.iter().map(|batch| (batch.digest, batch.clone())));
     }
 
-    pub fn add_block(&mut self, (header, batches): BlockContent) {
-        self.headers.insert(header.compute_digest(), header);
-        self.batches.extend(batches.into_iter().map(|batch| (batch.digest, batch)));
-    }
-
     pub fn get_header(&self, digest: Digest) -> Option<&BlockHeader> {
         self.headers.get(&digest)
     }

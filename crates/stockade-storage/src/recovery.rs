@@ -180,6 +180,10 @@ fn has_epoch_proofs(manifest: &Manifest, epoch: u64) -> bool {
     manifest.epoch_proofs.range(..=epoch).count() as u64 == epoch
 }
 
+fn is_certified(blocks: &BlockStore, height: u64) -> bool {
+    blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
+}
+
 /// Returns whether the block at `height` is intact, and the proofs up to its epoch are stored.
 fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
     blocks
@@ -206,8 +210,15 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
         }
         verified_height = verified_height.min(height);
     };
-    for stored in manifest.checkpoints.iter().rev() {
+    for (index, stored) in manifest.checkpoints.iter().enumerate().rev() {
+        // The usable log of a copy ends at a certified block, so its replay must not start above that block.
+        let is_proven = || {
+            !blocks.disk.is_read_only
+                || (index == 0 && manifest.first_height > 1)
+                || (stored.height..=final_height).any(|height| is_certified(blocks, height))
+        };
         if stored.height <= final_height
+            && is_proven()
             && let Some(body) = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)
             && let Ok(checkpoint) = borsh::from_slice(&body)
         {
@@ -261,10 +272,8 @@ fn restore_reverted_records(
 fn publish_extent(blocks: &BlockStore, final_height: u64) {
     let Extent { first_height, first_index, stored_height, .. } = blocks.get_extent();
     let message_count = blocks.read_entry(final_height).map_or(first_index, |entry| entry.get_end_index());
-    let is_certified = |&height: &u64| {
-        blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
-    };
-    let certified_height = (first_height..=final_height).rfind(is_certified).unwrap_or(0);
+    let certified_height =
+        (first_height..=final_height).rfind(|&height| is_certified(blocks, height)).unwrap_or(0);
     blocks.update_extent(|extent| {
         *extent = Extent {
             first_height,

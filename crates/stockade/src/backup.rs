@@ -1,6 +1,7 @@
 //! `backup create`, `backup verify` and `backup restore`.
 
 use std::{
+    fs, io,
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -11,7 +12,7 @@ use stockade_node::{NodeConfig, read_key_file};
 use stockade_recovery::{Backup, BackupReport, LocalMember, create_backup, restore_backup};
 use stockade_types::{EpochChain, GroupFile, PublicKey};
 
-use crate::{files::create_all_or_none, options::GroupOption, output::OutputFormat};
+use crate::{files::lock_output_directory, options::GroupOption, output::OutputFormat};
 
 const CREATE_EXAMPLE: &str =
     "Example:\n  stockade backup create --config config.toml --output-directory backup-1";
@@ -84,6 +85,22 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     Ok((config, member))
 }
 
+/// Runs `create` with `directory` locked. If it fails, deletes what it has added to the directory.
+pub fn fill_backup_directory<T>(
+    directory: &Path,
+    create: impl FnOnce() -> anyhow::Result<T>,
+) -> anyhow::Result<T> {
+    let _lock = lock_output_directory(directory, 0o700)?;
+    let list_paths =
+        || fs::read_dir(directory)?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>();
+    let earlier_paths = list_paths().with_context(|| format!("cannot list {}", directory.display()))?;
+    create().inspect_err(|_| {
+        for path in list_paths().into_iter().flatten().filter(|path| !earlier_paths.contains(path)) {
+            fs::remove_file(&path).or_else(|_| fs::remove_dir_all(&path)).ok();
+        }
+    })
+}
+
 pub fn open_backup(directory: &Path, epochs: &EpochChain) -> anyhow::Result<Backup> {
     Backup::open(directory, epochs).with_context(|| format!("--backup {}", directory.display()))
 }
@@ -143,9 +160,7 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             // A backup needs no key, and is bound to none.
             let (config, epochs) = read_config_and_epochs(&config)?;
             let source = config.to_storage_config(PublicKey([0; 32]));
-            create_all_or_none(std::slice::from_ref(&output_directory), || {
-                Ok(create_backup(&source, &output_directory)?)
-            })?;
+            fill_backup_directory(&output_directory, || Ok(create_backup(&source, &output_directory)?))?;
             verify_backup(&output_directory, &epochs, format)
         }
         BackupCommand::Verify { group, backup, format } => {

@@ -12,17 +12,19 @@ use serde_json::json;
 use stockade_node::generate_seed;
 use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan,
-    sign_plan,
+    merge_backups, sign_plan,
 };
-use stockade_types::{Digest, EpochChain, GroupFile};
+use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
 
 use crate::{
-    backup::{describe_damage, format_time, load_member, open_backup},
+    backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
     diagnosis::format_ids,
     files::replace_file,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
     output::OutputFormat,
+    parameters::check_changed_parameters,
+    resources::check_epoch_limits,
 };
 
 const EXAMPLE: &str = "Example, with every replica stopped:
@@ -40,7 +42,7 @@ pub struct RecoveryArguments {
 
 #[derive(clap::Subcommand)]
 enum RecoveryCommand {
-    /// Verify the backups, select the most complete log, and write an unsigned plan
+    /// Verify the backups, select or merge the most complete log, and write an unsigned plan
     #[command(after_help = EXAMPLE, mut_group("ChangeOptions", |group| group.required(false)))]
     Plan(Box<PlanArguments>),
     /// Print what a plan keeps and which signatures it needs
@@ -199,18 +201,34 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     let PlanArguments { group, backups, plan: plan_path, discard_later_epochs, format, changes } = arguments;
     ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
     let epochs = group.read_epochs()?;
-    let backups = backups
+    let mut backups = backups
         .iter()
         .map(|directory| open_backup(directory, &epochs))
         .collect::<anyhow::Result<Vec<_>>>()?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let create_changes = |epochs: &EpochChain| changes.into_changes(&epochs.get_newest().epoch);
-    let (plan, backup) = create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
-    let (backup_report, recovery) = (backup.verify()?, Recovery::resume(backup, plan)?);
-    recovery.get_plan().write_to(&plan_path)?;
+    let create_changes = |epochs: &EpochChain| {
+        let changes = changes.into_changes(&epochs.get_newest().epoch)?;
+        let has_learner = changes.iter().any(|change| matches!(change, Change::AddLearner { .. }));
+        ensure!(
+            !has_learner,
+            "--add-learner needs a running group; use --add, or add the learner after the recovery"
+        );
+        Ok(changes)
+    };
+    let merged_directory = plan_path.with_added_extension("backup");
+    let (directory, backup_report, recovery) = fill_backup_directory(&merged_directory, || {
+        backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
+        let (plan, backup) = create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
+        let recovery = Recovery::resume(backup, plan)?;
+        if let Some(next) = recovery.get_proposed_epoch() {
+            check_changed_parameters(&recovery.get_epochs().get_newest().epoch.parameters, &next.parameters)?;
+        }
+        recovery.get_plan().write_to(&plan_path)?;
+        Ok((backup.get_directory().to_owned(), backup.verify()?, recovery))
+    })?;
 
     let report = recovery.build_report();
-    let mut text = format!("Every member needs the plan and backup {}\n", backup.get_directory().display());
+    let mut text = format!("Every member needs the plan and backup {}\n", directory.display());
     if let Some(damage) = describe_damage(&backup_report) {
         text += &format!(
             "Damaged in that backup, and repaired only if f + 1 surviving disks have them: {damage}\n"
@@ -229,8 +247,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     }
     let mut result = json!(report);
     result["omitted_block_counts"] = omissions.into();
-    (result["backup"], result["backup_report"]) =
-        (json!(backup.get_directory().to_string_lossy()), json!(backup_report));
+    (result["backup"], result["backup_report"]) = (json!(directory.to_string_lossy()), json!(backup_report));
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
 }
 
@@ -278,8 +295,12 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
             print_recovery(&options.resume_recovery(&group.read_epochs()?)?.1, options.format)
         }
         RecoveryCommand::Sign { config, options, force } => {
-            let (_, member) = load_member(&config)?;
+            let (config, member) = load_member(&config)?;
             let (backup, mut recovery) = options.resume_recovery(&member.known_epochs)?;
+            if let Some(next) = recovery.get_proposed_epoch() {
+                let current = recovery.get_epochs().get_newest();
+                check_epoch_limits(&config, current, &Membership::new(current.group_id, next.clone())?)?;
+            }
             if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
                 recovery.get_plan().write_to(&options.plan)?;
             }

@@ -41,6 +41,20 @@ pub fn check_host_limits(config: &NodeConfig, membership: &Membership) -> anyhow
     Ok(())
 }
 
+/// Checks the epoch after `current` against the limits on parameters and those of a replica with `config`.
+pub fn check_epoch_limits(
+    config: &NodeConfig,
+    current: &Membership,
+    next: &Membership,
+) -> anyhow::Result<()> {
+    crate::parameters::check_changed_parameters(&current.epoch.parameters, &next.epoch.parameters)?;
+    // A limit that is already exceeded must not block a replacement or a removal.
+    if check_host_limits(config, current).is_ok() || current.epoch.parameters != next.epoch.parameters {
+        check_host_limits(config, next).context("the new epoch exceeds this replica's limits")?;
+    }
+    Ok(())
+}
+
 /// The load for which the disk use is estimated.
 #[derive(Clone, Copy, clap::Args, Serialize)]
 pub struct ExpectedLoad {

@@ -139,3 +139,15 @@ fn refuses_a_backup_and_receipts_that_a_recovery_abandoned() {
         fs::remove_dir_all(fixture.get_backup_directory(3)).unwrap();
     }
 }
+
+#[test]
+fn recovers_from_a_disk_whose_newest_checkpoint_is_above_its_newest_certificate() {
+    let fixture = Fixture::new();
+    let mut chain = fixture.build_expiring_chain(4);
+    chain[2..].iter_mut().for_each(|block| Arc::make_mut(&mut block.block).certificate = None);
+    let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+    let backups = [fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, &chain[..2]);
+}

@@ -156,3 +156,15 @@ fn gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan() {
         assert_eq!(outcome, ApplyOutcome::RecoveredWithoutSigningState);
     }
 }
+
+#[test]
+fn gives_a_signing_state_to_a_disk_that_was_initialized_with_the_recovered_group_file() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = LocalMember { known_epochs: recovery.get_epochs().clone(), ..fixture.get_member(3) };
+    stockade_storage::initialize(&member.storage).unwrap();
+    assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    assert_eq!(fixture.read_signing_state(3), SigningState { epoch: 1, ..SigningState::default() });
+}

@@ -3,4 +3,5 @@
 mod backups;
 mod fixture;
 mod imports;
+mod merges;
 mod plans;

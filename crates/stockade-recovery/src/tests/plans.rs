@@ -194,26 +194,6 @@ fn refuses_to_sign_a_plan_whose_timestamp_is_ahead_of_the_clock() {
     assert!(matches!(error, RecoveryError::FuturePlan { ahead_ms: 3_600_000 }), "{error}");
 }
 
-#[test]
-fn selects_a_shorter_backup_that_has_the_history_which_a_longer_one_lacks() {
-    for is_damaged in [false, true] {
-        let fixture = Fixture::new();
-        let chain = fixture.build_expiring_chain(8);
-        if is_damaged {
-            fixture.write_disk(0, list_records(&chain, &[]), chain.last());
-            damage_pattern(&fixture.get_backup_directory(0), b"message-2");
-        } else {
-            fixture.write_pruned_disk(0, &chain, 6);
-            fixture.write_snapshot(&fixture.get_backup_directory(0), &chain[..6]);
-        }
-        let backups = [fixture.open_backup(0), fixture.write_disk(1, list_records(&chain[..7], &[]), None)];
-        fixture.delete_disk(0);
-        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
-        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-        fixture.check_recovery(&recovery, backup, &chain);
-    }
-}
-
 /// Open, see `journal/bug-recovery-overstates-what-is-kept.md`. The same backup results if the lost disks made the block
 /// final, and `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it` then needs it.
 #[test]

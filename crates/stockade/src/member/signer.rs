@@ -27,8 +27,7 @@ use super::{
 use crate::{
     client::{TlsOptions, parse_seconds},
     output::print_progress,
-    parameters::check_changed_parameters,
-    resources::check_host_limits,
+    resources::check_epoch_limits,
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -211,13 +210,7 @@ impl Signer {
     /// Checks `next` against the limits on parameters, this replica's configuration and the running members.
     async fn check_next_epoch(&self, next: Epoch, learners: MemberSet) -> anyhow::Result<()> {
         let (current, next) = (self.epochs.get_newest(), Membership::new(self.epochs.get_group_id(), next)?);
-        check_changed_parameters(&current.epoch.parameters, &next.epoch.parameters)?;
-        // A limit that is already exceeded must not block a replacement or a removal.
-        if check_host_limits(&self.config, current).is_ok()
-            || current.epoch.parameters != next.epoch.parameters
-        {
-            check_host_limits(&self.config, &next).context("the new epoch exceeds this replica's limits")?;
-        }
+        check_epoch_limits(&self.config, current, &next)?;
         let deadline = Instant::now() + PROPAGATION_TIMEOUT;
         let mut first_height = None;
         loop {

@@ -175,3 +175,27 @@ fn restores_one_replica_and_rotates_a_key_without_a_download() {
     assert_eq!(group.get(3, "/v1/status").1["epoch"], epoch, "the replica rejoined");
     group.read_common_log(2);
 }
+
+#[test]
+fn refuses_a_plan_that_the_members_could_not_run() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"first"));
+    stop_all(&mut group);
+    fs::create_dir_all(path.join("backup/lost+found")).unwrap();
+    back_up_replica(&group, 0, "backup");
+    assert_command_fails(
+        &path,
+        "backup create --config replica-1/config.toml --output-directory backup",
+        "not empty",
+    );
+    let arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} backup --parameter");
+    assert_command_fails(
+        &path,
+        &format!("{arguments} block_interval_ms=1000"),
+        "block_interval_ms 1000 exceeds",
+    );
+    assert!(!path.join("recovery.plan").exists() && !path.join("recovery.plan.backup").exists());
+    run_command(&path, &format!("{arguments} max_live_messages=1000000000"));
+    assert_command_fails(&path, &format_step("sign", 0, "backup"), "exceeds this replica's limits");
+}

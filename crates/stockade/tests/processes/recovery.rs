@@ -12,7 +12,7 @@ use stockade_types::Digest;
 
 use crate::harness::{Group, REPLICA_COUNT, create_command, create_request, wait_until};
 
-const MAX_DISK_BYTES: u64 = 512 << 20;
+const MAX_DISK_BYTES: u64 = 32 << 20;
 
 fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
     let directory = group.get_path().join(format!("replica-{replica}/data/log"));
@@ -139,7 +139,6 @@ fn stale_backup_is_exposed_although_the_whole_group_restarts() {
 }
 
 #[test]
-#[ignore = "writes 2 GiB"]
 fn replica_at_max_disk_bytes_replies_busy_and_stops_writing() {
     let mut group = Group::initialize("");
     let config_path = group.get_path().join("replica-3/config.toml");

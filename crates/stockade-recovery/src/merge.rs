@@ -1,0 +1,65 @@
+//! Combines backups of which each lacks something that another has.
+//!
+//! Invariant: the result has every block that is intact in a backup whose log overlaps the longest one.
+//! Memory: one block with its batches.
+
+use std::path::Path;
+
+use stockade_storage::{LogImport, StorageConfig};
+use stockade_types::{EpochChain, PublicKey};
+
+use crate::{
+    Backup, RecoveryError,
+    backup::{check_output_directory, write_description},
+    import::stage_blocks,
+    plan::select_backup,
+    snapshots::copy_snapshots,
+};
+
+/// Returns the height of the newest certified block that `sources` reach together. It exceeds that of the first source
+/// if they have a damaged block that ends the usable log of another.
+fn find_last_height(sources: &[&Backup]) -> u64 {
+    let certified_height = sources[0].get_certified_height();
+    let read_block = |height| sources.iter().find_map(|source| source.read_whole_block(height).ok());
+    let later_blocks = (certified_height + 1..).map_while(read_block);
+    let newest = later_blocks.filter(|(block, _)| block.certificate.is_some()).last();
+    newest.map_or(certified_height, |(block, _)| block.header.height)
+}
+
+/// Verifies `backups`. If the others add blocks or a needed snapshot to the longest, creates a backup with all of them
+/// in the new or empty `output_directory`.
+pub fn merge_backups(
+    backups: &[Backup],
+    known_epochs: &EpochChain,
+    output_directory: &Path,
+) -> Result<Option<Backup>, RecoveryError> {
+    let longest = select_backup(backups)?;
+    let (mut sources, mut reports) = (vec![longest], vec![longest.verify()?]);
+    for backup in backups.iter().filter(|&backup| !std::ptr::eq(backup, longest)) {
+        if longest.compare_logs(backup)? {
+            sources.push(backup);
+            reports.push(backup.verify()?);
+        }
+    }
+    let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
+    let last_height = find_last_height(&sources);
+    // No signature covers a snapshot, so those of another backup are used only if they are needed.
+    let has_covering_snapshot = |&index: &usize| {
+        reports[index].snapshot_heights.iter().any(|height| (first_height - 1..=last_height).contains(height))
+    };
+    let snapshot_index =
+        (0..sources.len()).find(has_covering_snapshot).filter(|_| first_height > 1).unwrap_or(0);
+    let has_omission = reports.iter().any(|report| reports[0].count_omitted_blocks(report) > 0);
+    if !has_omission && last_height == longest.get_certified_height() && snapshot_index == 0 {
+        return Ok(None);
+    }
+
+    check_output_directory(output_directory)?;
+    let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
+    let import = LogImport::start(&target)?;
+    stage_blocks(&import, &sources, last_height)?;
+    copy_snapshots(&sources[snapshot_index].directory, &import.staging.directory, last_height)?;
+    import.install_log()?;
+    write_description(output_directory, (first_height, last_height), None)?;
+    Backup::open(output_directory, known_epochs).map(Some)
+}

@@ -1,0 +1,55 @@
+//! Recoveries from backups of which none is complete.
+
+use stockade_types::*;
+
+use super::fixture::*;
+use crate::*;
+
+/// Recovers four empty disks from the merged `backups`, and checks that they have `chain` with its certificates.
+fn check_merged_recovery(fixture: &Fixture, mut backups: Vec<Backup>, chain: &[TestBlock]) {
+    (0..backups.len()).for_each(|index| fixture.delete_disk(index));
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    fixture.check_recovery(&recovery, backup, chain);
+    let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
+    for TestBlock { block, .. } in chain {
+        assert_eq!(&reader.read_block(block.header.height).unwrap(), block);
+    }
+}
+
+#[test]
+fn keeps_the_history_of_a_shorter_backup_that_the_longest_has_pruned() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    let pruned = fixture.write_pruned_disk(0, &chain, 6);
+    let complete = fixture.write_disk(1, list_records(&chain[..7], &[]), None);
+    check_merged_recovery(&fixture, vec![pruned, complete], &chain);
+}
+
+#[test]
+fn takes_each_damaged_block_from_the_backup_in_which_it_is_intact() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    // The damaged record ends the usable log of the first backup at height 5.
+    let damage = [(9, encode(&chain[5].block.summary)), (7, b"message-2".to_vec())];
+    let write_damaged_backup = |(index, (height, pattern)): (usize, &(usize, Vec<u8>))| {
+        fixture.write_disk(index, list_records(&chain[..*height], &[]), None);
+        damage_pattern(&fixture.get_backup_directory(index), pattern);
+        fixture.open_backup(index)
+    };
+    check_merged_recovery(&fixture, damage.iter().enumerate().map(write_damaged_backup).collect(), &chain);
+}
+
+#[test]
+fn merges_only_if_another_backup_adds_a_block_or_a_needed_snapshot() {
+    let fixture = Fixture::new();
+    let (chain, directory) = (fixture.build_expiring_chain(9), fixture.get_backup_directory(9));
+    let backups = [fixture.write_pruned_disk(0, &chain, 6), fixture.write_pruned_disk(1, &chain[..8], 6)];
+    assert!(merge_backups(&backups, &fixture.group.epochs, &directory).unwrap().is_none());
+    fixture.write_snapshot(&fixture.get_backup_directory(1), &chain[..6]);
+    let backups = [0, 1].map(|index| fixture.open_backup(index));
+    let report =
+        merge_backups(&backups, &fixture.group.epochs, &directory).unwrap().unwrap().verify().unwrap();
+    assert_eq!((report.certified_height, report.snapshot_heights), (9, vec![6]));
+}
