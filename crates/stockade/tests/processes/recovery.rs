@@ -12,7 +12,9 @@ use stockade_types::Digest;
 
 use crate::harness::{Group, REPLICA_COUNT, create_command, create_request, wait_until};
 
-const MAX_DISK_BYTES: u64 = 32 << 20;
+const MAX_DISK_BYTES: u64 = 16 << 20;
+/// The reserve is a quarter of the limit, and a replica stops writing when an eighth of the reserve is left.
+const PAUSE_BYTES: u64 = MAX_DISK_BYTES - MAX_DISK_BYTES / 32;
 
 fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
     let directory = group.get_path().join(format!("replica-{replica}/data/log"));
@@ -147,19 +149,30 @@ fn replica_at_max_disk_bytes_replies_busy_and_stops_writing() {
     fs::write(&config_path, format!("max_disk_bytes = {MAX_DISK_BYTES}\n{}", other_lines.join("\n")))
         .unwrap();
     group.start_all();
+    let get_used_bytes = |group: &Group| group.get(3, "/v1/status").1["disk_used_bytes"].as_u64().unwrap();
     let mut message_count = 0;
-    while group.get(3, "/readyz").0 == 200 {
-        assert!(message_count < MAX_DISK_BYTES >> 20, "the replica exceeds max_disk_bytes");
-        group.save_message(0, &create_request(&vec![7; 1 << 20]));
+    // The reserve is smaller than a burst, so each message is measured before the next one is sent.
+    while let used_bytes @ ..=PAUSE_BYTES = get_used_bytes(&group) {
+        let payload_bytes = ((MAX_DISK_BYTES - used_bytes) / 3).min(2 << 20);
+        group.save_message(0, &create_request(&vec![7; payload_bytes as usize]));
         message_count += 1;
+        wait_until("the replica has measured the message", || {
+            get_used_bytes(&group) > (used_bytes + payload_bytes).min(PAUSE_BYTES)
+        });
     }
+    wait_until("the replica is not ready", || group.get(3, "/readyz").0 != 200);
     assert_eq!(group.post_message(3, &create_request(b"refused")).0, 429);
-    let paused_status = group.get(3, "/v1/status").1;
-    group.save_message(0, &create_request(b"last"));
+    let paused_count = group.get(3, "/v1/status").1["message_count"].as_u64().unwrap();
+    group.save_message(0, &create_request(&vec![7; 1 << 20]));
     assert!(group.stop_replica(3, Signal::SIGTERM));
     group.start_replica(3);
     wait_until("the replica replies busy", || group.post_message(3, &create_request(b"refused")).0 == 429);
-    assert_eq!(group.get(3, "/v1/status").1["message_count"], paused_status["message_count"]);
+    let stored_count = group.get(3, "/v1/status").1["message_count"].as_u64().unwrap();
+    assert!(
+        (paused_count..=message_count).contains(&stored_count),
+        "{stored_count} of {message_count} messages"
+    );
+    assert!(get_used_bytes(&group) <= MAX_DISK_BYTES, "the replica exceeds max_disk_bytes");
 
     assert!(group.stop_replica(3, Signal::SIGTERM));
     fs::write(&config_path, config).unwrap();
