@@ -206,3 +206,27 @@ fn omits_a_prepared_block_that_the_lost_disks_replaced() {
     let is_saved = recovery.get_blocks().iter().any(|(block, _)| block.summary == chain[1].block.summary);
     assert!(!is_saved, "the recovery saves a message that the lost disks answered as expired");
 }
+
+#[test]
+fn keeps_the_messages_of_a_prepared_closing_block() {
+    let fixture = Fixture::new();
+    let (group, group_id) = (&fixture.group, fixture.group.membership.group_id);
+    let rejoin =
+        Record::create_rejoin(&group.keys[3], &group.membership, ReplicaId::from_index(3), Digest([1; 32]));
+    let mut chain = fixture.build_closed_chain(&[rejoin]);
+    let parent = chain[1].batches[0].to_tip();
+    let batch = Batch::seal(group_id, &group.keys[0], 0, parent, create_content(group_id, "closing"));
+    let closing = std::sync::Arc::make_mut(&mut chain[2].block);
+    closing.header.cut = vec![batch.to_tip()];
+    closing.summary.block = closing.header.compute_digest();
+    let block = BlockRef { epoch: 0, view: 0, height: 3, digest: closing.summary.block };
+    closing.certificate = Some(group.create_certificate(block, Digest::ZERO).into());
+    chain[2].batches = vec![batch.into()];
+
+    let backups = [fixture.write_disk(0, list_records(&chain[..2], &chain[2..]), chain.last())];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[[0, 1, 2]; 3].concat(), &mut recovery, backup).unwrap();
+    apply_plan(&recovery, backup, &fixture.get_member(1)).unwrap();
+    let reader = stockade_storage::open(&fixture.get_member(1).storage, drop).unwrap().reader;
+    assert_eq!(reader.read_messages(3, 0..9, usize::MAX).unwrap(), chain[2].batches[0].messages);
+}
