@@ -4,12 +4,14 @@
 //! be undone until its block is final.
 //! Rationale: an id binds its expiry, so a lookup visits one bucket and expiry frees whole buckets. A bucket is
 //! split by expiry into several tables, so that the ones being filled stay in the CPU's cache.
-//! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`]. A member may
-//! add an entry only while it has fewer entries than are free, so hostile lanes cannot fill the table.
+//! Invariant: each member has reserved entries that no other can take. The reserves are half of the table, and the
+//! other half is a pool, in which a member may hold twice as many entries as are free. Admission stops at half of that
+//! and leaves most of the free entries to the other members, so only hostile lanes make delivery skip an admitted message.
+//! Memory: at most `max_live_messages` entries of [`crate::DEDUPLICATION_ENTRY_BYTES`].
 
 use std::collections::BTreeMap;
 
-use stockade_types::{Digest, MAX_MEMBERS, ReplicaId};
+use stockade_types::{Digest, Epoch, MAX_MEMBERS, MemberSet, ReplicaId};
 
 use crate::id_map::IdMap;
 
@@ -19,6 +21,9 @@ pub(crate) const BUCKET_MS: u64 = 1_000;
 /// Admission leaves this fraction of the room that a member had on average, over this many buckets.
 const RESERVE_DIVISOR: u64 = 4;
 const AVERAGED_BUCKETS: u64 = 32;
+
+/// The unordered messages of all members together take at most this fraction of the pool's free entries.
+const UNORDERED_POOL_DIVISOR: u64 = 4;
 
 const TABLES_PER_BUCKET: usize = 20;
 
@@ -41,8 +46,40 @@ pub(crate) struct DedupTable {
     first_live_bucket: u64,
     counts: [u64; MAX_MEMBERS],
     total_count: u64,
-    /// By member, the moving average of its count plus the total, times [`AVERAGED_BUCKETS`].
-    level_sums: [u64; MAX_MEMBERS],
+    /// The moving averages of `counts` and `total_count`, times [`AVERAGED_BUCKETS`].
+    count_sums: [u64; MAX_MEMBERS],
+    total_sum: u64,
+}
+
+/// How an epoch divides the table.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct TableShares {
+    members: MemberSet,
+    max_count: u64,
+    /// Per member.
+    reserved_count: u64,
+    pool_count: u64,
+}
+
+/// One member's view of the table.
+struct Occupancy {
+    free_reserved_count: u64,
+    own_pooled_count: u64,
+    /// It includes all entries of former members.
+    pooled_count: u64,
+}
+
+impl TableShares {
+    pub fn from_epoch(epoch: &Epoch) -> Self {
+        let (members, max_count) = (epoch.get_member_set(), epoch.parameters.max_live_messages);
+        let reserved_count = max_count / (2 * members.len() as u64);
+        Self {
+            members,
+            max_count,
+            reserved_count,
+            pool_count: max_count - reserved_count * members.len() as u64,
+        }
+    }
 }
 
 /// A message as the table sees it.
@@ -68,7 +105,8 @@ impl DedupTable {
             first_live_bucket: 0,
             counts: [0; MAX_MEMBERS],
             total_count: 0,
-            level_sums: [0; MAX_MEMBERS],
+            count_sums: [0; MAX_MEMBERS],
+            total_sum: 0,
         }
     }
 
@@ -76,16 +114,56 @@ impl DedupTable {
         self.total_count
     }
 
-    pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, max_live_messages: u64) -> bool {
-        self.counts[owner.to_index()] + self.total_count + 2 * added_count < max_live_messages
+    fn get_occupancy(&self, owner: ReplicaId, shares: &TableShares) -> Occupancy {
+        let get_count = |member: ReplicaId| self.counts[member.to_index()];
+        let reserved_total: u64 =
+            shares.members.iter().map(|member| get_count(member).min(shares.reserved_count)).sum();
+        Occupancy {
+            free_reserved_count: shares.reserved_count.saturating_sub(get_count(owner)),
+            own_pooled_count: get_count(owner).saturating_sub(shares.reserved_count),
+            pooled_count: self.total_count - reserved_total,
+        }
     }
 
-    /// Like [`Self::has_room_for`], with a reserve that a burst cannot take and that is released gradually. A table that
+    /// Returns whether delivery accepts another entry of `owner`.
+    pub fn has_room_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
+        let has_pool_room = || {
+            let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
+            own_pooled_count < 2 * shares.pool_count.saturating_sub(pooled_count)
+        };
+        self.total_count < shares.max_count
+            && (self.counts[owner.to_index()] < shares.reserved_count || has_pool_room())
+    }
+
+    /// The same under the rules of format version 1, which have no reserves.
+    pub fn has_unreserved_room_for(&self, owner: ReplicaId, shares: &TableShares) -> bool {
+        self.counts[owner.to_index()] + self.total_count < shares.max_count
+    }
+
+    /// Returns how many unordered messages `owner` may have. Part of its room is released only gradually: a table that
     /// filled at once would admit only as much as expires, which leaves the steady load no slack.
-    pub fn can_admit(&self, owner: ReplicaId, added_count: u64, max_live_messages: u64) -> bool {
-        let average_room =
-            max_live_messages.saturating_sub(self.level_sums[owner.to_index()] / AVERAGED_BUCKETS);
-        self.has_room_for(owner, added_count, max_live_messages - average_room / RESERVE_DIVISOR)
+    pub fn count_admissible_messages(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        let current = self.get_occupancy(owner, shares);
+        let own_growth = self.counts[owner.to_index()]
+            .saturating_sub(self.count_sums[owner.to_index()] / AVERAGED_BUCKETS);
+        let total_growth = self.total_count.saturating_sub(self.total_sum / AVERAGED_BUCKETS);
+        let count_released = |room: u64, growth: u64| room.saturating_sub((room + growth) / RESERVE_DIVISOR);
+        let reserved_room = count_released(current.free_reserved_count, own_growth);
+        let pool_room = shares.pool_count.saturating_sub(current.pooled_count + current.own_pooled_count);
+        let pool_room = count_released(pool_room, own_growth + total_growth);
+        let divisor = UNORDERED_POOL_DIVISOR * shares.members.len() as u64;
+        // After a change of the epoch, the pool can hold entries that the reserves lack.
+        if current.pooled_count > shares.pool_count {
+            return reserved_room.min(shares.max_count.saturating_sub(self.total_count) / divisor);
+        }
+        reserved_room + pool_room / divisor
+    }
+
+    /// Returns how close `owner` is to the end of both its reserve and its part of the pool.
+    pub fn get_used_percent(&self, owner: ReplicaId, shares: &TableShares) -> u64 {
+        let Occupancy { own_pooled_count, pooled_count, .. } = self.get_occupancy(owner, shares);
+        (100 * self.counts[owner.to_index()] / shares.reserved_count)
+            .min(100 * (own_pooled_count + pooled_count) / shares.pool_count)
     }
 
     /// Returns the message's index, given that it is below `end_index`.
@@ -100,8 +178,9 @@ impl DedupTable {
     pub fn set_time(&mut self, timestamp_ms: u64) {
         let (old, new) = (self.first_live_bucket, timestamp_ms / BUCKET_MS);
         for _ in 0..new.saturating_sub(old).min(AVERAGED_BUCKETS) {
-            for (sum, count) in self.level_sums.iter_mut().zip(&self.counts) {
-                *sum = *sum - *sum / AVERAGED_BUCKETS + count + self.total_count;
+            let sums = self.count_sums.iter_mut().chain([&mut self.total_sum]);
+            for (sum, count) in sums.zip(self.counts.iter().chain([&self.total_count])) {
+                *sum = *sum - *sum / AVERAGED_BUCKETS + count;
             }
         }
         for (_, bucket) in self.buckets.range(old.min(new)..old.max(new)) {
@@ -161,27 +240,70 @@ impl DedupTable {
 
 #[cfg(test)]
 mod tests {
+    use stockade_types::{Parameters, testing::TestGroup};
+
     use super::*;
+
+    fn create_shares(member_count: usize, max_live_messages: u64) -> TableShares {
+        let parameters = Parameters { max_live_messages, ..Parameters::default() };
+        TableShares::from_epoch(&TestGroup::with_parameters(member_count, parameters).membership.epoch)
+    }
+
+    fn add_entry(table: &mut DedupTable, owner: ReplicaId) {
+        let index = table.get_live_count();
+        let entry = DedupEntry { id: Digest::of_value("test", &index), expires_at_ms: 1_000_000, owner };
+        assert!(table.insert_entry(entry, index, 1));
+    }
 
     #[test]
     fn burst_leaves_a_reserve_that_is_admitted_over_the_following_seconds() {
-        const MAX_LIVE_MESSAGES: u64 = 16_000;
-        let (mut table, owner, mut index) = (DedupTable::new(), ReplicaId::from_index(0), 0u64);
+        let (mut table, owner, shares) =
+            (DedupTable::new(), ReplicaId::from_index(0), create_shares(4, 32_000));
         let mut admit_all = |timestamp_ms: u64| {
             table.set_time(timestamp_ms);
-            let first_index = index;
-            while table.can_admit(owner, 1, MAX_LIVE_MESSAGES) {
-                assert!(table.has_room_for(owner, 0, MAX_LIVE_MESSAGES));
-                let id = Digest::of_value("test", &index);
-                assert!(table.insert_entry(DedupEntry { id, expires_at_ms: 1_000_000, owner }, index, 1));
-                index += 1;
+            let first_count = table.get_live_count();
+            while table.count_admissible_messages(owner, &shares) > 0 {
+                assert!(table.has_room_for(owner, &shares));
+                add_entry(&mut table, owner);
             }
-            index - first_index
+            table.get_live_count() - first_count
         };
-        // One owner's entries count twice.
-        assert_eq!(admit_all(0), 5_999);
+        // The limit is its reserve and half of the pool, in which its entries count twice.
+        assert_eq!(admit_all(0), 4_000 + 4_993);
         let counts: Vec<_> = (1..=300).map(|second| admit_all(second * BUCKET_MS)).collect();
-        assert!(counts[..30].iter().all(|count| (20..50).contains(count)), "{counts:?}");
-        assert!(counts.iter().sum::<u64>() > 1_990, "{counts:?}");
+        assert!(counts[..30].iter().all(|count| (25..80).contains(count)), "{counts:?}");
+        assert!(counts.iter().sum::<u64>() > 2_970, "{counts:?}");
+    }
+
+    #[test]
+    fn colluders_that_fill_the_table_in_turn_leave_each_other_member_its_reserve() {
+        let (mut table, shares) = (DedupTable::new(), create_shares(40, 80_000));
+        for owner in (0..40).map(ReplicaId::from_index) {
+            assert!(table.count_admissible_messages(owner, &shares) >= 750, "owner={owner}");
+            while table.has_room_for(owner, &shares) {
+                add_entry(&mut table, owner);
+            }
+            assert!(table.counts[owner.to_index()] >= 1_000, "owner={owner}");
+        }
+        assert_eq!(table.get_live_count(), 80_000);
+    }
+
+    /// Member 0 has filled its share alone, and its messages are ordered last.
+    #[test]
+    fn delivery_accepts_whatever_the_members_admit_concurrently() {
+        let (mut table, shares) = (DedupTable::new(), create_shares(7, 10_000));
+        for round in 0..600 {
+            table.set_time(round * BUCKET_MS);
+            let owners = (0..if round < 30 { 1 } else { 7 }).rev().map(ReplicaId::from_index);
+            let admitted: Vec<_> =
+                owners.map(|owner| (owner, table.count_admissible_messages(owner, &shares))).collect();
+            for owner in
+                admitted.into_iter().flat_map(|(owner, count)| std::iter::repeat_n(owner, count as usize))
+            {
+                assert!(table.has_room_for(owner, &shares), "round={round}, owner={owner}");
+                add_entry(&mut table, owner);
+            }
+        }
+        assert!(table.get_live_count() > 9_000, "live_count={}", table.get_live_count());
     }
 }

@@ -20,6 +20,14 @@ const RECORD_RESERVE_BYTES: u64 = 4 * MIN_RECORD_CHARGE_BYTES + MAX_BATCH_CHARGE
 /// The bulk window holds one message of the largest size, so several that arrive together wait for it here.
 pub const MAX_PENDING_LARGE_BYTES: u64 = 8 * BULK_WINDOW_BYTES;
 
+/// An admitted message that a batch holds or completes.
+#[derive(Clone, Copy, Debug)]
+pub struct SealedMessage {
+    sequence: u64,
+    pub id: Digest,
+    pub expires_at_ms: u64,
+}
+
 #[derive(Debug)]
 pub struct LaneWriter {
     signing_id: Digest,
@@ -32,6 +40,8 @@ pub struct LaneWriter {
     pending_bytes: u64,
     pending_large: VecDeque<Message>,
     pending_large_bytes: u64,
+    /// The messages of each lane's batches that are not final.
+    sealed: [VecDeque<SealedMessage>; 2],
 }
 
 /// Returns what the fragments of `message` add to the offset of a bulk lane.
@@ -62,6 +72,7 @@ impl LaneWriter {
             pending_bytes: 0,
             pending_large: VecDeque::new(),
             pending_large_bytes: 0,
+            sealed: Default::default(),
         }
     }
 
@@ -86,6 +97,30 @@ impl LaneWriter {
         let is_bulk = final_tip.lane.is_bulk();
         let sealed_bytes = self.tips[usize::from(is_bulk)].offset.saturating_sub(final_tip.offset);
         sealed_bytes + if is_bulk { self.pending_large_bytes } else { self.pending_bytes }
+    }
+
+    /// Returns the number of messages that are admitted but not final.
+    pub fn count_unordered_messages(&self) -> u64 {
+        (self.pending.len() + self.pending_large.len() + self.sealed[0].len() + self.sealed[1].len()) as u64
+    }
+
+    pub fn list_unordered_ids(&self) -> impl Iterator<Item = Digest> {
+        let sealed_ids = self.sealed.iter().flatten().map(|message| message.id);
+        sealed_ids.chain(self.pending.iter().chain(&self.pending_large).map(Message::get_id))
+    }
+
+    /// Removes the oldest message of `final_tip`'s lane, if its batch is final.
+    pub fn pop_final_message(&mut self, final_tip: LaneTip) -> Option<SealedMessage> {
+        self.sealed[usize::from(final_tip.lane.is_bulk())]
+            .pop_front_if(|message| message.sequence <= final_tip.sequence)
+    }
+
+    fn record_sealed_message(&mut self, tip_index: usize, sequence: u64, message: &Message) {
+        self.sealed[tip_index].push_back(SealedMessage {
+            sequence,
+            id: message.get_id(),
+            expires_at_ms: message.get_expiry_ms(),
+        });
     }
 
     /// Returns whether `message` fits the window of its lane, whose final tip is `final_tip`.
@@ -129,6 +164,7 @@ impl LaneWriter {
             .pop_front_if(|message| batch_bytes + get_message_charge(message) <= MAX_BATCH_CHARGE_BYTES)
         {
             batch_bytes += get_message_charge(&message);
+            self.record_sealed_message(0, self.tips[0].sequence + 1, &message);
             messages.push(message);
         }
         self.pending_bytes -= batch_bytes;
@@ -161,6 +197,7 @@ impl LaneWriter {
             fragments
                 .push(self.seal_batch(1, BatchContent::Fragment { bytes, is_last: unsealed.is_empty() }));
         }
+        self.record_sealed_message(1, self.tips[1].sequence, &message);
         Some(fragments)
     }
 

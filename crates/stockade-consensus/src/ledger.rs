@@ -9,11 +9,11 @@ use std::{collections::VecDeque, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
-    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, MerkleTree, Message, Parameters, Record, ReplicaId,
+    Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, Membership, MerkleTree, Message, Record, ReplicaId,
     assemble_message,
 };
 
-use crate::dedup::{BUCKET_MS, DedupEntry, DedupTable, Key, to_key};
+use crate::dedup::{BUCKET_MS, DedupEntry, DedupTable, Key, TableShares, to_key};
 
 /// Stands for the height of the entries that came from a snapshot.
 const RESTORED_HEIGHT: u64 = 0;
@@ -185,15 +185,19 @@ impl Ledger {
         self.dedup.get_first_height().unwrap_or(u64::MAX).min(self.state.head.height + 1)
     }
 
-    /// Returns whether `added_count` more messages from `owner`'s lanes would fit the deduplication table.
-    pub fn has_room_for(&self, owner: ReplicaId, added_count: u64, parameters: &Parameters) -> bool {
-        self.dedup.can_admit(owner, added_count, parameters.max_live_messages)
+    /// Returns how many unordered messages of `owner` the deduplication table is expected to accept in `epoch`.
+    pub fn count_admissible_messages(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
+        self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch))
     }
 
-    /// Returns the index of `message` if a final block delivered it and it has not expired.
-    pub fn find_final_index(&self, message: &Message) -> Option<u64> {
-        let end_index = self.get_executed_head().message_count;
-        let index = self.dedup.find_index(message.get_id(), message.get_expiry_ms(), end_index)?;
+    /// Returns how much of its share of the deduplication table `owner` has used.
+    pub fn get_used_percent(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
+        self.dedup.get_used_percent(owner, &TableShares::from_epoch(epoch))
+    }
+
+    /// Returns the index of a message if a final block delivered it and it has not expired.
+    pub fn find_final_index(&self, id: Digest, expires_at_ms: u64) -> Option<u64> {
+        let index = self.dedup.find_index(id, expires_at_ms, self.get_executed_head().message_count)?;
         (index < self.state.head.message_count).then_some(index)
     }
 
@@ -203,9 +207,15 @@ impl Ledger {
         header: &BlockHeader,
         digest: Digest,
         batches: &[Arc<Batch>],
-        parameters: &Parameters,
+        membership: &Membership,
     ) {
-        let parent = self.get_executed_head();
+        let (parent, parameters) = (self.get_executed_head(), &membership.epoch.parameters);
+        let shares = TableShares::from_epoch(&membership.epoch);
+        let has_room_for = if self.has_current_rules(header) {
+            DedupTable::has_room_for
+        } else {
+            DedupTable::has_unreserved_room_for
+        };
         let lifetime = header.timestamp_ms..=header.timestamp_ms.saturating_add(parameters.max_lifetime_ms);
         self.dedup.set_time(header.timestamp_ms);
         let message_count = batches.iter().map(|batch| batch.messages.len()).sum();
@@ -215,7 +225,7 @@ impl Ledger {
                 let (id, expires_at_ms) = (message.get_id(), message.get_expiry_ms());
                 let index = parent.message_count + locations.len() as u64;
                 if lifetime.contains(&expires_at_ms)
-                    && self.dedup.has_room_for(owner, 0, parameters.max_live_messages)
+                    && has_room_for(&self.dedup, owner, &shares)
                     && self.dedup.insert_entry(DedupEntry { id, expires_at_ms, owner }, index, header.height)
                 {
                     let (batch_index, entry_index) = (batch_index as u32, entry_index as u32);

@@ -137,12 +137,7 @@ impl Pipeline {
         let executed_count = (ledger.get_executed_head().height - ledger.get_head().height) as usize;
         for block in self.blocks.iter().skip(executed_count) {
             let Ok(batches) = &block.body else { return };
-            ledger.execute_block(
-                &block.proposal.header,
-                block.proposal.digest,
-                batches,
-                &membership.epoch.parameters,
-            );
+            ledger.execute_block(&block.proposal.header, block.proposal.digest, batches, membership);
         }
     }
 }

@@ -310,6 +310,9 @@ impl<P: Protocol> Driver<P> {
                 self.service.record_delivery(block.block.header.height);
                 self.api.push_event(NodeEvent::Delivered(block));
             }
+            Output::Dropped { cause, message_ids } => {
+                self.api.push_event(NodeEvent::Dropped { cause, message_ids })
+            }
             Output::SetEpochs(epochs) => {
                 // The group file may list epochs that the delivered log has not reached.
                 self.state.max_frame_bytes = (self.state.max_frame_bytes)

@@ -12,7 +12,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_replica::{Admission, RecordRejection};
+use stockade_replica::{Admission, DropCause, RecordRejection};
 use stockade_transport::Waker;
 use stockade_types::{DeliveredBlock, Digest, MAX_INLINE_MESSAGE_BYTES, Message};
 use tokio::{
@@ -36,6 +36,8 @@ pub enum NodeEvent {
     Admissions { token: u64, admissions: Vec<(Digest, Admission)> },
     /// Messages that the service refused: the token plus the position in the call, the id, and the reason.
     Rejections(Vec<(u64, Digest, String)>),
+    /// Admitted messages that this replica will not save.
+    Dropped { cause: DropCause, message_ids: Vec<Digest> },
     /// Every final block since the start of the process, in order of height.
     Delivered(Arc<DeliveredBlock>),
     /// Answers [`NodeHandle::request_barrier`] for every token up to `token`, after the delivery of `height`.
@@ -250,6 +252,7 @@ impl DriverHandle {
             NodeEvent::Rejections(rejections) => {
                 (rejections.iter().map(|(.., reason)| ENTRY_OVERHEAD_BYTES + reason.len()).sum(), true)
             }
+            NodeEvent::Dropped { message_ids, .. } => (size_of_val(message_ids.as_slice()), true),
             NodeEvent::Delivered(block) => (get_delivery_bytes(block), true),
             NodeEvent::ReadBarrier { .. } => (0, true),
         };

@@ -15,7 +15,7 @@ fn rebuild_block(state: &mut ChainState, candidates: &Candidates, digest: Digest
     let header = candidates.get_header(digest).filter(|header| header.next_epoch.is_none())?;
     let batches =
         candidates.resolve_cut(header, &mut state.ledger.get_state().lane_tips.clone(), membership)?;
-    state.ledger.execute_block(header, digest, &batches, &membership.epoch.parameters);
+    state.ledger.execute_block(header, digest, &batches, membership);
     Some((state.ledger.finalize_block(None, None)?.block, batches))
 }
 

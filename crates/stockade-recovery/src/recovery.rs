@@ -316,8 +316,12 @@ impl Recovery {
     }
 
     fn execute_block(&mut self, header: &BlockHeader, batches: &[Arc<Batch>]) {
-        let parameters = &self.state.epochs.get_newest().epoch.parameters;
-        self.state.ledger.execute_block(header, header.compute_digest(), batches, parameters);
+        self.state.ledger.execute_block(
+            header,
+            header.compute_digest(),
+            batches,
+            self.state.epochs.get_newest(),
+        );
     }
 
     /// Makes the executed block final. Only a closing block has a certificate.

@@ -11,15 +11,15 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, is_large_message};
+use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, SealedMessage, is_large_message};
 use stockade_gossip::LaneSender;
 use stockade_types::{
-    Batch, Channel, Digest, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, MIN_MESSAGE_CHARGE_BYTES,
-    Message, Proposal, SecretKey,
+    Batch, Channel, Digest, Epoch, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message, Parameters,
+    Proposal, SecretKey,
 };
 
 use crate::{
-    Admission,
+    Admission, DropCause, Output,
     cadence::{Cadence, get_tolerance},
     durability::Synced,
     overdue::{encode_chain, get_chain_interval},
@@ -66,6 +66,8 @@ pub(crate) struct OwnLanes {
     bulk_waiting: Option<(u64, Instant)>,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
+    /// Admitted messages that this replica will not save, until the end of the step.
+    dropped_ids: BTreeMap<DropCause, Vec<Digest>>,
 }
 
 fn get_final_tips(context: &Context, orderer: &Orderer) -> [LaneTip; 2] {
@@ -87,6 +89,11 @@ fn get_unmeasured_limit(context: &Context) -> u64 {
 fn get_unmeasured_bulk_limit(context: &Context) -> u64 {
     let group_bytes = context.get_parameters().capacity_bytes_per_s * MAX_BULK_BURST.as_secs();
     group_bytes / context.membership.thresholds.member_count as u64
+}
+
+/// Returns how far after the replica's clock an admitted message may expire.
+fn get_max_ahead_ms(parameters: &Parameters) -> u64 {
+    parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN
 }
 
 /// Returns whether the leader was heard recently. Large messages have no overdue path, so they need its link.
@@ -129,7 +136,15 @@ impl OwnLanes {
         self.restart_sending(context.now.instant);
     }
 
+    /// Returns an [`Output::Dropped`], if messages were dropped since the last one.
+    pub fn poll_dropped_messages(&mut self) -> Option<Output> {
+        self.dropped_ids.pop_first().map(|(cause, message_ids)| Output::Dropped { cause, message_ids })
+    }
+
     pub fn stop_writing(&mut self) {
+        for id in self.writer.iter().flat_map(LaneWriter::list_unordered_ids) {
+            self.dropped_ids.entry(DropCause::NotVoter).or_default().push(id);
+        }
         (self.writer, self.senders, self.unproposed) = Default::default();
     }
 
@@ -179,7 +194,7 @@ impl OwnLanes {
         message: Message,
     ) -> Admission {
         let (ledger, parameters) = (orderer.get_ledger(), context.get_parameters());
-        if let Some(index) = ledger.find_final_index(&message) {
+        if let Some(index) = ledger.find_final_index(message.get_id(), message.get_expiry_ms()) {
             return Admission::Duplicate { index };
         }
         let block_time_ms = ledger.get_head().timestamp_ms;
@@ -188,9 +203,9 @@ impl OwnLanes {
         }
         // A replica that is behind may have outdated parameters, so it rejects nothing for good.
         let Some(writer) = self.writer.as_mut().filter(|_| is_ready) else { return Admission::Unavailable };
-        let max_ahead_ms =
-            parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN;
-        if message.get_expiry_ms() > context.now.unix_ms.max(block_time_ms).saturating_add(max_ahead_ms) {
+        let max_ahead_ms = get_max_ahead_ms(parameters);
+        let ahead_ms = message.get_expiry_ms().saturating_sub(context.now.unix_ms.max(block_time_ms));
+        if ahead_ms > max_ahead_ms {
             return Admission::ExpiryTooFar { max_ahead: Duration::from_millis(max_ahead_ms) };
         }
         let is_large = is_large_message(&message);
@@ -198,8 +213,11 @@ impl OwnLanes {
             return Admission::Unavailable;
         }
         let final_tip = orderer.get_final_tip(LaneId::both_of(context.id)[usize::from(is_large)]);
-        let unordered_bytes = writer.get_unordered_bytes(final_tip);
-        let unordered_count = if is_large { 0 } else { unordered_bytes / MIN_MESSAGE_CHARGE_BYTES };
+        // Either epoch may order the message.
+        let fits_epoch = |epoch: &Epoch| {
+            ahead_ms <= get_max_ahead_ms(&epoch.parameters)
+                && writer.count_unordered_messages() < ledger.count_admissible_messages(context.id, epoch)
+        };
         if self.is_space_low
             || !writer.has_room_for_message(&message, final_tip, parameters)
             || !self.queue_delays[usize::from(is_large)].try_admit(
@@ -207,7 +225,7 @@ impl OwnLanes {
                 writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
                 if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) },
             )
-            || !ledger.has_room_for(context.id, unordered_count + 1, parameters)
+            || !context.pending_epoch.into_iter().chain([&context.membership.epoch]).all(fits_epoch)
         {
             return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
         }
@@ -455,5 +473,18 @@ impl OwnLanes {
             .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
         self.unproposed.retain(|&(sequence, _)| sequence > final_tips[0].sequence);
         self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
+        let (ledger, Some(writer)) = (orderer.get_ledger(), &mut self.writer) else { return };
+        let block_time_ms = ledger.get_head().timestamp_ms;
+        for tip in final_tips {
+            while let Some(SealedMessage { id, expires_at_ms, .. }) = writer.pop_final_message(tip) {
+                // Stored history answers for a message that has expired.
+                if expires_at_ms >= block_time_ms && ledger.find_final_index(id, expires_at_ms).is_none() {
+                    let is_too_far = expires_at_ms - block_time_ms > context.get_parameters().max_lifetime_ms;
+                    let cause =
+                        if is_too_far { DropCause::ExpiryTooFar } else { DropCause::DeduplicationFull };
+                    self.dropped_ids.entry(cause).or_default().push(id);
+                }
+            }
+        }
     }
 }

@@ -8,8 +8,8 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use stockade_accountability::Governance;
 use stockade_types::{
-    Channel, DeliveredBlock, EpochChain, Instant, LogRecord, Member, Message, Now, PublicKey, ReplicaId,
-    SecretKey, SigningState,
+    Channel, DeliveredBlock, Digest, EpochChain, Instant, LogRecord, Member, Message, Now, PublicKey,
+    ReplicaId, SecretKey, SigningState,
 };
 
 use crate::{ReplicaStatus, ServiceInput, ServiceOutput, SyncRequest};
@@ -97,6 +97,11 @@ pub enum Output {
     Repair(crate::RepairedBlock),
     /// The next final block. It follows the append of its [`LogRecord::Final`].
     Deliver(Arc<DeliveredBlock>),
+    /// Admitted messages that this replica will not save. Other members may hold them, and save them later.
+    Dropped {
+        cause: DropCause,
+        message_ids: Vec<Digest>,
+    },
     /// The epoch chain of the delivered log; emitted at start and before the delivery of each closing block.
     SetEpochs(EpochChain),
     /// The members to keep connections with; emitted at start and on each change. It excludes the replica itself.
@@ -114,6 +119,16 @@ pub enum Output {
         token: u64,
         height: u64,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum DropCause {
+    /// Delivery skipped them, because the replica's share of the deduplication table was full.
+    DeduplicationFull,
+    /// Delivery skipped them, because they expire more than `max_lifetime_ms` after their block.
+    ExpiryTooFar,
+    /// The replica stopped being a voter before they were final.
+    NotVoter,
 }
 
 /// The immediate result of a submission. Only a receipt acknowledges a message.

@@ -60,6 +60,9 @@ pub struct ReplicaStatus {
     /// Whether this replica's lanes have used their share of the deduplication table.
     #[serde(default)]
     pub is_deduplication_full: bool,
+    /// How much of that share they have used. Only the replica's own API reads it.
+    #[serde(skip)]
+    pub deduplication_used_percent: u64,
     /// By how much the own clock is ahead of the group's range; negative if it is behind.
     #[serde(default)]
     pub clock_offset_ms: i64,

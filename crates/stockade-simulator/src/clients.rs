@@ -51,6 +51,7 @@ pub(crate) struct Clients {
     pub pending: BTreeMap<usize, Request>,
     pub completions: BTreeMap<usize, Completion>,
     pub refusal_count: u64,
+    pub dropped_count: usize,
     /// The highest block for which an honest host has been able to issue receipts.
     pub receipt_height: u64,
     /// The requests that wait at a host for a message id. Never iterated in order.
@@ -67,6 +68,7 @@ impl Clients {
             pending: BTreeMap::new(),
             completions: BTreeMap::new(),
             refusal_count: 0,
+            dropped_count: 0,
             receipt_height: 0,
             waiting: HashMap::new(),
             uncertified_blocks: BTreeMap::new(),
@@ -118,6 +120,11 @@ impl Simulation {
 
     pub fn get_completion_count(&self) -> usize {
         self.clients.completions.len()
+    }
+
+    /// Returns how many admitted messages the replicas have reported as dropped.
+    pub fn get_dropped_count(&self) -> usize {
+        self.clients.dropped_count
     }
 
     pub fn set_message_rate(&mut self, messages_per_s: f64) {

@@ -278,6 +278,7 @@ impl Simulation {
                     }
                 }
             }
+            Output::Dropped { message_ids, .. } => self.clients.dropped_count += message_ids.len(),
             Output::ReadBarrier { .. } => {}
             Output::Throttle { peer } => {
                 tracing::debug!(%peer, "throttled");

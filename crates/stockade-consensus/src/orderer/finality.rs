@@ -48,7 +48,7 @@ impl Orderer {
             .is_some_and(|block| block.proposal.digest == digest && block.body.is_ok());
         if !is_executed {
             self.ledger.undo_above(self.get_final_height());
-            self.ledger.execute_block(header, digest, batches, context.get_parameters());
+            self.ledger.execute_block(header, digest, batches, context.membership);
         }
         let delivered = self.finalize_executed_block(context, certificate, header);
         if self.pipeline.blocks.pop_front_if(|block| block.proposal.digest == digest).is_none() {

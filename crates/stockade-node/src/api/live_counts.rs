@@ -13,7 +13,7 @@ use crate::Cause;
 /// Further clients are not counted until an earlier one's messages have expired.
 const MAX_CLIENTS: usize = 256;
 const BUCKET_MS: u64 = 10_000;
-/// From this share of the table on, the clients that hold most of it get `busy`.
+/// From this use of the replica's share on, the clients that hold most of it get `busy`.
 const CONTENDED_PERCENT: u64 = 87;
 
 #[derive(Default)]
@@ -48,17 +48,16 @@ impl LiveCounts {
         });
     }
 
-    /// Refuses a client that holds more than half of an equal share while the table is contended. `live_count` is
-    /// the size of the table, and `client_count` the number of clients that are submitting.
+    /// Refuses a client that holds more than half of an equal share while the table is contended. `client_count` is the
+    /// number of clients that are submitting.
     pub fn check_share(
         &self,
         client: ClientKey,
         client_count: usize,
-        live_count: u64,
+        used_percent: u64,
         max_live_messages: u64,
     ) -> Result<(), ApiError> {
-        // The group counts an entry replica's own entries twice, which leaves room for the other replicas.
-        if client_count < 2 || live_count + self.total_count < max_live_messages / 100 * CONTENDED_PERCENT {
+        if client_count < 2 || used_percent < CONTENDED_PERCENT {
             return Ok(());
         }
         let own_count = self.clients.get(&client).map_or(0, |counts| counts.total_count);

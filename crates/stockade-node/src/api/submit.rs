@@ -49,10 +49,10 @@ impl Api {
         let (token, client_count) = (waiters.next_serial, waiters.mark_active(now, client.key));
         let (mut new_waiters, mut admitted) =
             (Vec::with_capacity(messages.len()), Vec::with_capacity(messages.len()));
-        let live_count = snapshot.status.live_message_count;
+        let used_percent = snapshot.status.deduplication_used_percent;
         let mut refusal = waiters
             .live_counts
-            .check_share(client.key, client_count, live_count, parameters.max_live_messages)
+            .check_share(client.key, client_count, used_percent, parameters.max_live_messages)
             .err();
         for (tag, message) in messages {
             let size_bytes = message.get_encoding().len() + WAITER_OVERHEAD_BYTES;
@@ -203,6 +203,9 @@ impl Api {
             NodeEvent::Rejections(rejections) => {
                 let history_waiters = lock(&self.waiters).handle_rejections(rejections);
                 self.answer_from_history(history_waiters);
+            }
+            NodeEvent::Dropped { cause, message_ids } => {
+                lock(&self.waiters).handle_drops(cause, &message_ids)
             }
             NodeEvent::ReadBarrier { token, height } => {
                 _ = self.passed_barrier.send_replace(PassedBarrier { token, height })

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use foldhash::HashMap;
 use stockade_client::proto::ErrorCode;
 use stockade_consensus::LIMITED_BYTES_PER_S;
-use stockade_replica::Admission;
+use stockade_replica::{Admission, DropCause};
 use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, encode};
 use tokio::{sync::mpsc, time::Instant};
 
@@ -23,7 +23,7 @@ use super::{
     quota::{Charge, ClientKey, ClientQuota},
 };
 use crate::{
-    NodeSnapshot,
+    Cause, NodeSnapshot,
     latency::{Stage, StageLatencies},
 };
 
@@ -277,6 +277,32 @@ impl Waiters {
             Some((Waiter { rejection: Some(rejection.into()), ..self.remove_waiter(id, serial)? }, None))
         };
         rejections.into_iter().filter_map(remove_rejected).collect()
+    }
+
+    /// The outcome is unknown, because other members may hold the messages and save them later.
+    pub fn handle_drops(&mut self, cause: DropCause, message_ids: &[Digest]) {
+        let (reason, cause) = match cause {
+            DropCause::DeduplicationFull => (
+                "delivery skipped the message, because this replica's share of max_live_messages was full",
+                Some(Cause::DeduplicationFull),
+            ),
+            DropCause::ExpiryTooFar => (
+                "delivery skipped the message, because it expires more than max_lifetime_ms after its block",
+                None,
+            ),
+            DropCause::NotVoter => {
+                ("the replica stopped being a voter before the message was ordered", Some(Cause::NotVoter))
+            }
+        };
+        let message = format!("{reason}; retry with the same payload, nonce and expires_at_ms");
+        let details = cause.map(|cause| ("cause", cause.get_name().into())).into_iter().collect();
+        let error = ApiError { details, ..ApiError::new(ErrorCode::OutcomeUnknown, message) };
+        let mut refusals = Refusals::default();
+        for (first, others) in message_ids.iter().filter_map(|id| self.by_id.remove(id)) {
+            for waiter in std::iter::once(first).chain(others) {
+                refusals.add_refusal(&waiter.session, waiter.tag, &error);
+            }
+        }
     }
 
     pub fn handle_delivery(&mut self, now: Instant, delivered: &DeliveredBlock, latencies: &StageLatencies) {

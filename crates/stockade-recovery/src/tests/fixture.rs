@@ -104,7 +104,7 @@ impl Fixture {
                 next_epoch: next_epoch.as_ref().map(Epoch::compute_digest),
             };
             let block = BlockRef { epoch: 0, view, height: header.height, digest: header.compute_digest() };
-            state.ledger.execute_block(&header, block.digest, &batches, &group.membership.epoch.parameters);
+            state.ledger.execute_block(&header, block.digest, &batches, &group.membership);
             let summary = state.ledger.get_executed_head().summary;
             let certificate = is_certified.then(|| Arc::new(group.create_certificate(block, summary)));
             let block = state.ledger.finalize_block(certificate, next_epoch).unwrap().block;

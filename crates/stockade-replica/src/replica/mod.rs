@@ -686,7 +686,10 @@ impl Protocol for Replica {
 
     fn poll_output(&mut self) -> Option<Output> {
         let to_output = |Transmit { peer, channel, frame }| Output::Send { peer, channel, frame };
-        self.outputs.pop_front().or_else(|| self.gossip.poll_transmit().map(to_output))
+        self.outputs
+            .pop_front()
+            .or_else(|| self.own_lanes.poll_dropped_messages())
+            .or_else(|| self.gossip.poll_transmit().map(to_output))
     }
 
     fn get_deadline(&self) -> Instant {

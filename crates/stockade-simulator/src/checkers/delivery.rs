@@ -35,8 +35,8 @@ impl DeliveryChecker {
         let mut expected_ids = Vec::new();
         let actual_ids: Vec<_> = block.messages.iter().map(|message| message.id).collect();
         for message in self.collect_messages(membership.group_id, disk, block)? {
-            // A lane may exceed its share of the deduplication table only once the table is half full.
-            let is_beyond_share = 2 * (self.indexes.len() as u64 + 1)
+            // A lane may exceed its share of the deduplication table only once a third of the table is full.
+            let is_beyond_share = 3 * (self.indexes.len() as u64 + 1)
                 >= membership.epoch.parameters.max_live_messages
                 && actual_ids.get(expected_ids.len()) != Some(&message.get_id());
             if lifetimes.contains(&message.get_expiry_ms())

@@ -76,8 +76,8 @@ fn delivers_no_message_twice_when_a_lane_repeats_more_ids_than_the_table_holds()
         broadcast_frame(&mut simulation, 3, &Frame::Batch(batch.encoding));
     }
     simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).cut.contains(&tip))?;
-    // One member can fill half of the table.
-    assert_eq!(save_message(&mut simulation, 1)?, 500);
+    // One member can fill its reserve and two thirds of the pool.
+    assert_eq!(save_message(&mut simulation, 1)?, 125 + 334);
     Ok(())
 }
 

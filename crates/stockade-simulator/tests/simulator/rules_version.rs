@@ -43,7 +43,7 @@ fn start_upgraded_group(is_closing: bool) -> Result<(Simulation, BlockHeader, Di
             next_epoch,
         };
         let block = BlockRef { epoch: 0, view: 0, height: header.height, digest: header.compute_digest() };
-        ledger.execute_block(&header, block.digest, batches, &config.parameters);
+        ledger.execute_block(&header, block.digest, batches, &group.membership);
         (header, block, ledger.get_executed_head().summary)
     };
     let mut ledger = Ledger::new(LedgerState::from_group_id(group_id));

@@ -94,11 +94,24 @@ async fn client_that_fills_the_deduplication_table_leaves_room_for_others() {
         let request = server.send_request(host, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
         assert_eq!(read_response(request).await.0, 200);
     }
-    server.lock_replica().live_message_count = Parameters::default().max_live_messages / 10 * 9;
+    server.lock_replica().deduplication_used_percent = 90;
     server.lock_replica().set_ready(true);
     assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
     let (status, _, reply) = read_response(server.send_request(2, SUBMIT, r#"{"payload": ""}"#).await).await;
     assert_eq!((status, &reply["error"]["cause"]), (429, &json!("deduplication_full")));
+}
+
+#[tokio::test]
+async fn dropped_message_is_answered_before_the_timeout_with_its_cause() {
+    let server = TestServer::start(ApiConfig::default());
+    server.lock_replica().is_delivering = false;
+    let request = server.send_request(1, SUBMIT, r#"{"payload": ""}"#).await;
+    wait_until(|| server.lock_replica().admitted.len() == 1).await;
+    let message_ids = vec![server.lock_replica().admitted[0].get_id()];
+    let cause = stockade_replica::DropCause::DeduplicationFull;
+    server.lock_replica().driver.push_event(NodeEvent::Dropped { cause, message_ids });
+    let error = &read_response(request).await.2["error"];
+    assert_eq!((&error["code"], &error["cause"]), (&json!("outcome_unknown"), &json!("deduplication_full")));
 }
 
 #[tokio::test]

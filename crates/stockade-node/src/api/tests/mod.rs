@@ -52,7 +52,7 @@ struct MockReplica {
     /// Whether admitted messages are delivered without a call of `deliver_block`.
     is_delivering: bool,
     is_ready: bool,
-    live_message_count: u64,
+    deduplication_used_percent: u64,
     /// A paused replica publishes no snapshot.
     is_paused: bool,
     /// Makes the service reject every message for this reason.
@@ -66,6 +66,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
         is_deduplication_full: false,
+        deduplication_used_percent: 0,
         clock_offset_ms: 0,
         block_interval_ms: 40,
         ordered_bytes: 0,
@@ -110,7 +111,7 @@ impl MockReplica {
     fn set_ready(&mut self, is_ready: bool) {
         self.is_ready = is_ready;
         let mut snapshot = create_snapshot(&self.group, is_ready);
-        snapshot.status.live_message_count = self.live_message_count;
+        snapshot.status.deduplication_used_percent = self.deduplication_used_percent;
         self.driver.set_snapshot(snapshot);
     }
 
@@ -296,7 +297,7 @@ impl TestServer {
             refusal: None,
             is_delivering: true,
             is_ready: true,
-            live_message_count: 0,
+            deduplication_used_percent: 0,
             is_paused: false,
             rejection: None,
             is_passing_barriers: true,

@@ -1,0 +1,123 @@
+//! An admitted message is saved or reported as dropped, and colluders cannot take the other members' entries.
+
+use std::time::Duration;
+
+use stockade_replica::{Admission, wire::Frame};
+use stockade_simulator::{Fault, HostId, Simulation, Violation};
+use stockade_types::{Batch, BatchContent, Change, Parameters};
+
+use crate::script::*;
+
+fn start_group_with_table(member_count: usize, max_live_messages: u64) -> Result<Simulation, Violation> {
+    let mut config = create_wide_area_config(member_count);
+    config.parameters.max_live_messages = max_live_messages;
+    start_steady_group(config)
+}
+
+/// Offers `message_count` messages to each of `entries` every 20 ms. Returns how many were admitted.
+fn offer_load(
+    simulation: &mut Simulation,
+    entries: std::ops::Range<HostId>,
+    message_count: usize,
+    round_count: usize,
+) -> Result<u64, Violation> {
+    let mut admitted_count = 0;
+    for _ in 0..round_count {
+        for entry in entries.clone().flat_map(|entry| std::iter::repeat_n(entry, message_count)) {
+            admitted_count += u64::from(offer_payload(simulation, entry, 0) == Admission::Admitted);
+        }
+        simulation.run_for(Duration::from_millis(20))?;
+    }
+    Ok(admitted_count)
+}
+
+/// Returns the number of saved messages, once every admitted one is ordered.
+fn count_saved_messages(simulation: &mut Simulation) -> Result<u64, Violation> {
+    simulation.run_for(Duration::from_secs(1))?;
+    Ok(simulation.get_status(0).unwrap().message_count)
+}
+
+/// Drops the batches of the replicas from `first_host` on, so that the script can write their lanes.
+fn mute_lanes(simulation: &mut Simulation, first_host: HostId) {
+    FrameLog::install(simulation, move |sender, _, frame| {
+        get_status_mut(frame)
+            .filter(|_| sender >= first_host)
+            .into_iter()
+            .for_each(|status| status.batch = None);
+        sender < first_host || !matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_))
+    });
+}
+
+/// Has `message_count` messages of a hostile `owner` ordered.
+fn fill_table(simulation: &mut Simulation, owner: HostId, message_count: usize) -> TestResult {
+    simulation.mark_hostile(owner);
+    let messages: Vec<_> = (0..message_count).map(|_| simulation.create_message(0, LIFETIME)).collect();
+    let (group_id, mut tip) = (simulation.get_epochs().get_group_id(), get_main_tip(simulation, owner));
+    for messages in messages.chunks(200) {
+        let content = BatchContent::Messages(messages.to_vec());
+        let batch = Batch::seal(group_id, simulation.get_key(owner), 0, tip, content);
+        tip = batch.to_tip();
+        simulation.inject_frame(owner, 0, Frame::Batch(batch.encoding).encode());
+    }
+    simulation.run_until(TIMEOUT, |simulation| get_main_tip(simulation, owner) == tip)
+}
+
+#[test]
+fn saves_every_admitted_message_of_a_burst_at_all_members() -> TestResult {
+    let mut simulation = start_group_with_table(7, 2_000)?;
+    let admitted_count =
+        offer_load(&mut simulation, 0..7, 600, 1)? + offer_load(&mut simulation, 0..7, 4, 150)?;
+    assert_eq!(count_saved_messages(&mut simulation)?, admitted_count);
+    assert!(admitted_count > 1_400, "admitted_count={admitted_count}");
+    Ok(())
+}
+
+#[test]
+fn honest_members_keep_their_reserves_after_colluders_fill_the_table_in_turn() -> TestResult {
+    let mut simulation = start_group_with_table(13, 2_600)?;
+    mute_lanes(&mut simulation, 9);
+    (9..13).try_for_each(|owner| fill_table(&mut simulation, owner, 1_400))?;
+    let filler_count = count_saved_messages(&mut simulation)?;
+    let admitted_count = offer_load(&mut simulation, 0..9, 70, 1)?;
+    assert_eq!((admitted_count, count_saved_messages(&mut simulation)? - filler_count), (9 * 70, 9 * 70));
+    Ok(())
+}
+
+#[test]
+fn saves_every_admitted_message_while_a_parameter_is_lowered() -> TestResult {
+    let parameters = create_wide_area_config(4).parameters;
+    for parameters in [
+        Parameters { max_live_messages: 1_000, ..parameters.clone() },
+        Parameters { max_lifetime_ms: 20_000, ..parameters },
+    ] {
+        let mut simulation = start_steady_group(create_wide_area_config(4))?;
+        let mut admitted_count = offer_load(&mut simulation, 0..4, 300, 1)?;
+        submit_approvals(&mut simulation, Change::SetParameters { parameters })?;
+        admitted_count += offer_load(&mut simulation, 0..4, 1, 100)?;
+        assert_eq!(
+            (get_epoch_number(&simulation), count_saved_messages(&mut simulation)?),
+            (1, admitted_count)
+        );
+    }
+    Ok(())
+}
+
+/// Host 1 holds pooled entries, and is paused with admitted messages while hostile lanes fill the pool.
+#[test]
+fn reports_admitted_messages_that_delivery_skips() -> TestResult {
+    let mut simulation = start_group_with_table(7, 1_400)?;
+    mute_lanes(&mut simulation, 5);
+    offer_load(&mut simulation, 1..2, 60, 1)?;
+    offer_load(&mut simulation, 1..2, 2, 400)?;
+    simulation.run_for(Duration::from_secs(20))?;
+    simulation.apply_fault(Fault::Pause(1))?;
+    let admitted_count = offer_load(&mut simulation, 1..2, 10, 1)?;
+    (5..7).try_for_each(|owner| fill_table(&mut simulation, owner, 600))?;
+    let first_count = count_saved_messages(&mut simulation)?;
+    simulation.apply_fault(Fault::Resume(1))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(admitted_count > 0);
+    assert_eq!(count_saved_messages(&mut simulation)?, first_count);
+    assert_eq!(simulation.get_dropped_count() as u64, admitted_count);
+    Ok(())
+}

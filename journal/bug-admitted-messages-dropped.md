@@ -1,0 +1,16 @@
+# Delivery skipped admitted messages, and nobody told their callers
+
+Found by model testers of the core and of stress. In a burst at a small table, 11,763 of 21,000 messages got no answer for 10 s.
+Lowering `max_live_messages` or `max_lifetime_ms` did the same to the messages in flight.
+
+**Cause.** Each replica admitted against the free entries as if it were alone, and only against the current epoch.
+
+**Fix.** A replica's unordered messages may take its free reserve and `1 / 4n` of its room in the pool, and delivery allows twice
+what admission does. Admission also checks a pending epoch, and the leader delays a stricter epoch by 250 ms, two round trips and two
+blocks. A message that is still skipped, or whose replica stops voting, gets `outcome_unknown` with the cause at once. It is not
+`busy`, because other members hold the message and can save it later.
+
+**Remaining.** Hostile lanes can fill the pool while an admitted message waits. A rule that reads only counts cannot prevent that,
+unless every share is fixed: what one member may add alone, all may add concurrently.
+
+**Tests.** `deduplication_table.rs` in the simulator, and `dropped_message_is_answered_before_the_timeout_with_its_cause`.
