@@ -22,9 +22,11 @@ impl Pace {
     /// Records the share of the last second in which the event loop had work and waited for a core.
     pub fn record_cpu_wait(&mut self, waiting_share: f64) {
         self.is_short_of_cpu = waiting_share > MAX_WAITING_SHARE;
+        // The share grows about in proportion to the number of blocks.
+        let faster_ratio = self.agreed.saturating_sub(PACE_STEP).div_duration_f64(self.agreed).max(0.5);
         self.requested = if self.is_short_of_cpu {
             (self.agreed + PACE_STEP).min(MAX_PACE)
-        } else if waiting_share < MAX_WAITING_SHARE / 2.0 {
+        } else if waiting_share < MAX_WAITING_SHARE * faster_ratio {
             self.agreed.saturating_sub(PACE_STEP)
         } else {
             self.agreed
@@ -94,6 +96,17 @@ mod tests {
         assert_eq!(run_seconds(&mut Pace::default(), 20, 0.9, 0, None), MAX_PACE.as_millis());
     }
 
+    /// The hosts wait a quarter of the time at 40 ms, and proportionally less at a longer interval.
+    #[test]
+    fn returns_to_the_fastest_pace_that_the_hosts_sustain() {
+        let mut pace = Pace::default();
+        let mut pace_ms = run_seconds(&mut pace, 20, 0.9, 8, Some(0));
+        for _ in 0..10 {
+            pace_ms = run_seconds(&mut pace, 1, 0.25 * 40.0 / pace_ms as f64, 8, Some(0));
+        }
+        assert_eq!(pace_ms, 40);
+    }
+
     #[test]
     fn follows_the_loaded_third_and_no_minority() {
         let (mut pace, max_ms) = (Pace::default(), MAX_PACE.as_millis());
@@ -101,7 +114,7 @@ mod tests {
         assert_eq!(run_seconds(&mut pace, 20, 0.9, 3, Some(0)), 0);
         assert_eq!(run_seconds(&mut pace, 20, 0.9, 4, Some(0)), max_ms);
         assert_eq!(run_seconds(&mut pace, 20, 0.9, 8, Some(u8::MAX)), max_ms);
-        assert_eq!(run_seconds(&mut pace, 20, 0.75 * MAX_WAITING_SHARE, 4, Some(0)), max_ms);
+        assert_eq!(run_seconds(&mut pace, 20, 0.9 * MAX_WAITING_SHARE, 4, Some(0)), max_ms);
         assert_eq!(run_seconds(&mut pace, 20, 0.0, 8, Some(u8::MAX)), 0);
     }
 }

@@ -54,7 +54,7 @@ pub(crate) const NORMAL_PROCESSING_TIME: Duration = from_ms(50);
 pub(crate) const MAX_INTERVAL_STRETCH: f64 = 5.0;
 
 /// A member asks for a slower pace while its event loop waits for a core this share of the time, and for a faster one
-/// below half of it, by one step per second. Beyond the longest pace, the work per byte dominates.
+/// if it would then stay below that share, by one step per second. Beyond the longest pace, the work per byte dominates.
 pub(crate) const MAX_WAITING_SHARE: f64 = 0.3;
 pub(crate) const PACE_STEP: Duration = from_ms(20);
 pub(crate) const MAX_PACE: Duration = from_ms(140);

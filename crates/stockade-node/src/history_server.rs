@@ -2,7 +2,8 @@
 //!
 //! Invariant: each peer has at most one read in progress, so the thread's first-in, first-out queue serves peers
 //! round-robin. A read starts only when the peer has taken most of the previous response, so a peer that does not
-//! read causes no disk reads. Reads take about half of the thread's time at most, however costly the requests are.
+//! read causes no disk reads. Reads take about half of the thread's time at most, however costly the requests are,
+//! and each peer that uses the thread gets an equal share of that time.
 //! Memory: per peer, [`MAX_QUEUED_REQUESTS`] requests, one response and [`REFILL_BYTES`] of the previous one.
 
 use std::{
@@ -13,6 +14,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use nix::time::{ClockId, clock_gettime};
 use stockade_replica::{SyncRequest, build_history_response};
 use stockade_transport::{Limits, Transport};
 use stockade_types::{Channel, HistoryReader, Instant, ReplicaId};
@@ -25,8 +27,8 @@ const MAX_QUEUED_REQUESTS: usize = 32;
 const REFILL_BYTES: usize = 256 << 10;
 /// Per peer. It bounds the cost of requests whose responses are too small for the byte quota to do so.
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
-/// A read that a stalled disk or a pause has lengthened delays the peer's next one by at most this time.
-const MAX_READ_INTERVAL: Duration = Duration::from_millis(500);
+/// A read costs its CPU time, or its duration up to this. A longer wait is due to a stalled disk or a pause.
+const MAX_CHARGED_WAIT: Duration = Duration::from_millis(250);
 
 struct Read {
     peer: ReplicaId,
@@ -40,7 +42,7 @@ pub(crate) struct HistoryResponse {
     peer: ReplicaId,
     link_number: u64,
     frame: Bytes,
-    duration: Duration,
+    cost: Duration,
 }
 
 #[derive(Default)]
@@ -55,6 +57,11 @@ pub(crate) struct HistoryServer {
     peers: BTreeMap<ReplicaId, PeerState>,
     reads: mpsc::Sender<Read>,
     refill_bytes: usize,
+    polled_at: Instant,
+}
+
+fn get_thread_cpu_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
 impl HistoryServer {
@@ -67,17 +74,25 @@ impl HistoryServer {
         let (reads, receiver) = mpsc::channel();
         std::thread::Builder::new().name("history".into()).spawn(move || {
             for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {
-                let started_at = std::time::Instant::now();
+                let (started_at, first_cpu_time) = (std::time::Instant::now(), get_thread_cpu_time());
                 let frame = build_history_response(&reader, request_id, request, max_frame_bytes);
                 notifier.send_notification(Notification::History(HistoryResponse {
                     peer,
                     link_number,
                     frame,
-                    duration: started_at.elapsed(),
+                    cost: started_at
+                        .elapsed()
+                        .min(MAX_CHARGED_WAIT)
+                        .max(get_thread_cpu_time().saturating_sub(first_cpu_time)),
                 }));
             }
         })?;
-        Ok(Self { peers: BTreeMap::new(), reads, refill_bytes: REFILL_BYTES.min(limits.queue_bytes) })
+        Ok(Self {
+            peers: BTreeMap::new(),
+            reads,
+            refill_bytes: REFILL_BYTES.min(limits.queue_bytes),
+            polled_at: Instant::default(),
+        })
     }
 
     pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
@@ -96,15 +111,22 @@ impl HistoryServer {
     }
 
     pub fn send_response(&mut self, transport: &mut Transport, response: HistoryResponse) {
-        let busy_count =
-            self.peers.values().filter(|state| state.is_reading || !state.requests.is_empty()).count();
-        let state = self.peers.entry(response.peer).or_default();
-        state.is_reading = false;
-        let pause = (2 * busy_count as u32 * response.duration).min(MAX_READ_INTERVAL);
-        state.next_read = state.next_read + pause.saturating_sub(MIN_READ_INTERVAL);
-        if state.link_number == response.link_number {
+        if self.finish_read(&response) {
             transport.send_frame(response.peer, Channel::Sync, response.frame);
         }
+    }
+
+    /// Pauses the peer in proportion to the read's cost. Returns whether the response is for its current link.
+    fn finish_read(&mut self, response: &HistoryResponse) -> bool {
+        // A paused peer counts, or colluders would get larger shares by sending each request just in time.
+        let is_busy = |state: &&PeerState| {
+            state.is_reading || !state.requests.is_empty() || state.next_read > self.polled_at
+        };
+        let pause = 2 * self.peers.values().filter(is_busy).count() as u32 * response.cost;
+        let state = self.peers.entry(response.peer).or_default();
+        state.is_reading = false;
+        state.next_read = state.next_read + pause.saturating_sub(MIN_READ_INTERVAL);
+        state.link_number == response.link_number
     }
 
     /// Starts the reads that are due. Returns when to call it again, if requests are waiting.
@@ -114,11 +136,22 @@ impl HistoryServer {
         transport: &Transport,
         max_frame_bytes: usize,
     ) -> Option<Instant> {
+        self.start_due_reads(now, |peer| transport.get_queued_bytes(peer, Channel::Sync), max_frame_bytes)
+    }
+
+    fn start_due_reads(
+        &mut self,
+        now: Instant,
+        get_queued_bytes: impl Fn(ReplicaId) -> usize,
+        max_frame_bytes: usize,
+    ) -> Option<Instant> {
+        self.polled_at = now;
         let mut deadline = None;
         for (&peer, state) in self.peers.iter_mut().filter(|(_, state)| !state.is_reading) {
             let Some(&(request_id, request)) = state.requests.front() else { continue };
-            if now < state.next_read || transport.get_queued_bytes(peer, Channel::Sync) >= self.refill_bytes {
-                deadline = Some(now + MIN_READ_INTERVAL);
+            if now < state.next_read || get_queued_bytes(peer) >= self.refill_bytes {
+                let due_at = state.next_read.max(now + MIN_READ_INTERVAL);
+                deadline = Some(deadline.map_or(due_at, |deadline: Instant| deadline.min(due_at)));
                 continue;
             }
             state.requests.pop_front();
@@ -129,5 +162,37 @@ impl HistoryServer {
                 .is_ok();
         }
         deadline
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Peer 0 has reads of 1 ms. Four colluders have reads of 300 ms, and queue each request only when it is due.
+    #[test]
+    fn colluders_with_costly_reads_leave_half_of_the_thread_to_other_peers() {
+        let (reads, receiver) = mpsc::channel();
+        let mut now = Instant::default();
+        let mut server = HistoryServer { peers: BTreeMap::new(), reads, refill_bytes: 1, polled_at: now };
+        let (request, mut honest_count) = (SyncRequest::RetainedBlocks { height: 1, first_item: 0 }, 0);
+        while now - Instant::default() < Duration::from_secs(60) {
+            for peer in (0..5).map(ReplicaId::from_index) {
+                if server.peers.get(&peer).is_none_or(|state| !state.is_reading && now >= state.next_read) {
+                    server.queue_request(peer, 0, request);
+                }
+            }
+            server.start_due_reads(now, |_| 0, 0);
+            let read = receiver.try_recv().ok();
+            let is_hostile = read.as_ref().is_some_and(|read| read.peer.to_index() > 0);
+            let cost = Duration::from_millis(if is_hostile { 300 } else { 1 });
+            now = now + cost;
+            if let Some(Read { peer, link_number, .. }) = read {
+                server.finish_read(&HistoryResponse { peer, link_number, frame: Bytes::new(), cost });
+                honest_count += usize::from(!is_hostile);
+            }
+        }
+        // One read per 10 ms, for half of the time.
+        assert!(honest_count >= 3_000, "honest_count={honest_count}");
     }
 }

@@ -48,7 +48,11 @@ impl Cadence {
             self.expectations.pop_front_if(|expectation| expectation.0 <= sequence)
         {
             let (step, max_margin) = (interval / MARGIN_STEPS, interval - get_tolerance(interval));
-            if due_us - i128::from(expected_at.0) > max_margin.as_micros() as i128 {
+            let lateness_us = due_us - i128::from(expected_at.0);
+            if lateness_us > (interval + max_margin).as_micros() as i128 {
+                // The batch missed several blocks. It was lost, and no margin would have helped.
+                self.expectations.clear();
+            } else if lateness_us > max_margin.as_micros() as i128 {
                 self.margin = (self.margin + step).min(max_margin);
                 // The batches in flight were sealed with the old margin.
                 self.expectations.clear();
@@ -127,6 +131,24 @@ mod tests {
             }
         }
         (cadence.find_slot(now, now, final_round_trip, INTERVAL).unwrap() + cadence.margin).0 / 1_000 % 40
+    }
+
+    #[test]
+    fn margin_grows_for_a_batch_that_misses_one_block_and_not_for_an_outage() {
+        let measure_margin = |missed_count: u64| {
+            let mut cadence = Cadence::default();
+            for index in 0..20 {
+                let now = Instant((1_050 + 40 * index) * 1_000);
+                cadence.observe_proposal(now, 1_000 + 40 * index, ROUND_TRIP, INTERVAL);
+                cadence.observe_proposed_sequence(u64::from(index >= 5 + missed_count), INTERVAL);
+                if index == 2 {
+                    // It is due with block 5.
+                    cadence.expect_proposal(now + INTERVAL / 4, 1, ROUND_TRIP);
+                }
+            }
+            cadence.margin.as_millis()
+        };
+        assert_eq!([1, 2, 12].map(measure_margin), [12, 10, 10]);
     }
 
     /// A batch must leave one one-way delay before the timestamp, which is a multiple of the interval.
