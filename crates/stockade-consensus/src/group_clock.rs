@@ -43,6 +43,12 @@ impl GroupClock {
         Self { range: None, correction: 0, ceiling, updated_at: now.instant }
     }
 
+    /// Block time never goes back, so the successors of a final block must be acceptable even if this replica would have
+    /// refused that block. They gain no further lead.
+    pub fn record_block_time(&mut self, now: Now, block_time_ms: u64) {
+        self.ceiling = self.ceiling.max(to_clock_offset(now.instant, block_time_ms) - MAX_LEAD_MS);
+    }
+
     pub fn update_bounds(&mut self, now: Now, peers: &Peers, thresholds: Thresholds) {
         let elapsed = now.instant - self.updated_at;
         if elapsed < UPDATE_INTERVAL {
@@ -104,5 +110,20 @@ impl GroupClock {
         let own = to_clock_offset(now.instant, now.unix_ms);
         let floor = self.range.as_ref().map(|range| own.min(*range.start()));
         floor.is_some_and(|floor| to_clock_offset(arrived_at, timestamp_ms) < floor - MAX_LAG_MS)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn accepts_block_time_that_continues_a_final_lead_and_no_larger_lead() {
+        let get_time =
+            |elapsed_ms: u64| Now { instant: Instant(1_000 * elapsed_ms), unix_ms: 100_000 + elapsed_ms };
+        let mut clock = GroupClock::new(get_time(0), 100_000);
+        clock.record_block_time(get_time(0), 110_000);
+        let is_acceptable = |timestamp_ms| clock.is_timestamp_acceptable(get_time(40), timestamp_ms);
+        assert_eq!([110_038, 110_100].map(is_acceptable), [true, false]);
     }
 }

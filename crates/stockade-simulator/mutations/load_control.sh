@@ -26,7 +26,7 @@ check_replacement unused-room-returns-slowly $congestion '&& !is_used' '&& false
 
 pace=stockade-consensus/src/pace.rs
 check_replacement pace-rises $pace 'if self.is_short_of_cpu {' 'if false {'
-check_replacement pace-falls $pace 'self.agreed.saturating_sub(PACE_STEP)' self.agreed
+check_replacement pace-falls $pace '{ self.agreed.saturating_sub(PACE_STEP) }' '{ self.agreed }'
 check_replacement pace-hysteresis $pace 'MAX_WAITING_SHARE * faster_ratio' MAX_WAITING_SHARE
 check_replacement pace-of-a-quorum $pace ', thresholds.quorum)' ', 1)'
 check_replacement pace-of-voters-only $pace '<= MAX_PIPELINE_DEPTH as u64' '<= u64::MAX - 1'

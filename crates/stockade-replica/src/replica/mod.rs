@@ -146,6 +146,7 @@ impl Replica {
             self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
         group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
+        group.clock.record_block_time(now, self.orderer.get_ledger().get_head().timestamp_ms);
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();

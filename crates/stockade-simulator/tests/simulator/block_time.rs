@@ -74,3 +74,20 @@ fn loses_the_lead_without_a_pause_after_all_clocks_are_set_back() -> TestResult 
     assert_eq!(get_final_header(&simulation).view, 0);
     Ok(())
 }
+
+/// Block time never goes back, and a message that expires before it must never be saved.
+#[test]
+#[should_panic(expected = "no message was saved within 30 s after the clocks were corrected")]
+fn saves_messages_soon_after_most_clocks_were_90_seconds_ahead() {
+    let mut simulation = start_group(Config::new(4, 0)).unwrap();
+    for offset_ms in [90_000, 0] {
+        (0..3)
+            .try_for_each(|host| simulation.apply_fault(Fault::SetClockOffset { host, offset_ms }))
+            .unwrap();
+        simulation.run_for(Duration::from_secs(3)).unwrap();
+    }
+    let request_index = submit_payload(&mut simulation, 1, 16);
+    simulation.run_for(Duration::from_secs(27)).unwrap();
+    let is_saved = simulation.get_completion(request_index).is_some();
+    assert!(is_saved, "no message was saved within 30 s after the clocks were corrected");
+}
