@@ -1,16 +1,18 @@
 //! The verified headers above the delivered height.
 //!
-//! Invariant: each stored header lies on a hash chain that ends in a certified header of the same epoch. Ranges
-//! are proven independently, so they are fetched in parallel and may arrive in any order.
-//! Memory: the window of [`get_window_length`] headers, plus one response that starts inside it.
+//! Invariant: each stored header lies on a hash chain that ends in a certified header of the newest known epoch, or
+//! else in the closing header of its epoch ([`super::anchors`]). Ranges are fetched in parallel and may arrive in any order.
+//! Memory: the window of [`get_window_length`] headers, plus one response that starts inside it, and one
+//! certificate for each of its ranges.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{BlockHeader, Certificate, HistoryRequest, LaneTip, ReceiptError};
+use stockade_types::{BlockHeader, Certificate, EpochProof, HistoryRequest, LaneTip, ReceiptError};
 
 use super::{
     HistoryPosition,
+    anchors::Anchors,
     claims::HeightClaims,
     encoding::{HEADERS_PER_RANGE, MAX_HEADERS_PER_RESPONSE},
 };
@@ -21,7 +23,16 @@ type CertifiedHeader = (BlockHeader, Option<Arc<Certificate>>);
 #[derive(Debug, Default)]
 pub(super) struct HeaderWindow {
     blocks: BTreeMap<u64, CertifiedHeader>,
+    anchors: Anchors,
+    /// By height. They came with a range that ends above its anchor, and wait for their header.
+    early_certificates: BTreeMap<u64, Arc<Certificate>>,
     pub certified_height: u64,
+}
+
+/// Returns the proof that ends the epoch of `height`, if one is known.
+fn find_closing_proof<'a>(position: &HistoryPosition<'a>, height: u64) -> Option<&'a Arc<EpochProof>> {
+    let proofs = position.epochs.get_proofs();
+    proofs.get(proofs.partition_point(|proof| proof.closing_header.height < height))
 }
 
 /// Returns the size of a header in which one lane of each member advances.
@@ -53,6 +64,8 @@ impl HeaderWindow {
         while let Some(block) = self.blocks.first_entry().filter(|block| *block.key() <= height) {
             block.remove();
         }
+        self.anchors.discard_through(height);
+        self.early_certificates.retain(|&certified_height, _| certified_height > height);
     }
 
     /// Requests the lowest missing height of each aligned range, so that keys are stable as the window moves.
@@ -82,6 +95,22 @@ impl HeaderWindow {
             if height > target_height && !is_next_block {
                 break;
             }
+            let unanchored = find_closing_proof(position, height)
+                .map_or(Vec::new(), |proof| self.anchors.list_missing_ranges(height, &proof.closing_header));
+            if !unanchored.is_empty() {
+                let expected_bytes = HEADERS_PER_RANGE * estimate_header_bytes(position) as u64;
+                needs.extend(unanchored.into_iter().enumerate().map(|(index, first_height)| {
+                    let urgency =
+                        if is_next_block && index == 0 { Urgency::Blocking } else { Urgency::Background };
+                    let spec = claims.create_spec(
+                        get_expected_last_height(first_height, claims),
+                        urgency,
+                        expected_bytes,
+                    );
+                    (HistoryRequest::Headers { first_height }, spec)
+                }));
+                break;
+            }
             let is_blocking =
                 is_next_block || (needs.is_empty() && later_blocks.len() >= BLOCKING_HEADER_COUNT);
             let header_count = (target_height.saturating_sub(height) + 1).min(HEADERS_PER_RANGE);
@@ -108,7 +137,8 @@ impl HeaderWindow {
         body: &[u8],
     ) -> Outcome {
         // Blamable: `append_headers` writes this encoding or no body.
-        let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body) else {
+        let Ok((mut headers, mut certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
+        else {
             return Outcome::Invalid;
         };
         // Blamable: a correct member's stored headers are the one final chain, and it ends a response at a certified
@@ -127,19 +157,36 @@ impl HeaderWindow {
         let last_height = certificate.block.height;
         let is_complete = last_height >= get_expected_last_height(first_height, claims)
             || headers.last().is_some_and(|header| header.next_epoch.is_some());
-        self.certified_height = self.certified_height.max(last_height);
-        if first_height <= position.height + get_window_length(position) {
+        if let Some(proof) = find_closing_proof(position, last_height) {
+            // Blamable: a correct member stores the ancestors of the closing header.
+            let Ok(anchored_count) = self.anchors.verify_headers(&headers, &proof.closing_header) else {
+                return Outcome::Invalid;
+            };
+            headers.truncate(anchored_count);
+            if last_height == proof.closing_header.height {
+                certificate = proof.certificate.clone();
+            }
+        }
+        self.certified_height = self.certified_height.max(headers.last().map_or(0, |header| header.height));
+        if first_height <= position.height + get_window_length(position) && !headers.is_empty() {
             for header in headers.into_iter().filter(|header| header.height > position.height) {
                 self.blocks.entry(header.height).or_insert((header, None));
             }
-            // A stored header differs from the certified one only if more than `f` keys are compromised.
-            if let Some((header, stored_certificate @ None)) = self.blocks.get_mut(&last_height)
-                && header.compute_digest() == certificate.block.digest
-            {
-                *stored_certificate = Some(Arc::new(certificate));
-            }
+            self.early_certificates.insert(last_height, Arc::new(certificate));
+            self.attach_certificates();
         }
         if is_complete { Outcome::Delivered } else { Outcome::Missing }
+    }
+
+    fn attach_certificates(&mut self) {
+        self.early_certificates.retain(|height, certificate| {
+            let Some((header, stored_certificate)) = self.blocks.get_mut(height) else { return true };
+            // A stored header differs from the certified one only if more than `f` keys are compromised.
+            if stored_certificate.is_none() && header.compute_digest() == certificate.block.digest {
+                *stored_certificate = Some(certificate.clone());
+            }
+            false
+        });
     }
 }
 

@@ -1,7 +1,7 @@
 //! Catch-up and state sync: fetches final blocks from all holders and verifies them in chunks.
 //!
 //! Invariants:
-//! - Every stored header is proven final by a certificate, and every stored batch by the digest chain from a tip
+//! - Every stored header is proven final by a certificate or by its epoch's closing header, and every stored batch by the digest chain from a tip
 //!   in such a header. Peers' height claims only select whom to ask.
 //! - [`Outcome::Invalid`] is returned only for a response that no correct peer sends, whatever the position has
 //!   become since the request.
@@ -12,6 +12,7 @@
 //! Memory: 28 MiB of batches (more only if one block is larger), and 4 MiB of headers plus one frame.
 //! `journal/state-sync.md` has the measurements.
 
+mod anchors;
 mod backfill;
 mod chunks;
 mod claims;

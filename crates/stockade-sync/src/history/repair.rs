@@ -44,8 +44,10 @@ struct Job {
     progressed_at: Instant,
     summary_digest: Option<Digest>,
     certificate: Option<Arc<Certificate>>,
-    /// The digest of each member's record, without its certificate.
-    record_digests: BTreeMap<ReplicaId, Digest>,
+    /// Certificates of a closed epoch, whose keys may have leaked. Each counts once `f + 1` members return its summary.
+    closed_epoch_certificates: BTreeMap<ReplicaId, Arc<Certificate>>,
+    /// The digest of each member's record, without its certificate, and of the summary that it came with.
+    record_digests: BTreeMap<ReplicaId, (Digest, Digest)>,
     /// Set while the parts of a record whose digest `f + 1` members returned are being fetched.
     assembler: Option<RecordAssembler>,
     /// The record that `f + 1` members returned.
@@ -103,6 +105,8 @@ impl Job {
         if self.summary_digest.is_some_and(|expected| expected != summary_digest) {
             return Outcome::Invalid;
         }
+        let digest = stated_digest.unwrap_or_else(|| compute_record_digest(&block));
+        let membership = epochs.get_newest();
         if let Some(certificate) = block.certificate.take().filter(|_| self.certificate.is_none()) {
             // Blamable, like a failed verification in a known epoch: a correct member stores a certificate only with
             // its block, and only after it has verified the signatures.
@@ -110,17 +114,26 @@ impl Job {
                 return Outcome::Invalid;
             }
             match epochs.verify_certificate(&certificate) {
+                Ok(()) if certificate.block.epoch < membership.epoch.number => {
+                    self.closed_epoch_certificates.insert(peer, certificate);
+                }
                 Ok(()) => (self.summary_digest, self.certificate) = (Some(summary_digest), Some(certificate)),
                 Err(ReceiptError::UnknownEpoch { .. }) => return Outcome::Missing,
                 Err(_) => return Outcome::Invalid,
             }
         }
-        let digest = stated_digest.unwrap_or_else(|| compute_record_digest(&block));
-        self.record_digests.insert(peer, digest);
-        let membership = epochs.get_newest();
-        let agreeing = (self.record_digests.iter())
-            .filter(|&(&member, &other)| other == digest && membership.members.contains(member));
+        self.record_digests.insert(peer, (digest, summary_digest));
+        let agreeing = (self.record_digests.iter()).filter(|&(&member, &other)| {
+            other == (digest, summary_digest) && membership.members.contains(member)
+        });
         if self.block.is_none() && agreeing.count() >= membership.thresholds.one_honest {
+            if let Some(certificate) = self
+                .closed_epoch_certificates
+                .values()
+                .find(|certificate| certificate.summary == summary_digest)
+            {
+                (self.summary_digest, self.certificate) = (Some(summary_digest), Some(certificate.clone()));
+            }
             match stated_digest {
                 Some(digest) => _ = self.assembler.get_or_insert_with(|| RecordAssembler::new(digest)),
                 None => self.block = Some(block),

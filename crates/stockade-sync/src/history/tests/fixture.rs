@@ -144,6 +144,8 @@ pub struct Follower<'a> {
     pub history: &'a History,
     pub sync: HistorySync,
     pub height: u64,
+    /// Of the delivered blocks, those that came with a certificate.
+    pub certificate_count: u64,
     digest: Digest,
     lane_tips: Vec<LaneTip>,
     pub epochs: EpochChain,
@@ -157,6 +159,7 @@ impl<'a> Follower<'a> {
             history,
             sync: HistorySync::default(),
             height: 0,
+            certificate_count: 0,
             digest,
             lane_tips: create_empty_tips(),
             epochs,
@@ -208,6 +211,7 @@ impl<'a> Follower<'a> {
                 synced.certificate == block.certificate
                     || (synced.certificate.is_none() && block.next_epoch.is_none())
             );
+            self.certificate_count += u64::from(synced.certificate.is_some());
             self.advance_position();
         }
     }

@@ -116,3 +116,18 @@ fn repairs_a_record_that_exceeds_a_frame_and_blames_each_corrupt_part() {
     }
     assert!(*fixture.fetch_batches().unwrap().block == fixture.get_block());
 }
+
+#[test]
+fn certificate_of_a_closed_epoch_does_not_make_correct_records_invalid() {
+    let mut fixture = Fixture::new(2);
+    fixture.history.append_blocks(2, 0, 0, 1);
+    fixture.history.close_epoch();
+    let genuine = fixture.get_block();
+    let summary = DeliverySummary { first_index: 1, ..genuine.summary };
+    let block = genuine.certificate.as_ref().unwrap().block;
+    let certificate = fixture.history.group.create_certificate(block, summary.compute_digest());
+    fixture
+        .send_record(1, |forged| (forged.summary, forged.certificate) = (summary, Some(certificate.into())));
+    assert_eq!([2, 3].map(|peer| fixture.send_record(peer, |_| {})), [Outcome::Delivered; 2]);
+    assert_eq!(*fixture.fetch_batches().unwrap().block, genuine);
+}

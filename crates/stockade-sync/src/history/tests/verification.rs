@@ -231,3 +231,50 @@ fn requests_batches_of_an_undelivered_epoch_only_if_they_fit_the_current_frame_l
         assert!(matches!(follower.get_requests()[..], [HistoryRequest::Batches { height: 2, .. }]));
     }
 }
+
+/// Returns a closed epoch and one more block, and a fork of that epoch that the same keys have signed.
+fn create_closed_epoch_and_fork(block_count: u64, certificate_interval: u64) -> (History, History) {
+    let [mut history, fork] = [0, 1].map(|lane_count| {
+        let mut history = History::new(4);
+        history.append_blocks(1, lane_count, 10, 1);
+        history.append_blocks(block_count, 0, 0, certificate_interval);
+        history
+    });
+    history.close_epoch();
+    history.append_blocks(1, 1, 10, 1);
+    (history, fork)
+}
+
+#[test]
+fn blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block() {
+    let (history, fork) = create_closed_epoch_and_fork(300, 1);
+    let mut follower = Follower::new(&history);
+    follower.epochs = history.group.epochs.clone();
+    let fetch_fork = |follower: &mut Follower, request| {
+        fork.serve_request(request, MAX_FRAME_BYTES).map(|body| follower.handle_response(request, body))
+    };
+    for _ in 0..2 {
+        for request in [FIRST_HEADERS].into_iter().chain(follower.get_requests()) {
+            fetch_fork(&mut follower, request);
+        }
+        follower.deliver_blocks();
+    }
+    assert_eq!((follower.height, follower.sync.get_certified_height()), (0, 0));
+    // Once the anchors are known, the fork is blamable.
+    while let Some(&request) = follower.get_requests().first().filter(|&&request| request != FIRST_HEADERS) {
+        assert_eq!(follower.fetch_request(request), Outcome::Delivered);
+    }
+    assert_eq!(fetch_fork(&mut follower, FIRST_HEADERS), Some(Outcome::Invalid));
+    follower.run_to_end();
+}
+
+/// The epoch needs more anchors than are kept, and its certified blocks are not at the ends of the ranges.
+#[test]
+fn long_closed_epoch_is_synced_in_parallel_ranges_and_keeps_its_certificates() {
+    let (history, _) = create_closed_epoch_and_fork(6_001, 32);
+    let mut follower = Follower::new(&history);
+    follower.epochs = history.group.epochs.clone();
+    let round_count = follower.run_to_end();
+    assert!(round_count < 6_000 / 32 / 4, "round_count={round_count}");
+    assert!(follower.certificate_count >= 6_000 / 32, "certificate_count={}", follower.certificate_count);
+}
