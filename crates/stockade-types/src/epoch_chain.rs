@@ -8,7 +8,9 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, Membership, ReceiptError};
+use crate::{
+    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, MemberSet, Membership, ReceiptError,
+};
 
 /// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
 pub const RECOVERY_VIEW: u64 = 1 << 52;
@@ -125,6 +127,28 @@ impl EpochChain {
             self.get_membership(epoch).ok_or(ReceiptError::UnknownEpoch { epoch, newest_known })?;
         self.check_block(epoch, height, digest)?;
         Ok(certificate.verify(membership)?)
+    }
+
+    /// Returns the members of `epoch` whose key the newest epoch does not have. Such a key may have leaked since.
+    pub fn get_retired_members(&self, epoch: u64) -> MemberSet {
+        let newest = &self.get_newest().epoch.members;
+        let members = self.get_membership(epoch).into_iter().flat_map(|membership| &membership.epoch.members);
+        members
+            .filter(|member| newest.iter().all(|current| current.public_key != member.public_key))
+            .map(|member| member.replica)
+            .collect()
+    }
+
+    /// Returns whether retired keys and the hostile members alone could have attested the summary of `certificate`.
+    pub fn rests_on_retired_keys(&self, certificate: &Certificate) -> bool {
+        let (epoch, newest) = (certificate.block.epoch, self.get_newest());
+        let Some(membership) = self.get_membership(epoch).filter(|_| epoch < newest.epoch.number) else {
+            return false;
+        };
+        let attesters = certificate.signatures.iter().filter(|vote| vote.attests_summary);
+        let current =
+            attesters.map(|vote| vote.signer).collect::<MemberSet>() - self.get_retired_members(epoch);
+        current.len() <= membership.thresholds.max_faulty
     }
 
     /// Fails if a known closing block contradicts the newest block of a log that has reached `delivered_epochs`.

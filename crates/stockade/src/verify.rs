@@ -13,11 +13,12 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use stockade_types::{
-    Digest, EpochChain, EpochProof, EvidenceDocument, MAX_PAYLOAD_BYTES, Message, Receipt, ReceiptError,
-    Verdict,
+    Digest, EpochChain, EpochProof, Evidence, EvidenceDocument, MAX_PAYLOAD_BYTES, MemberSet, Message,
+    Receipt, ReceiptError, ReplicaId, Verdict,
 };
 
 use crate::{
+    diagnosis::format_ids,
     options::{GroupOption, read_input},
     output::OutputFormat,
 };
@@ -120,10 +121,19 @@ fn verify_document(
         r#"the document has neither a "receipt" nor an "evidence" field"#
     );
     ensure!(payload.is_none(), "--payload and --payload-file apply only to a receipt");
-    let verdict = serde_path_to_error::deserialize::<_, EvidenceDocument>(evidence)?.verify(epochs)?;
+    let evidence = serde_path_to_error::deserialize::<_, EvidenceDocument>(evidence)?;
+    let verdict = evidence.verify(epochs)?;
     let Verdict { replica, public_key, epoch, class, reason, .. } = &verdict;
+    let retired_signers = list_retired_signers(&evidence.evidence, epochs);
+    ensure!(
+        retired_signers.is_empty() || !epochs.get_newest().members.contains(*replica),
+        "the signatures are valid, but they prove nothing against the current replica {replica}: the keys that replicas {} had in \
+         epoch {epoch} are retired, and may have signed later",
+        format_ids(&retired_signers)
+    );
     let text = format!(
-        "Valid evidence against replica {replica} (public key {public_key}) in epoch {epoch}: {reason} ({class:?})"
+        "Valid evidence against replica {replica} (public key {public_key}) in epoch {epoch}: {reason} ({class:?}){}",
+        describe_retired_signers(&retired_signers)
     );
     let mut result = serde_json::to_value(&verdict)?;
     for (name, proven) in result.as_object().into_iter().flatten() {
@@ -132,7 +142,29 @@ fn verify_document(
         }
     }
     (result["valid"], result["kind"]) = (true.into(), "evidence".into());
+    result["retired_signers"] = json!(retired_signers);
     Ok((result, text))
+}
+
+/// Returns the signers of verified `evidence` whose keys the newest epoch does not have.
+fn list_retired_signers(evidence: &Evidence, epochs: &EpochChain) -> Vec<ReplicaId> {
+    let signers: MemberSet = match evidence {
+        Evidence::Proof(proof) => MemberSet::EMPTY.with(proof.get_culprit()),
+        Evidence::ComplaintCertificate(certificate) => {
+            certificate.complaints.iter().map(|complaint| complaint.statement.accuser).collect()
+        }
+    };
+    (signers & epochs.get_retired_members(evidence.get_epoch())).iter().collect()
+}
+
+fn describe_retired_signers(signers: &[ReplicaId]) -> String {
+    if signers.is_empty() {
+        return String::new();
+    }
+    format!(
+        "\nIt rests on the retired keys of replicas {}. Whoever has obtained them since could have made it.",
+        format_ids(signers)
+    )
 }
 
 fn check_field<T: PartialEq + std::fmt::Display>(
@@ -184,21 +216,28 @@ fn verify_receipt(
         true => "Payload, nonce and expiry were not checked; pass --payload or --payload-file.",
         false => "Payload, nonce and expiry match the message id.",
     };
+    let certificate = &receipt.proof.certificate;
+    let retired_signers: Vec<_> = (certificate.signatures.iter().map(|vote| vote.signer))
+        .filter(|&signer| {
+            epochs.rests_on_retired_keys(certificate) && epochs.get_retired_members(epoch).contains(signer)
+        })
+        .collect();
     let text = format!(
         "Valid receipt: message {message_id} has index {index} at height {height}, \
-         signed by {signature_count} members of epoch {epoch}.\n{payload_note}"
+         signed by {signature_count} members of epoch {epoch}.\n{payload_note}{}",
+        describe_retired_signers(&retired_signers)
     );
     let result = json!({
         "valid": true, "kind": "receipt", "message_id": message_id, "index": index, "height": height, "epoch": epoch,
         "timestamp_ms": summary.timestamp_ms, "signature_count": signature_count,
-        "is_payload_checked": !payloads.is_empty(),
+        "is_payload_checked": !payloads.is_empty(), "retired_signers": retired_signers,
     });
     Ok((result, text))
 }
 
 #[cfg(test)]
 mod tests {
-    use stockade_types::{BlockRef, CommitStatement, Evidence, Proof, ReplicaId, testing::TestGroup};
+    use stockade_types::{testing::TestGroup, *};
 
     use super::*;
 
@@ -222,5 +261,57 @@ mod tests {
         assert!(verify_json(json!({"replica": 2, "document": create_document(2)})).is_ok());
         let error = verify_json(json!({"replica": 1, "document": create_document(2)})).unwrap_err();
         assert_eq!(error.to_string(), "replica is 1, but the evidence proves 2");
+    }
+
+    /// Verifies a proof that the first key of replica 2 signs after `edit_epoch` has retired it.
+    fn verify_proof_of_retired_key(edit_epoch: impl FnOnce(&mut Epoch)) -> anyhow::Result<(Value, String)> {
+        let group = TestGroup::new(5);
+        let (genesis, mut epochs) = (&group.membership, group.epochs.clone());
+        let mut epoch = Epoch { number: 1, previous: genesis.epoch_digest, ..genesis.epoch.clone() };
+        edit_epoch(&mut epoch);
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: genesis.group_id,
+            epoch: 0,
+            view: 0,
+            height: 1,
+            parent: genesis.group_id,
+            timestamp_ms: 1,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
+        let certificate = group.create_certificate(block, Digest::ZERO);
+        epochs.append_proof(Arc::new(EpochProof { closing_header, certificate, epoch }))?;
+        let [first, second] = [Digest::ZERO, block.digest].map(|digest| {
+            let statement = PrepareStatement { block: BlockRef { digest, ..block } };
+            (statement, group.keys[2].sign_statement(genesis.signing_id, &statement))
+        });
+        let proof = Proof::Prepare { signer: ReplicaId::from_index(2), first, second };
+        let document = json!(EvidenceDocument::new(Evidence::Proof(proof.into()), &epochs));
+        verify_document(document.to_string().as_bytes(), &epochs, None)
+    }
+
+    fn remove_replica(epoch: &mut Epoch) {
+        let removed = epoch.members.remove(2);
+        epoch.leader_order.retain(|&leader| leader != removed.replica);
+    }
+
+    #[test]
+    fn refuses_evidence_that_a_retired_key_signs_against_a_current_member() {
+        let public_key = SecretKey::from_seed([9; 32]).get_public_key();
+        let error =
+            verify_proof_of_retired_key(|epoch| epoch.members[2].public_key = public_key).unwrap_err();
+        assert!(error.to_string().contains("replicas 2 had in epoch 0 are retired"), "{error}");
+        assert_eq!(verify_proof_of_retired_key(remove_replica).unwrap().0["retired_signers"], json!([2]));
+    }
+
+    /// A document does not show whether the log ordered its evidence before the removal.
+    #[test]
+    #[should_panic(expected = "evidence that was signed after the removal is valid")]
+    fn refuses_evidence_that_a_removed_members_key_signs_later() {
+        let result = verify_proof_of_retired_key(remove_replica);
+        assert!(result.is_err(), "evidence that was signed after the removal is valid");
     }
 }

@@ -1,0 +1,17 @@
+# Retired keys forged blocks, receipts and evidence
+
+Model testers gave one hostile member of four the two keys that others had rotated away. A replica that synced from the start served a forged message, and clients
+with the newest group file accepted forged receipts. One retired key made evidence that `stockade verify` called valid.
+
+**Cause.** A certificate of a closed epoch counted like a current one. The fault budget covers only current keys.
+
+**Fix.** A replica fetches a closed epoch's headers downward from the closing header first, keeps one digest per range, and accepts only that hash chain. A block
+repair trusts such a certificate only with `f + 1` current members. `stockade verify` refuses evidence that rests on a retired key against a current member.
+
+**Cost.** The headers of a closed epoch are fetched twice, or three times beyond 500,000 blocks.
+
+**Not fixed.** Offline, nothing shows when a signature was made. Receipts of such an epoch and evidence against a removed member still verify, with the retired
+signers named.
+
+**Tests.** `blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block`,
+`certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`.
