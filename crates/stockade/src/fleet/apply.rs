@@ -17,9 +17,11 @@ use stockade_types::{EpochChain, GroupFile, PublicKey};
 
 use super::{
     HostOptions,
-    certificates::{ROLES, get_authority_path, get_certificate_path, read_pem},
+    certificates::{ROLES, get_authority_path, get_certificate_path, get_denied_keys_path, read_pem},
     manifest::{Instance, Manifest, TlsMode},
-    state_directory::{StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options},
+    state_directory::{
+        DENIED_KEYS_FILE, StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options,
+    },
     units::{TARGET_NAME, create_host_units, create_instance_units, list_unit_names},
 };
 use crate::{
@@ -70,7 +72,9 @@ impl Installer<'_> {
         let certificates = ["server", "client"]
             .map(|usage| (get_certificate_path(manifest, host_name, usage), format!("{usage}.pem")));
         let read_file = |(source, name): &(PathBuf, String)| Ok((directory.join(name), read_pem(source)?));
-        let files: anyhow::Result<Vec<_>> = certificates.iter().chain(&authorities).map(read_file).collect();
+        let denied_keys = (get_denied_keys_path(manifest), DENIED_KEYS_FILE.to_owned());
+        let files: anyhow::Result<Vec<_>> =
+            certificates.iter().chain(&authorities).chain([&denied_keys]).map(read_file).collect();
         let files = files.context("`stockade fleet create` issues the certificates")?;
         // All replicas of the host need these files to start, so none is replaced unless all of them load.
         for (source, _) in &certificates {
@@ -83,7 +87,7 @@ impl Installer<'_> {
                 client_ca_file,
                 read_client_ca_file,
                 monitor_client_ca_file,
-                denied_client_keys_file: None,
+                denied_client_keys_file: Some(denied_keys.0.clone()),
             };
             ApiConfig { tls: Some(tls), ..ApiConfig::default() }.check_tls_files().with_context(|| {
                 format!("the certificates of --host {host_name} do not fit this host; run `stockade fleet keygen` and `create`")

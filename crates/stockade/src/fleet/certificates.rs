@@ -3,9 +3,13 @@
 //! Each role has its own authority, so no client certificate is valid for a server or a higher role. A server
 //! certificate names only the host's address in the manifest, so no host can impersonate another.
 
-use std::path::{Path, PathBuf};
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, ensure};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, PublicKeyData, SerialNumber, SignatureAlgorithm,
@@ -18,6 +22,7 @@ use time::{Duration, OffsetDateTime};
 use super::{
     ManifestOption,
     manifest::{Manifest, TlsMode, check_name},
+    state_directory::DENIED_KEYS_FILE,
 };
 use crate::{
     files::{create_all_or_none, lock_output_directory, update_file},
@@ -29,7 +34,7 @@ const CERTIFICATE_LIFETIME: Duration = Duration::days(365);
 const AUTHORITY_LIFETIME: Duration = Duration::days(20 * 365);
 /// A certificate is valid this long before it is issued, for hosts whose clocks are behind.
 const CLOCK_TOLERANCE: Duration = Duration::days(1);
-const MAX_PEM_BYTES: u64 = 64 << 10;
+const MAX_PEM_BYTES: u64 = 1 << 20;
 const P256_POINT_BYTES: usize = 65;
 pub const ROLES: [&str; 4] = ["server", "write", "read", "monitor"];
 
@@ -79,6 +84,39 @@ pub fn get_authority_path(manifest: &Manifest, role: &str) -> PathBuf {
 /// `usage` is `server` or `client`.
 pub fn get_certificate_path(manifest: &Manifest, host_name: &str, usage: &str) -> PathBuf {
     manifest.directory.join(format!("certificates/{host_name}.{usage}.pem"))
+}
+
+pub fn get_denied_keys_path(manifest: &Manifest) -> PathBuf {
+    manifest.directory.join("certificates").join(DENIED_KEYS_FILE)
+}
+
+/// Adds the key of each host that has a file in `hosts/` and has left the manifest, and removes those of its hosts.
+fn update_denied_keys(manifest: &Manifest) -> anyhow::Result<()> {
+    let path = get_denied_keys_path(manifest);
+    let mut text = if path.try_exists()? { read_pem(&path)?.replace('\r', "") } else { String::new() };
+    let mut blocks = BTreeMap::new();
+    for entry in manifest.directory.join("hosts").read_dir()? {
+        let Some(name) =
+            entry?.file_name().to_str().and_then(|name| Some(name.strip_suffix(".toml")?.to_owned()))
+        else {
+            continue;
+        };
+        let encoded = BASE64_STANDARD
+            .encode(HostPublicKey(manifest.read_host_file(&name)?.tls_public_key).subject_public_key_info());
+        let (first_line, second_line) = encoded.split_at(encoded.len().min(64));
+        let block =
+            format!("-----BEGIN PUBLIC KEY-----\n{first_line}\n{second_line}\n-----END PUBLIC KEY-----\n");
+        // A renamed host has its key in two files.
+        *blocks.entry(block).or_insert(true) &= !manifest.hosts.contains_key(&name);
+    }
+    for (block, is_denied) in blocks {
+        match (is_denied, text.contains(&block)) {
+            (true, false) => text += &block,
+            (false, true) => text = text.replace(&block, ""),
+            _ => {}
+        }
+    }
+    update_file(&path, &text).map(drop)
 }
 
 struct Authority(Issuer<'static, KeyPair>);
@@ -149,7 +187,7 @@ pub fn issue_host_certificates(
             &write.issue_certificate(name, None, &key)?,
         )?;
     }
-    Ok(())
+    update_denied_keys(manifest)
 }
 
 /// Write a client's key, certificate and profile

@@ -18,6 +18,7 @@ use crate::client::TlsOptions;
 
 /// No instance has this name, since a group's name has no dot.
 pub const TLS_DIRECTORY: &str = "tls.d";
+pub const DENIED_KEYS_FILE: &str = "denied-keys.pem";
 pub const TLS_KEY_FILE: &str = "host.key";
 /// Holds a public key from its creation until its data directory is initialized. Any other key may have voted, so it
 /// never gets a new voting data directory.
@@ -39,7 +40,7 @@ pub fn create_tls_settings(mode: TlsMode) -> Option<TlsConfig> {
         client_ca_file: get_authority("write-ca.pem"),
         read_client_ca_file: get_authority("read-ca.pem"),
         monitor_client_ca_file: get_authority("monitor-ca.pem"),
-        denied_client_keys_file: None,
+        denied_client_keys_file: get_authority(DENIED_KEYS_FILE),
     })
 }
 

@@ -7,7 +7,10 @@ use std::{
     process::{Child, Stdio},
 };
 
-use nix::unistd::{User, geteuid};
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::{Pid, User, geteuid},
+};
 use serde_json::{Value, json};
 
 use crate::harness::{
@@ -374,6 +377,21 @@ fn leaving_hosts_approve_and_the_leader_order_is_kept() {
     fleet.wait_until_healthy(1);
     assert_eq!(list_states(&fleet.run_on_host("approve", 3)), ["unchanged"; 3]);
     assert!(get_memory_bytes() > first_memory_bytes, "the group file is outdated, but the replica is not");
+
+    let submit =
+        "submit hello --timeout-s 5 --group fleet/groups/votes.toml --profile state/host4/profile.toml";
+    fleet.stop_host(4);
+    run_command(path, &submit.replace("-s 5", "-s 60"));
+    fleet.edit_manifest("host4.address", "# host4.address");
+    run_command(path, CREATE);
+    (0..4).for_each(|host| _ = fleet.apply_manifest(host));
+    for child in fleet.replicas.values() {
+        kill(Pid::from_raw(child.id() as i32), Signal::SIGHUP).unwrap();
+    }
+    wait_until("the host that has left is refused", || {
+        !create_command(path, submit).output().unwrap().status.success()
+    });
+    run_command(path, &submit.replace("host4", "host0").replace("-s 5", "-s 60"));
 }
 
 #[test]
