@@ -16,8 +16,10 @@ use crate::{ConfigError, NodeConfig, handle::MAX_QUEUED_SUBMISSION_BYTES};
 const BASE_BYTES: u64 = 64 << 20;
 /// Headers and batches that are buffered during catch-up.
 const CATCH_UP_BYTES: u64 = 32 << 20;
-/// Results and queued queries of a service.
-const SERVICE_BYTES: u64 = 32 << 20;
+/// Stored results, the response for one block, and queued queries of a service.
+const SERVICE_BYTES: u64 = 56 << 20;
+/// A slot holds an accepted artifact, one in validation, and one that a subscriber has not read.
+const ARTIFACT_COPY_COUNT: u64 = 3;
 
 /// Returns the size of the events for the API beyond which the event loop waits. It is about a quarter of a second of
 /// the smallest messages at the capacity.
@@ -60,6 +62,14 @@ impl MemoryBudget {
             queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * SERVICE_BYTES,
             api_bytes: config.api.get_memory_bound_bytes(),
         }
+    }
+
+    /// Returns the size of each member's artifacts for which `max_memory_bytes` has room beside the budget.
+    pub(crate) fn get_spare_artifact_bytes(config: &NodeConfig, membership: &Membership) -> u64 {
+        let budget_bytes = Self::from_parts(config, membership, true).get_total_bytes();
+        config.max_memory_bytes.saturating_sub(budget_bytes)
+            / ARTIFACT_COPY_COUNT
+            / membership.members.len() as u64
     }
 
     pub fn get_total_bytes(&self) -> u64 {

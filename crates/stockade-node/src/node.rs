@@ -36,6 +36,9 @@ use crate::{
     },
 };
 
+/// Bounds the wait for a read that hangs on the disk.
+const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);
+
 #[derive(Debug, thiserror::Error)]
 pub enum NodeError {
     #[error(transparent)]
@@ -147,7 +150,7 @@ pub fn run_wrapped_service<P: Protocol>(
         tracing::warn!("{warning}");
     }
     let limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
-    let service = ServiceHost::start(config, service, reader.clone(), &notifier)?;
+    let service = ServiceHost::start(config, epochs.get_newest(), service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
     let transport = Transport::bind(TransportConfig {
@@ -210,7 +213,8 @@ pub fn run_wrapped_service<P: Protocol>(
         state,
     }
     .run_event_loop();
-    runtime.shutdown_background();
+    // The API's listener closes with its task, and the caller may bind its address again at once.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result.inspect(|()| tracing::info!("stopped"))
 }
 

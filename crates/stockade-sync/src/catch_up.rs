@@ -208,6 +208,7 @@ impl CatchUp {
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
+            ServiceInput::ServiceDiverged { height } => self.divergence.restore_divergence(height),
             ServiceInput::SnapshotStored(id) => self.certifier.add_snapshot(id),
             ServiceInput::StandingLoaded(standing) => self.certifier.load_standing(standing),
             ServiceInput::DownloadOpened { digest, missing_chunks } => {

@@ -142,3 +142,19 @@ fn measures_the_time_until_every_member_has_an_artifact() {
         println!("{} bytes: median {:.1?}, maximum {:.1?}", kind.max_bytes, durations[19], durations[38]);
     }
 }
+
+#[test]
+fn kinds_beyond_the_memory_limit_are_refused() {
+    let mut group = Group::create(4, |_| {});
+    let mut config = group.configs[0].clone();
+    config.service.socket_path = Some("service.sock".into());
+    let epochs = stockade_types::GroupFile::read_from(&config.group_file).unwrap().epochs;
+    let budget_bytes =
+        stockade_node::MemoryBudget::from_config(&config, epochs.get_newest()).get_total_bytes();
+    group.configs[0].max_memory_bytes = budget_bytes + (1 << 20);
+    let node = group.start_node(0, Arc::new(Validator));
+    wait_until("the replica has started", || !group.get_status(0).is_null());
+    node.handle.register_artifact_kinds(vec![SHARE]).unwrap();
+    let error = node.handle.register_artifact_kinds(vec![DEALING]).unwrap_err();
+    assert!(error.to_string().contains("max_memory_bytes"), "{error}");
+}

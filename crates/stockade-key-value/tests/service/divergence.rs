@@ -111,11 +111,16 @@ impl Fixture {
     }
 
     #[track_caller]
-    fn wait_for_equal_states(&self) {
+    fn wait_for_equal_heights(&self) {
         let height = self.group.save_message(0, "last")["height"].as_u64().unwrap();
         wait_until("the services have caught up", || {
             self.services.iter().all(|service| service.edit_state(|state| state.height) >= height)
         });
+    }
+
+    #[track_caller]
+    fn wait_for_equal_states(&self) {
+        self.wait_for_equal_heights();
         let digests =
             Vec::from_iter(self.services.iter().map(|service| service.edit_state(|state| state.digest)));
         assert_eq!(digests, [digests[0]; 4]);
@@ -187,6 +192,27 @@ fn diverged_service_stops_answering_until_it_is_reset() {
     fixture.wait_for_equal_states();
     fixture.wait_for_state(3, "current");
     assert_eq!(fixture.group.wait_for_result(3, index), "2", "the result is the entry replica");
+}
+
+#[test]
+fn restarted_replica_remembers_that_its_service_has_diverged() {
+    let mut fixture = Fixture::start(Group::create(4, |_| {}), |replica, state| {
+        (state.reports_digests, state.salt) = (true, u8::from(replica == 3));
+    });
+    fixture.group.save_message(2, "diverging");
+    fixture.wait_for_state(3, "diverged");
+    fixture.nodes.pop();
+    // Without new digests, only the earlier finding shows the divergence.
+    fixture.services[3].edit_state(|state| state.reports_digests = false);
+    fixture.nodes.push(fixture.group.start_node(3, fixture.services[3].clone()));
+    fixture.wait_for_equal_heights();
+    assert_eq!(fixture.group.post_query(3, "", 0).0, 503);
+    fixture.wait_for_state(3, "diverged");
+
+    fixture.nodes.pop();
+    fixture.services[3].reset_state();
+    fixture.nodes.push(fixture.group.start_node(3, fixture.services[3].clone()));
+    fixture.wait_for_state(3, "current");
 }
 
 #[test]

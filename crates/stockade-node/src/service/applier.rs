@@ -18,9 +18,10 @@ use stockade_storage::{ReadError, Reader};
 use stockade_types::{Digest, MemberSet};
 
 use super::{
-    Application, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock, ServiceCallError,
-    ServiceState, lock,
+    Application, BlockOutcome, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock,
+    ServiceCallError, ServiceState, lock,
     progress::Progress,
+    results::ResultsTooLarge,
     snapshots::{SnapshotJobs, SnapshotStore},
     status::Outage,
 };
@@ -105,6 +106,8 @@ impl Applier {
 
     fn forget_state_above(&self, height: u64) {
         self.progress.results.send_modify(|results| results.truncate_above(height));
+        // The replica reports only changes, and may not have reported a stored finding yet.
+        lock(&self.progress.health).sync.diverged_height = None;
         self.notifier.send_service_input(ServiceInput::ServiceReset);
     }
 
@@ -159,8 +162,14 @@ impl Applier {
     ) -> Result<(), Outage> {
         let (height, started_at) = (block.height, Instant::now());
         lock(&self.progress.health).applying_since = Some(started_at);
-        let outcome = self.application.execute_block(block);
+        // A stop waits for this call only if it saw `applying_since`.
+        let outcome = match self.progress.is_running() {
+            true => self.application.execute_block(block),
+            false => Err("the replica stops".into()),
+        };
         lock(&self.progress.health).applying_since = None;
+        let has_results = !outcome.as_ref().is_err_and(|error| error.is::<ResultsTooLarge>());
+        let outcome = if has_results { outcome } else { Ok(BlockOutcome::default()) };
         let mut outcome = outcome.map_err(|error| {
             Outage::new(
                 ServiceState::Failing,
@@ -182,7 +191,10 @@ impl Applier {
             );
             outcome.results.clear();
         }
-        self.progress.results.send_if_modified(|results| results.append_block(block, &outcome.results));
+        self.progress.results.send_if_modified(|results| match has_results {
+            true => results.append_block(block, &outcome.results),
+            false => results.skip_block(block),
+        });
         let is_sampled = parent_timestamp_ms
             .is_some_and(|ms| ms / SAMPLE_PERIOD_MS < block.timestamp_ms / SAMPLE_PERIOD_MS);
         if let Some(digest) = outcome.state_digest.filter(|_| is_sampled) {

@@ -59,6 +59,10 @@ pub enum ServiceSetupError {
     Socket { name: &'static str, path: PathBuf, cause: io::Error },
     #[error("cannot use the snapshot directory {path}: {cause}")]
     SnapshotDirectory { path: PathBuf, cause: io::Error },
+    #[error("cannot read {path}: {cause}; delete it, and reset the service's state")]
+    Findings { path: PathBuf, cause: io::Error },
+    #[error(transparent)]
+    Artifacts(#[from] super::ArtifactError),
     #[error("cannot start a thread for the service: {0}")]
     Thread(#[from] io::Error),
 }

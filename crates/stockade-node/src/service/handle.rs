@@ -18,6 +18,8 @@ use crate::driver::{Notification, Notifier};
 struct Requests {
     kinds: ArtifactKinds,
     are_kinds_changed: bool,
+    /// `None` until the replica starts.
+    max_bytes_per_member: Option<u64>,
     /// By kind and slot.
     publications: BTreeMap<(u16, u16), Option<Bytes>>,
     is_stop_requested: bool,
@@ -62,9 +64,11 @@ pub struct ServiceHandle {
 }
 
 impl ServiceHandle {
-    /// Replaces the artifact kinds. If they differ from the registered ones, every artifact is dropped.
+    /// Replaces the artifact kinds. If they differ from the registered ones, every artifact is dropped. Kinds for
+    /// which `max_memory_bytes` has no room are refused, or make the start fail.
     pub fn register_artifact_kinds(&self, kinds: Vec<ArtifactKind>) -> Result<(), ArtifactError> {
         let (kinds, mut requests) = (ArtifactKinds::new(kinds)?, lock(&self.requests));
+        requests.max_bytes_per_member.map_or(Ok(()), |max_bytes| kinds.check_memory(max_bytes))?;
         if requests.kinds != kinds {
             (requests.kinds, requests.are_kinds_changed) = (kinds, true);
             requests.publications.clear();
@@ -101,6 +105,12 @@ impl ServiceHandle {
         let mut requests = lock(&self.requests);
         requests.is_stop_requested = true;
         requests.notify_event_loop();
+    }
+
+    pub(super) fn limit_artifact_bytes(&self, max_bytes_per_member: u64) -> Result<(), ArtifactError> {
+        let mut requests = lock(&self.requests);
+        requests.max_bytes_per_member = Some(max_bytes_per_member);
+        requests.kinds.check_memory(max_bytes_per_member)
     }
 
     pub(super) fn connect_event_loop(&self, notifier: Notifier) {

@@ -2,6 +2,7 @@
 
 use std::{
     ops::Range,
+    path::PathBuf,
     sync::{Arc, mpsc},
     thread::JoinHandle,
     time::{Duration, Instant},
@@ -10,13 +11,14 @@ use std::{
 use bytes::Bytes;
 use stockade_replica::{Admission, Input, Protocol, ServiceInput, ServiceOutput, StoredHistory, SyncStatus};
 use stockade_storage::{Reader, Writer};
-use stockade_types::{Digest, FinalBlock, HistoryReader, Now};
+use stockade_types::{Digest, FinalBlock, HistoryReader, Membership, Now};
 
 use super::{
     Application, ArtifactEvent, Message, ServiceGateway, ServiceHandle, ServiceSetupError, ServiceState,
     ServiceStatus, SlotId,
     admission::{MAX_SCREENED_BYTES, Screening, start_admission, start_validation},
     applier::Applier,
+    findings::{FINDINGS_FILE, Findings},
     grpc::RemoteApplication,
     lock,
     progress::Progress,
@@ -24,7 +26,7 @@ use super::{
     spawn_thread,
 };
 use crate::{
-    DriverHandle, NodeConfig, NodeEvent,
+    DriverHandle, MemoryBudget, NodeConfig, NodeEvent,
     driver::{Notification, Notifier},
 };
 
@@ -54,6 +56,8 @@ struct Attachment {
     progress: Arc<Progress>,
     /// Since when, and from which delivered height, the service has been above the log of a ready replica.
     ahead_since: Option<(Instant, u64)>,
+    findings_path: PathBuf,
+    stored_findings: Findings,
     screenings: mpsc::Sender<Screening>,
     screened_bytes: usize,
     validations: mpsc::Sender<(SlotId, Digest, Bytes)>,
@@ -62,6 +66,14 @@ struct Attachment {
 }
 
 impl Attachment {
+    /// Repeats a failed write at the next call.
+    fn store_findings(&mut self) {
+        let findings = self.progress.get_findings();
+        if findings != self.stored_findings && findings.write_to(&self.findings_path).is_ok() {
+            self.stored_findings = findings;
+        }
+    }
+
     fn detect_foreign_state(&mut self, is_ready_and_ahead: bool) {
         let height = self.progress.get_delivered_height();
         self.ahead_since = is_ready_and_ahead.then(|| self.ahead_since.unwrap_or((Instant::now(), height)));
@@ -77,6 +89,7 @@ impl Attachment {
 impl Drop for Attachment {
     fn drop(&mut self) {
         self.progress.stop_applier();
+        self.progress.wait_for_applied_block();
         self.handle.close_subscriptions();
         self.joined_thread.take().map(JoinHandle::join);
     }
@@ -112,6 +125,7 @@ impl ServiceHost {
     /// Attaches `embedded`, or else the service at `service.socket_path`, if there is one.
     pub fn start(
         config: &NodeConfig,
+        membership: &Membership,
         embedded: Option<(Arc<dyn Application>, ServiceHandle)>,
         reader: Reader,
         notifier: &Notifier,
@@ -147,13 +161,25 @@ impl ServiceHost {
         let mut host = Self { reader, store, jobs, retention, sync: SyncStatus::default(), attachment: None };
         notifier.send_service_input(ServiceInput::StoredHistory(host.describe_history()));
         if let Some((application, handle)) = service {
-            let progress =
-                Arc::new(Progress::new(config.service.max_lag_blocks.get(), host.reader.get_final_height()));
+            let findings_path = config.data_directory.join(FINDINGS_FILE);
+            let findings = Findings::read_from(&findings_path)
+                .map_err(|cause| ServiceSetupError::Findings { path: findings_path.clone(), cause })?;
+            if let Some(height) = findings.diverged_height {
+                notifier.send_service_input(ServiceInput::ServiceDiverged { height });
+            }
+            let progress = Arc::new(Progress::new(
+                config.service.max_lag_blocks.get(),
+                host.reader.get_final_height(),
+                findings,
+            ));
+            handle.limit_artifact_bytes(MemoryBudget::get_spare_artifact_bytes(config, membership))?;
             handle.connect_event_loop(notifier.clone());
             let attachment = host.attachment.insert(Attachment {
                 handle,
                 progress: progress.clone(),
                 ahead_since: None,
+                findings_path,
+                stored_findings: findings,
                 screenings: start_admission(application.clone(), progress.clone(), notifier.clone())?,
                 screened_bytes: 0,
                 validations: start_validation(application.clone(), notifier.clone())?,
@@ -217,6 +243,7 @@ impl ServiceHost {
         let outage = attachment.progress.find_outage();
         let state = outage.as_ref().map_or(ServiceState::Current, |outage| outage.state);
         attachment.detect_foreign_state(state == ServiceState::Ahead && protocol.get_status(now).is_ready);
+        attachment.store_findings();
         ServiceStatus {
             is_service_current: Some(outage.is_none()),
             service_state: Some(state),

@@ -7,6 +7,7 @@ mod admission;
 mod application;
 mod applier;
 mod config;
+mod findings;
 mod gateway;
 mod grpc;
 mod handle;

@@ -17,7 +17,9 @@ use stockade_replica::SyncStatus;
 use stockade_types::{Checkpoint, ReplicaId};
 use tokio::sync::watch;
 
-use super::{ServiceState, lock, query_queue::QueryQueue, results::ResultLog, status::Outage};
+use super::{
+    ServiceState, findings::Findings, lock, query_queue::QueryQueue, results::ResultLog, status::Outage,
+};
 
 /// A service that is further behind skips the older snapshots.
 const MAX_PENDING_CHECKPOINTS: usize = 2;
@@ -55,16 +57,19 @@ pub(super) struct Progress {
 }
 
 impl Progress {
-    pub fn new(max_lag_blocks: u64, delivered_height: u64) -> Self {
+    pub fn new(max_lag_blocks: u64, delivered_height: u64, findings: Findings) -> Self {
         let outage = Outage::new(ServiceState::Down, "the service has not reported its height yet".into());
+        let Findings { diverged_height, foreign_height } = findings;
+        let sync = SyncStatus { diverged_height, ..SyncStatus::default() };
         Self {
             max_lag_blocks,
             delivered_height: delivered_height.into(),
-            applied_height: AtomicU64::default(),
+            // A service that reports a lower height has been reset.
+            applied_height: diverged_height.unwrap_or(0).into(),
             is_stopped: AtomicBool::default(),
             checkpoints: Mutex::default(),
             applier_thread: OnceLock::new(),
-            health: Mutex::new(Health { outage: Some(outage), ..Health::default() }),
+            health: Mutex::new(Health { outage: Some(outage), foreign_height, sync, ..Health::default() }),
             results: watch::Sender::default(),
             queries: Mutex::default(),
             reports: Mutex::default(),
@@ -78,6 +83,19 @@ impl Progress {
     pub fn stop_applier(&self) {
         self.is_stopped.store(true, Ordering::Relaxed);
         self.wake_applier();
+    }
+
+    /// Waits up to [`APPLY_TIMEOUT`] for the block that is being applied, so that it cannot overlap the calls of the
+    /// replica's next process.
+    pub fn wait_for_applied_block(&self) {
+        while lock(&self.health).applying_since.is_some_and(|since| since.elapsed() < APPLY_TIMEOUT) {
+            std::thread::sleep(Duration::from_millis(10));
+        }
+    }
+
+    pub fn get_findings(&self) -> Findings {
+        let health = lock(&self.health);
+        Findings { diverged_height: health.sync.diverged_height, foreign_height: health.foreign_height }
     }
 
     pub fn is_running(&self) -> bool {

@@ -16,6 +16,8 @@ use super::{ServiceAnswer, ServiceCallError};
 const MAX_QUEUED_QUERIES: usize = 256;
 /// The time for which queries can run without a pause after an idle period, doubled.
 const BURST_DURATION: Duration = Duration::from_millis(100);
+/// The same for queries that have waited for the applied height, since a pause would answer them above it.
+const EXACT_BURST_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct PendingQuery {
@@ -26,18 +28,22 @@ pub(super) struct PendingQuery {
 
 #[derive(Debug, Default)]
 pub(super) struct QueryQueue {
-    queries: VecDeque<PendingQuery>,
+    /// Each with whether it arrived below its `min_height`.
+    queries: VecDeque<(PendingQuery, bool)>,
+    /// The height in the newest call of [`Self::pop_query`].
+    height: Option<u64>,
     /// When the time that queries have used is repaid.
     repaid_at: Option<Instant>,
 }
 
 impl QueryQueue {
     pub fn push_query(&mut self, query: PendingQuery) -> Result<(), ServiceCallError> {
-        self.queries.retain(|query| !query.reply.is_closed());
+        self.queries.retain(|(query, _)| !query.reply.is_closed());
         if self.queries.len() >= MAX_QUEUED_QUERIES {
             return Err(ServiceCallError::QueueFull { limit: MAX_QUEUED_QUERIES });
         }
-        self.queries.push_back(query);
+        let is_early = self.height.is_some_and(|height| height < query.min_height);
+        self.queries.push_back((query, is_early));
         Ok(())
     }
 
@@ -48,9 +54,15 @@ impl QueryQueue {
 
     /// Returns the oldest query that the state at `height` can answer.
     pub fn pop_query(&mut self, now: Instant, height: u64) -> Option<PendingQuery> {
-        let is_due = |query: &PendingQuery| query.min_height <= height && !query.reply.is_closed();
-        let index = self.queries.iter().position(is_due).filter(|_| self.get_pause(now).is_zero())?;
-        self.queries.remove(index)
+        self.height = Some(height);
+        let pause = self.get_pause(now);
+        let is_due = |(query, is_early): &(PendingQuery, bool)| {
+            let is_exact = *is_early && query.min_height == height;
+            let max_pause = if is_exact { EXACT_BURST_DURATION - BURST_DURATION } else { Duration::ZERO };
+            query.min_height <= height && pause <= max_pause && !query.reply.is_closed()
+        };
+        let index = self.queries.iter().position(is_due)?;
+        self.queries.remove(index).map(|(query, _)| query)
     }
 
     pub fn charge_time(&mut self, started_at: Instant, duration: Duration) {
@@ -72,5 +84,24 @@ mod tests {
         assert!(queue.pop_query(start + duration * 3 / 2, 5).is_none());
         assert!(queue.pop_query(start + duration * 2, 4).is_none());
         assert!(queue.pop_query(start + duration * 2, 5).is_some());
+    }
+
+    #[test]
+    fn queries_that_waited_for_a_height_run_at_it_within_a_bounded_debt() {
+        let (mut queue, mut now, duration) =
+            (QueryQueue::default(), Instant::now(), Duration::from_millis(50));
+        assert!(queue.pop_query(now, 4).is_none());
+        let push_query = |_| {
+            let (reply, receiver) = oneshot::channel();
+            queue.push_query(PendingQuery { query: Bytes::new(), min_height: 5, reply }).unwrap();
+            receiver
+        };
+        let _receivers: Vec<_> = (0..100).map(push_query).collect();
+        let mut answer_count = 0;
+        while queue.pop_query(now, 5).is_some() {
+            queue.charge_time(now, duration);
+            (now, answer_count) = (now + duration, answer_count + 1);
+        }
+        assert_eq!(answer_count, 21);
     }
 }

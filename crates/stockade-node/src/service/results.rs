@@ -1,6 +1,6 @@
 //! The service's newest results, by message index.
 //!
-//! Memory: [`MAX_STORED_BYTES`], or the results of one larger block.
+//! Memory: [`MAX_STORED_BYTES`]. A block with more results than that keeps none.
 
 use std::collections::VecDeque;
 
@@ -9,8 +9,13 @@ use bytes::Bytes;
 use super::{MAX_RESULT_BYTES, ServiceBlock, ServiceCallError};
 
 /// About 100 s of 32-byte results at 4,000 messages/s.
-const MAX_STORED_BYTES: usize = 16 << 20;
+pub(super) const MAX_STORED_BYTES: usize = 16 << 20;
 const BLOCK_CHARGE_BYTES: usize = 128;
+
+/// The service has applied the block, but its response was not read.
+#[derive(Debug, thiserror::Error)]
+#[error("the results of the block exceed {MAX_STORED_BYTES} bytes")]
+pub(super) struct ResultsTooLarge;
 
 /// What the service answered, and the height of its state at that time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -49,9 +54,10 @@ impl ResultLog {
     /// `results` is empty or has one element per message. Returns whether a waiting call may now have its answer.
     pub fn append_block(&mut self, block: &ServiceBlock, results: &[Bytes]) -> bool {
         let end_index = block.first_index + block.messages.len() as u64;
-        if !block.messages.is_empty() {
-            let parts: Vec<_> =
-                results.iter().map(|result| &result[..result.len().min(MAX_RESULT_BYTES + 1)]).collect();
+        let parts: Vec<_> =
+            results.iter().map(|result| &result[..result.len().min(MAX_RESULT_BYTES + 1)]).collect();
+        let part_bytes: usize = parts.iter().map(|part| part.len()).sum();
+        if !block.messages.is_empty() && part_bytes <= MAX_STORED_BYTES {
             let end_offsets = parts.iter().scan(0, |offset, part| {
                 *offset += part.len();
                 Some(*offset)
@@ -65,6 +71,12 @@ impl ResultLog {
             }
             self.blocks.push_back(block);
         }
+        self.skip_block(block)
+    }
+
+    /// Like [`Self::append_block`], for a block whose results count as dropped.
+    pub fn skip_block(&mut self, block: &ServiceBlock) -> bool {
+        let end_index = block.first_index + block.messages.len() as u64;
         std::mem::replace(&mut self.end_index, end_index) != end_index
     }
 
@@ -134,5 +146,16 @@ mod tests {
         assert!(log.blocks.iter().map(|block| block.bytes.len()).sum::<usize>() <= MAX_STORED_BYTES);
         assert_eq!(log.find_result(2), Some(Err(ServiceCallError::ResultDropped { index: 2 })));
         assert_eq!(log.find_result(401), Some(Ok(ServiceAnswer { height: 200, result })));
+    }
+
+    #[test]
+    fn keeps_no_result_of_a_block_beyond_the_memory_limit() {
+        let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
+        let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];
+        let block =
+            ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas: Vec::new() };
+        log.append_block(&block, &vec![result; 300]);
+        assert!(log.charged_bytes <= MAX_STORED_BYTES);
+        assert_eq!(log.find_result(299), Some(Err(ServiceCallError::ResultDropped { index: 299 })));
     }
 }

@@ -39,6 +39,10 @@ impl DivergenceMonitor {
         (self.own_samples, self.uninformed, self.diverged_height) = Default::default();
     }
 
+    pub fn restore_divergence(&mut self, height: u64) {
+        self.diverged_height = Some(height);
+    }
+
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.peer_samples.remove(&peer);
     }

@@ -102,6 +102,12 @@ impl ArtifactKinds {
         Ok(Self(kinds))
     }
 
+    /// Checks that one member's artifacts fit the memory that the replica has for them.
+    pub fn check_memory(&self, max_bytes_per_member: u64) -> Result<(), ArtifactError> {
+        let name = "with this max_memory_bytes and member count, the sum of slot_count * max_bytes";
+        check_range(name, self.0.iter().map(ArtifactKind::get_burst_bytes).sum(), 0, max_bytes_per_member)
+    }
+
     pub fn as_slice(&self) -> &[ArtifactKind] {
         &self.0
     }

@@ -88,6 +88,10 @@ pub enum ServiceInput {
     StateSample(StateSample),
     /// The service's state no longer follows from the one that was sampled.
     ServiceReset,
+    /// Sent at start: an earlier process found that the service had diverged at `height`.
+    ServiceDiverged {
+        height: u64,
+    },
     /// The snapshot is durable and can be served.
     SnapshotStored(SnapshotId),
     /// Replaces [`Self::SnapshotStored`] at a start, with the snapshot's last [`ServiceOutput::StoreStanding`].

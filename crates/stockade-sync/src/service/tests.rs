@@ -306,3 +306,27 @@ fn member_that_is_cut_off_from_the_origin_gets_each_overwrite_from_the_relays() 
     });
     assert_eq!(Vec::from_iter(changes), [&b"first"[..], b"second", b"third"].map(Some));
 }
+
+#[test]
+fn learner_does_not_vouch_for_an_artifact_until_it_is_a_member() {
+    let (mut pool, now, slot) = (create_pool(), Instant(0), get_slot(6));
+    pool.reset_link(now, to_id(7), true);
+    [1, 2, 7].into_iter().for_each(|relay| advertise_body(&mut pool, now, relay, slot, Some(b"share")));
+    assert!(pool.collect_needs(now).is_empty());
+    pool.set_members((1..8).map(to_id).collect(), 3);
+    assert_eq!(pool.collect_needs(now).len(), 1);
+}
+
+#[test]
+fn artifact_that_returns_to_its_earlier_content_is_fetched_again() {
+    let (mut pool, slot, later) = (create_pool(), get_slot(1), Instant(1_000));
+    advertise_body(&mut pool, Instant(0), 1, slot, Some(b"first"));
+    assert_eq!(pool.collect_needs(Instant(0)).len(), 1);
+    advertise_body(&mut pool, later, 1, slot, Some(b"second"));
+    advertise_body(&mut pool, later, 1, slot, Some(b"first"));
+    for body in [&b"second"[..], b"first"] {
+        let digest = deliver_body(&mut pool, later, 1, slot, body).unwrap();
+        pool.handle_verdict(later, slot, digest, ArtifactVerdict::Accept);
+    }
+    assert_eq!(take_changes(&mut pool).pop(), Some(Some("first".into())));
+}

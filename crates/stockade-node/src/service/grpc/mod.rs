@@ -34,6 +34,7 @@ use self::proto::{application_client::ApplicationClient, validate_artifact_respo
 use super::{
     Application, ArtifactVerdict, BlockOutcome, Digest, Message, QueryError, ServiceBlock, ServiceError,
     ServiceHandle, ServiceSetupError, SlotId, lock,
+    results::{MAX_STORED_BYTES, ResultsTooLarge},
 };
 
 /// After this time, an admission is busy, a validation is deferred and a query is unavailable.
@@ -47,6 +48,7 @@ pub(super) struct RemoteApplication {
     client: Mutex<Option<ApplicationClient<Channel>>>,
     /// What the service reported when the current connection was opened.
     reported_height: AtomicU64,
+    group_id: Mutex<Bytes>,
 }
 
 fn to_proto_message(message: &Message) -> proto::ServiceMessage {
@@ -93,6 +95,7 @@ impl RemoteApplication {
             runtime: Arc::new(runtime),
             client: Mutex::default(),
             reported_height: AtomicU64::default(),
+            group_id: Mutex::default(),
         })
     }
 
@@ -109,7 +112,7 @@ impl RemoteApplication {
         Ok(ApplicationClient::new(
             Endpoint::from_static("http://localhost").connect_with_connector(connector).await?,
         )
-        .max_decoding_message_size(usize::MAX))
+        .max_decoding_message_size(MAX_STORED_BYTES))
     }
 
     fn get_client(&self) -> Result<ApplicationClient<Channel>, Status> {
@@ -140,6 +143,7 @@ impl Application for RemoteApplication {
         *lock(&self.client) = None;
         let mut client = self.runtime.block_on(self.connect_once())?;
         let request = proto::AppliedHeightRequest { group_id: Bytes::copy_from_slice(&group_id.0) };
+        lock(&self.group_id).clone_from(&request.group_id);
         let response = self.run_call(client.get_applied_height(request))?;
         *lock(&self.client) = Some(client);
         self.reported_height.store(response.height, Ordering::Relaxed);
@@ -166,8 +170,17 @@ impl Application for RemoteApplication {
             }
         });
         let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
+        let mut client = self.get_client()?;
+        let response = self.runtime.block_on(client.apply_block(request));
+        // tonic gives this code to a response beyond its limit. The service's height tells that from an error.
+        if response.as_ref().is_err_and(|status| status.code() == Code::OutOfRange) {
+            let request = proto::AppliedHeightRequest { group_id: lock(&self.group_id).clone() };
+            if self.run_call(client.get_applied_height(request))?.height == height {
+                return Err(ResultsTooLarge.into());
+            }
+        }
         let proto::ApplyBlockResponse { results, state_digest, reported_replicas } =
-            self.run_call(self.get_client()?.apply_block(request))?;
+            response.map_err(describe_status)?.into_inner();
         let is_reported = |replica: &ReplicaId| reported_replicas.contains(&(replica.to_index() as u32));
         let entry_replicas: MemberSet = block.entry_replicas.iter().copied().collect();
         Ok(BlockOutcome {

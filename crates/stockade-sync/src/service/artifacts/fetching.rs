@@ -119,7 +119,9 @@ impl ArtifactPool {
             let charged_bytes = MIN_ARTIFACT_CHARGE_BYTES.max(fetch.content.size_bytes.into());
             quota.consume_with_debt(now, (body.len() as u64).saturating_sub(charged_bytes));
         }
-        slot.superseded = Some(fetch.content).filter(|requested| *requested != content);
+        // An advert that has overtaken the response may restate the requested content, and no other one would follow.
+        let awaits_advert = slot.adverts.get(&id.origin).is_none_or(|advert| advert.1 <= fetch.started_at);
+        slot.superseded = Some(fetch.content).filter(|requested| *requested != content && awaits_advert);
         if [slot.get_accepted_content(), slot.rejected].contains(&Some(content)) {
             self.end_fetch(id);
         } else {

@@ -76,10 +76,11 @@ impl Slot {
         holders.map(|(&peer, _)| peer).collect::<MemberSet>() & connected
     }
 
-    fn find_vouched_content(&self, origin: ReplicaId, threshold: usize) -> Option<ArtifactContent> {
+    /// A learner's or former member's advert is not among those of `relays`.
+    fn find_vouched_content(&self, relays: MemberSet, threshold: usize) -> Option<ArtifactContent> {
         let mut counts = BTreeMap::new();
         let mut relayed =
-            self.adverts.iter().filter(|(peer, _)| **peer != origin).map(|(_, advert)| advert.0);
+            self.adverts.iter().filter(|(peer, _)| relays.contains(**peer)).map(|(_, advert)| advert.0);
         relayed
             .find(|content| *counts.entry(*content).and_modify(|count| *count += 1).or_insert(1) >= threshold)
     }
@@ -136,11 +137,13 @@ impl ArtifactPool {
 
     /// Drops the artifacts of members that have left `members`.
     pub fn set_members(&mut self, members: MemberSet, threshold: usize) {
-        let departed = std::mem::replace(&mut self.members, members) - members;
-        self.threshold = threshold;
-        if !departed.is_empty() {
+        let (departed, is_changed) = (self.members - members, self.members != members);
+        (self.members, self.threshold) = (members, threshold);
+        if is_changed {
             self.remove_slots(|id| departed.contains(id.origin));
             self.origins.retain(|origin, _| members.contains(*origin));
+            let ids: Vec<_> = self.slots.keys().copied().filter(|id| id.origin != self.replica).collect();
+            ids.into_iter().for_each(|id| self.update_slot(id));
         }
     }
 
@@ -190,7 +193,7 @@ impl ArtifactPool {
         let stated = slot.adverts.get(&id.origin).map(|advert| advert.0);
         // Relays advertise nothing during an overwrite, and the last advert of a lost link may be older than theirs.
         slot.target = (stated.filter(|_| self.connected.contains(id.origin)))
-            .or_else(|| slot.find_vouched_content(id.origin, self.threshold))
+            .or_else(|| slot.find_vouched_content(self.members.without(id.origin), self.threshold))
             .or(stated.and(slot.get_accepted_content()))
             .or(stated);
         let is_obsolete = slot.target.is_none() || slot.target == slot.rejected;

@@ -1,0 +1,40 @@
+//! What the replica has found to be wrong with its service's state, kept across a restart of the replica.
+//!
+//! Rationale: finding it again takes a comparison with the peers, and until then the service would answer. A state
+//! that was above the log cannot be found again at all once the log has passed it.
+
+use std::{
+    fs,
+    io::{self, Write},
+    path::Path,
+};
+
+use serde::{Deserialize, Serialize};
+
+pub(super) const FINDINGS_FILE: &str = "service-findings.json";
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Findings {
+    pub diverged_height: Option<u64>,
+    pub foreign_height: Option<u64>,
+}
+
+impl Findings {
+    pub fn read_from(path: &Path) -> io::Result<Self> {
+        match fs::read(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            result => Ok(serde_json::from_slice(&result?)?),
+        }
+    }
+
+    pub fn write_to(&self, path: &Path) -> io::Result<()> {
+        if *self == Self::default() {
+            return fs::remove_file(path);
+        }
+        let temporary_path = path.with_extension("new");
+        let mut file = fs::File::create(&temporary_path)?;
+        file.write_all(&serde_json::to_vec(self)?)?;
+        file.sync_all()?;
+        fs::rename(temporary_path, path)
+    }
+}

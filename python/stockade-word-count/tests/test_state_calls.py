@@ -1,0 +1,59 @@
+"""The replica's calls of a service that trusts it to send one block at a time."""
+
+import threading
+import time
+
+from stockade_service import service_pb2 as proto
+from test_group import TIMEOUT_S, group, wait_until  # noqa: F401
+
+from stockade_word_count.application import Application, start_server
+
+
+class Counter(Application):
+    def __init__(self):
+        self.height, self.message_count, self.block_duration_s, self.has_started = 0, 0, 0, threading.Event()
+
+    def get_applied_height(self, _request, _context):
+        return proto.AppliedHeightResponse(height=self.height)
+
+    def create_snapshot(self, _request, _context):
+        yield proto.SnapshotChunk()
+
+    def apply_block(self, block, _context):
+        if block.messages:
+            self.has_started.set()
+            time.sleep(self.block_duration_s)
+        self.height, self.message_count = block.height, self.message_count + len(block.messages)
+        results = [bytes(17 << 20 if message.payload == b"large" else 3) for message in block.messages]
+        return proto.ApplyBlockResponse(results=results)
+
+
+def start_group(group):  # noqa: F811
+    counters = [Counter() for _ in range(4)]
+    servers = [start_server(counters[replica], group.get_path(replica, "service.sock")) for replica in range(4)]
+    for replica in range(4):
+        config_path = group.get_path(replica, "config.toml")
+        config_path.write_text(config_path.read_text().replace("retention_s = 0", ""))
+        group.start_process("replica", replica)
+    for replica in range(4):
+        wait_until("it is ready", lambda replica=replica: group.send_request(replica, "/v1/status").get("is_ready"))
+    return counters, servers
+
+
+def test_stopping_replica_waits_for_the_block_call(group):  # noqa: F811
+    (counter, *_), _servers = start_group(group)
+    counter.block_duration_s = 3
+    group.submit_text(1, "message")
+    assert counter.has_started.wait(TIMEOUT_S)
+    process = group.processes["replica", 0]
+    process.terminate()
+    process.wait(TIMEOUT_S)
+    assert counter.height == group.send_request(1, "/v1/messages?from_index=0")["messages"][0]["height"]
+
+
+def test_oversized_response_drops_only_its_results(group):  # noqa: F811
+    counters, _servers = start_group(group)
+    large, small = (group.submit_text(0, text)["index"] for text in ("large", "small"))
+    assert group.send_request(0, f"/v1/results/{small}")["result"] == "AAAA"
+    assert group.send_request(0, f"/v1/results/{large}")["error"]["code"] == "pruned"
+    assert counters[0].message_count == 2
