@@ -6,4 +6,4 @@ Found by a model tester of services, after a group's first snapshot was confirme
 
 **Fix.** Pruning needs the second newest. Its first start comes one snapshot interval later.
 
-**Test.** `prunes_only_behind_the_older_of_two_certified_snapshots`, which had expected the wrong permission.
+**Test.** `single_confirmed_snapshot_allows_no_pruning`.

@@ -80,6 +80,15 @@ fn prunes_only_behind_the_older_of_two_certified_snapshots() {
 }
 
 #[test]
+fn single_confirmed_snapshot_allows_no_pruning() {
+    let (mut fixture, id) =
+        (CertifierFixture(TestGroup::new(7), Certifier::default(), 4), create_snapshot_id(16));
+    fixture.1.add_snapshot(id);
+    let outputs = fixture.offer_snapshot(id, &[(1, 1), (2, 2)]);
+    assert!(matches!(outputs[..], [ServiceOutput::StoreStanding(_)]), "{outputs:?}");
+}
+
+#[test]
 fn certified_snapshot_allows_pruning_only_with_a_quorum_and_is_not_restored_once_disputed() {
     let (mut fixture, id) =
         (CertifierFixture(TestGroup::new(7), Certifier::default(), 3), create_snapshot_id(16));
