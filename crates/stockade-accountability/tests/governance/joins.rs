@@ -235,3 +235,37 @@ fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_g
     log.advance_time(1_000);
     assert_eq!((log.get_epoch().number, log.get_epoch().members.len()), (2, 4));
 }
+
+/// Every epoch is kept, so that any old group file leads to the newest one.
+#[test]
+#[should_panic(expected = "one member's rejoins grow the epoch chain without bound")]
+fn epoch_chain_stops_growing_while_one_member_rejoins() {
+    let mut log = start_log(4);
+    let [first_count, second_count] = [(); 2].map(|()| {
+        for _ in 0..30 {
+            log.time_ms += 86_400_000;
+            let nonce = Some(Digest::of_value("test", &log.time_ms));
+            run_processes(&mut log, &[(0, nonce)], 1_000);
+        }
+        log.epochs.get_proofs().len()
+    });
+    assert_eq!(first_count, second_count, "one member's rejoins grow the epoch chain without bound");
+}
+
+/// An honest start from an old copy of the disk signs the same pair.
+#[test]
+#[should_panic(expected = "a lane that is forked under two start ids leaves no proof")]
+fn lane_that_is_forked_under_two_start_ids_convicts_its_owner() {
+    let mut log = start_log(4);
+    let [first, second] = [1, 2].map(|start_id| {
+        let (lane, digest) = (LaneId::main_of(to_replica(3)), Digest([start_id as u8; 32]));
+        let statement = BatchStatement { lane, incarnation: 0, start_id, sequence: 1, digest };
+        (statement, log.get_key(3).sign_statement(log.epochs.get_group_id(), &statement))
+    });
+    log.append_records(&[Record::Proof(Proof::Batch { first, second })]);
+    assert_eq!(
+        log.get_state(3),
+        MemberState::Disconnected,
+        "a lane that is forked under two start ids leaves no proof"
+    );
+}

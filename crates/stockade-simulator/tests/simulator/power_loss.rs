@@ -365,8 +365,7 @@ fn members_that_lost_an_unordered_batch_vote_until_their_lanes_restart() -> Test
 }
 
 /// Only host 6 has the proposals that the copy lacks, and it is unreachable when the leader starts.
-#[test]
-fn leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered() -> TestResult {
+fn restart_leader_on_an_old_copy() -> Result<Simulation, stockade_simulator::Violation> {
     let mut simulation = start_steady_group(create_idle_config(7))?;
     let frames = FrameLog::install(&mut simulation, |sender, receiver, _| {
         [(0, 6), (6, 0)].contains(&(sender, receiver))
@@ -386,8 +385,29 @@ fn leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered
     simulation.apply_fault(Fault::Restart(0))?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Voter)?;
     simulation.run_for(Duration::from_millis(100))?;
+    Ok(simulation)
+}
+
+#[test]
+fn leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered() -> TestResult {
+    let mut simulation = restart_leader_on_an_old_copy()?;
     FrameLog::install(&mut simulation, |sender, receiver, _| sender == 0 || receiver == 0);
     simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Observer)?;
     simulation.set_frame_filter(|_| true);
     simulation.verify_recovery().map(drop)
+}
+
+/// With every answer in, nothing tells this start from one on the intact disk.
+#[test]
+#[should_panic(expected = "Signing violated: host 0 signed")]
+fn leader_on_an_old_copy_does_not_contradict_a_proposal_that_a_hostile_member_conceals() {
+    let mut simulation = restart_leader_on_an_old_copy().unwrap();
+    simulation.mark_hostile(6);
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        if let (6, Frame::Control { body: Control::Answer { statements, .. }, .. }) = (sender, frame) {
+            **statements = Default::default();
+        }
+        sender == 0 || receiver == 0
+    });
+    simulation.run_for(Duration::from_secs(3)).unwrap();
 }
