@@ -3,8 +3,8 @@
 //! Invariant: the checks that need no signature run first, so a replayed or redundant record costs only decoding.
 
 use stockade_types::{
-    ApprovalStatement, ComplaintStatement, EpochChain, EvidenceError, JoinStatement, Membership, PublicKey,
-    Record, ReplicaId,
+    ApprovalStatement, Change, ComplaintStatement, EpochChain, EvidenceError, JoinStatement, MemberSet,
+    Membership, PublicKey, Record, ReplicaId,
 };
 
 use crate::{ChangeError, Governance, apply_changes, schedule::check_proposal_is_current};
@@ -27,6 +27,10 @@ pub enum RecordError {
     SupersededLearners { newer_created_at_ms: u64 },
     #[error("this kind of record does not count under rules version {0}")]
     RulesVersion(u16),
+    #[error(
+        "the proposal reinstates a quorum of the members, which only a recovery may do, since it ends their votes"
+    )]
+    RecoveryProposal,
     #[error("the approved proposal is not the open proposal of replica {0}")]
     UnknownProposal(ReplicaId),
     #[error(
@@ -49,7 +53,20 @@ impl Governance {
         if let Record::Approval(approval) = record {
             approval.statement.proposal.check_new_keys().map_err(ChangeError::from)?;
         }
+        if self.needs_recovery_block(epochs.require_membership(self.epoch)?, record) {
+            return Err(RecordError::RecoveryProposal);
+        }
         self.verify_record(epochs, record)
+    }
+
+    /// Returns whether `record` is an approval like those of a recovery plan, which anyone who has the plan can replay.
+    pub(crate) fn needs_recovery_block(&self, membership: &Membership, record: &Record) -> bool {
+        let Record::Approval(approval) = record else { return false };
+        let get_reinstated =
+            |change: &Change| if let Change::Reinstate { replica } = change { Some(*replica) } else { None };
+        let reinstated: MemberSet =
+            approval.statement.proposal.changes.iter().filter_map(get_reinstated).collect();
+        self.has_current_rules() && (reinstated & membership.members).len() >= membership.thresholds.quorum
     }
 
     /// Runs every check that takes constant time, including the lifetime check if `time_ms` is given.

@@ -91,7 +91,10 @@ impl Governance {
         }
         let digest = LazyCell::new(|| header.compute_digest());
         for (lane_owner, entry) in records {
-            if let Some(record) = Record::decode_block_entry(entry, *digest) {
+            if let Some(record) = Record::decode_block_entry(entry, *digest)
+                && (header.is_of_recovery()
+                    || !this.needs_recovery_block(get_membership(this.epoch), &record))
+            {
                 is_evaluation_due |= Self::apply_record(this, epochs, time_ms, *lane_owner, record);
             }
         }
@@ -118,6 +121,9 @@ impl Governance {
                 time_ms,
                 has_current_rules,
             );
+            if header.is_of_recovery() && header.states_current_rules() {
+                state.schedule.mark_recovered_epoch();
+            }
             state.deadline_ms = freeze_at_ms
                 .min(state.sanctions.get_next_expiry_ms())
                 .min(state.schedule.get_next_expiry_ms());

@@ -13,7 +13,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, JoinStatement,
-    MIN_MEMBERS, MemberSet, Membership, PublicKey, RejoinStatement, ReplicaId,
+    MIN_MEMBERS, MemberSet, Membership, PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId,
 };
 
 use crate::{
@@ -160,6 +160,13 @@ impl Schedule {
             automatic_epochs: AutomaticEpochLimit::default(),
             joins: JoinRequests::default(),
             newest_learner_proposal: None,
+        }
+    }
+
+    /// Gives the epoch that a recovery's block has frozen the version in which the signing id changes.
+    pub fn mark_recovered_epoch(&mut self) {
+        if let Some(pending) = &mut self.pending {
+            Arc::make_mut(&mut pending.epoch).format_version = RECOVERED_EPOCH_VERSION;
         }
     }
 

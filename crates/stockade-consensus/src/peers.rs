@@ -5,7 +5,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, ReplicaId, Signature};
+use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature};
 
 use crate::tuning::*;
 
@@ -56,6 +56,8 @@ pub struct Position {
     pub processing_delay_ms: u8,
     /// The shortest block interval that the sender's host sustains.
     pub requested_pace_ms: u8,
+    /// The newest recovery that the sender knows. Members that differ in it exchange only epoch proofs.
+    pub last_recovery: Option<RecoveryId>,
 }
 
 #[derive(Clone, Debug)]

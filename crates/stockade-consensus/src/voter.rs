@@ -21,7 +21,7 @@ use crate::{BlockId, BlockStore, NewView, Phase, Report, ReportStatement, Vote};
 
 #[derive(Clone, Debug)]
 pub struct Voter {
-    group_id: Digest,
+    signing_id: Digest,
     key: SecretKey,
     state: SigningState,
     is_changed: bool,
@@ -33,7 +33,7 @@ pub struct Voter {
 const EPOCH_BASE: BlockId = BlockId { height: 0, digest: Digest::ZERO };
 
 impl Voter {
-    pub fn new(group_id: Digest, key: SecretKey, state: SigningState) -> Self {
+    pub fn new(signing_id: Digest, key: SecretKey, state: SigningState) -> Self {
         let prepared = state.prepared.as_ref().map(|certificate| certificate.block);
         let in_view =
             [state.last_prepare, prepared].into_iter().flatten().filter(|block| block.view == state.view);
@@ -42,7 +42,7 @@ impl Voter {
             .max_by_key(|block| block.height)
             .map(BlockId::from)
             .or((state.view == 0).then_some(EPOCH_BASE));
-        Self { group_id, key, state, is_changed: false, anchor }
+        Self { signing_id, key, state, is_changed: false, anchor }
     }
 
     pub fn get_state(&self) -> &SigningState {
@@ -101,7 +101,8 @@ impl Voter {
     }
 
     /// Starts view 0 of `epoch`, unless the state is already that far.
-    pub fn enter_epoch(&mut self, epoch: u64) {
+    pub fn enter_epoch(&mut self, epoch: u64, signing_id: Digest) {
+        self.signing_id = signing_id;
         if epoch > self.state.epoch {
             let (incarnation, lane_tips) =
                 (self.state.incarnation, std::mem::take(&mut self.state.lane_tips));
@@ -193,7 +194,7 @@ impl Voter {
     /// Signs the last prepare of the current view again, which gives the same signature.
     pub fn repeat_last_prepare(&self) -> Option<Vote> {
         let block = self.get_last_prepare_in_view()?;
-        let signature = self.key.sign_statement(self.group_id, &PrepareStatement { block });
+        let signature = self.key.sign_statement(self.signing_id, &PrepareStatement { block });
         Some(Vote {
             phase: Phase::Prepare,
             height: block.height,
@@ -209,9 +210,10 @@ impl Voter {
         let is_covered = prepared == block
             || (prepared.height > block.height && blocks.resolve_path(block, prepared).is_ok());
         is_covered.then(|| {
-            let signature = self
-                .key
-                .sign_statement(self.group_id, &CommitStatement { block: self.to_block_ref(block), summary });
+            let signature = self.key.sign_statement(
+                self.signing_id,
+                &CommitStatement { block: self.to_block_ref(block), summary },
+            );
             Vote { phase: Phase::Commit, height: block.height, digest: block.digest, summary, signature }
         })
     }
@@ -229,7 +231,7 @@ impl Voter {
                 epoch,
                 view,
                 prepared: prepared.clone(),
-                signature: self.key.sign_statement(self.group_id, &statement),
+                signature: self.key.sign_statement(self.signing_id, &statement),
             }
         })
     }

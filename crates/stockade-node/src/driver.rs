@@ -106,6 +106,7 @@ pub(crate) struct DriverState {
     max_frame_bytes: usize,
     is_space_low: bool,
     is_space_exhausted: bool,
+    is_history_abandoned: bool,
     damaged_block_count: usize,
     /// When the protocol last ran its timers.
     progressed_at: Now,
@@ -128,6 +129,9 @@ impl<P: Protocol> Driver<P> {
         self.state.progressed_at = self.clock.get_now();
         self.state.max_frame_bytes = get_max_frame_bytes(&self.epochs);
         loop {
+            if self.state.is_history_abandoned {
+                return Err(NodeError::HistoryAbandoned);
+            }
             let now = self.clock.get_now();
             // Link changes come first, so that no frame meant for one link is sent on the next.
             while let Some(event) = self.transport.poll_event() {
@@ -327,6 +331,7 @@ impl<P: Protocol> Driver<P> {
             Output::ReadBarrier { token, height } => {
                 self.api.push_event(NodeEvent::ReadBarrier { token, height })
             }
+            Output::HistoryAbandoned => self.state.is_history_abandoned = true,
             Output::SetPeers(peers) => self.set_peers(peers),
             Output::Throttle { peer } => {
                 if self.state.throttle_expiries.insert(peer, now.instant + THROTTLE_DURATION).is_none() {

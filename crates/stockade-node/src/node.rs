@@ -36,6 +36,9 @@ use crate::{
     },
 };
 
+/// In a data directory, it keeps a restarted replica from serving an abandoned log until its peers have answered.
+const ABANDONED_FILE: &str = "abandoned";
+
 /// Bounds the wait for a read that hangs on the disk.
 const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);
 
@@ -67,6 +70,12 @@ pub enum NodeError {
     Thread(#[from] io::Error),
     #[error("stopping, because a replica must not vote after a failed write or sync: {0}")]
     StorageFailed(StorageError),
+    #[error(
+        "f + 1 members know a recovery that abandoned this replica's log or the newest epochs of its group file; move \
+         the data directory away and copy a recovered member's group file, and the replica rejoins. To use the \
+         directory for another recovery, delete its file `{ABANDONED_FILE}`"
+    )]
+    HistoryAbandoned,
     #[error("the API server failed: {0}")]
     Api(ServeError),
     #[error("the API server failed: {0}")]
@@ -111,6 +120,11 @@ pub fn run_wrapped_service<P: Protocol>(
     let key_check = check_member_key(config, &key, &epochs);
     if !is_bound_to_key(&config.data_directory) {
         key_check?;
+    }
+
+    let abandoned_path = config.data_directory.join(ABANDONED_FILE);
+    if abandoned_path.exists() {
+        return Err(NodeError::HistoryAbandoned);
     }
 
     let (sender, notifications) = mpsc::channel();
@@ -215,6 +229,11 @@ pub fn run_wrapped_service<P: Protocol>(
     .run_event_loop();
     // The API's listener closes with its task, and the caller may bind its address again at once.
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    if matches!(result, Err(NodeError::HistoryAbandoned))
+        && let Err(error) = std::fs::File::create(&abandoned_path)
+    {
+        tracing::warn!(%error, path = %abandoned_path.display(), "cannot mark the data directory as abandoned");
+    }
     result.inspect(|()| tracing::info!("stopped"))
 }
 

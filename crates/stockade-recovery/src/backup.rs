@@ -18,12 +18,12 @@ use stockade_types::{
 use crate::{
     BackupReport, RecoveryError,
     chain_state::ChainState,
-    document::{read_document, write_document},
+    document::{DocumentFormat, read_document, write_document},
     snapshots::{copy_snapshots, delete_snapshots_above},
 };
 
 const DESCRIPTION_FILE: &str = "backup";
-const DESCRIPTION_KIND: &str = "Stockade backup description";
+const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 1);
 
 /// A final block with the batches that it orders.
 pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
@@ -44,6 +44,8 @@ pub struct Backup {
     pub(crate) prepared: Option<Arc<PrepareCertificate>>,
     /// The epochs that the backup proves.
     pub(crate) epochs: EpochChain,
+    /// The epochs of the group file.
+    pub(crate) known_epochs: EpochChain,
     pub(crate) certified_height: u64,
     /// The replacements of damaged blocks, by height.
     pub(crate) rebuilt_blocks: BTreeMap<u64, WholeBlock>,
@@ -55,10 +57,10 @@ pub struct Backup {
 pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
     check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
-    copy_snapshots(&source.directory, output_directory, u64::MAX)?;
+    copy_snapshots(&source.directory, output_directory, |_| true)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
     let prepared = copy_log(&source.directory, &target)?.and_then(|state| state.prepared);
-    copy_snapshots(&source.directory, output_directory, u64::MAX)?;
+    copy_snapshots(&source.directory, output_directory, |_| true)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
     let is_certified =
         |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());
@@ -80,14 +82,14 @@ pub(crate) fn write_description(
     heights: (u64, u64),
     prepared: Option<Arc<PrepareCertificate>>,
 ) -> Result<(), RecoveryError> {
-    write_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND, &Description { heights, prepared })
+    write_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_FORMAT, &Description { heights, prepared })
 }
 
 impl Backup {
     /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
         let Description { heights, prepared } =
-            read_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_KIND)?;
+            read_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_FORMAT)?;
         let LogCopy { recovered, reader, .. } = open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
             .map_err(stockade_types::EpochChainError::from)?;
@@ -96,6 +98,7 @@ impl Backup {
             certified_height: reader.get_certified_height(),
             rebuilt_blocks: BTreeMap::new(),
             report: OnceLock::new(),
+            known_epochs: known_epochs.clone(),
             recovered,
             reader,
             prepared,
@@ -115,15 +118,15 @@ impl Backup {
         if backup.reader.get_final_height() < backup.reader.get_stored_height() {
             backup.rebuild_damaged_blocks();
         }
-        backup.check_history(known_epochs)?;
+        backup.check_history()?;
         Ok(backup)
     }
 
-    fn check_history(&self, known_epochs: &EpochChain) -> Result<(), RecoveryError> {
+    fn check_history(&self) -> Result<(), RecoveryError> {
         let newest_block = self.read_block(self.certified_height).ok();
         let closing_headers = self.epochs.get_proofs().iter().map(|proof| &proof.closing_header);
         closing_headers.chain(newest_block.as_ref().map(|block| &block.header)).try_for_each(|header| {
-            (known_epochs.check_header(header))
+            (self.known_epochs.check_header(header))
                 .map_err(|cause| RecoveryError::AbandonedBackup { directory: self.directory.clone(), cause })
         })
     }

@@ -11,7 +11,9 @@ use stockade_types::{Digest, encode};
 
 use crate::{RecoveryError, error::IoContext};
 
-const DOCUMENT_FORMAT_VERSION: u16 = 1;
+/// The name of a document in errors, which is also the domain of its digest, and its format version.
+pub type DocumentFormat = (&'static str, u16);
+
 /// Covers the unfinalized blocks of a plan several times.
 const MAX_DOCUMENT_BYTES: u64 = 512 << 20;
 
@@ -29,25 +31,27 @@ pub fn replace_file(path: &Path, content: &mut impl Read) -> Result<(), Recovery
     write_file().add_context("write", path)
 }
 
-/// `kind` names the document in errors, and is the domain of its digest.
 pub fn write_document(
     path: &Path,
-    kind: &'static str,
+    (kind, version): DocumentFormat,
     value: &impl BorshSerialize,
 ) -> Result<(), RecoveryError> {
-    let content = encode(&(DOCUMENT_FORMAT_VERSION, value));
+    let content = encode(&(version, value));
     replace_file(path, &mut Digest::of_parts(kind, [&content[..]]).0.chain(&content[..]))
 }
 
-pub fn read_document<T: BorshDeserialize>(path: &Path, kind: &'static str) -> Result<T, RecoveryError> {
+pub fn read_document<T: BorshDeserialize>(
+    path: &Path,
+    (kind, version): DocumentFormat,
+) -> Result<T, RecoveryError> {
     let mut bytes = Vec::new();
     File::open(path)
         .and_then(|file| file.take(MAX_DOCUMENT_BYTES).read_to_end(&mut bytes))
         .add_context("read", path)?;
     let content = (bytes.split_first_chunk())
         .filter(|&(digest, content)| *digest == Digest::of_parts(kind, [content]).0);
-    match content.map(|(_, content)| borsh::from_slice(content)) {
-        Some(Ok((DOCUMENT_FORMAT_VERSION, value))) => Ok(value),
-        _ => Err(RecoveryError::MalformedDocument { path: path.to_owned(), kind }),
+    match content.map(|(_, content)| borsh::from_slice::<(u16, T)>(content)) {
+        Some(Ok((actual_version, value))) if actual_version == version => Ok(value),
+        _ => Err(RecoveryError::MalformedDocument { path: path.to_owned(), kind, version }),
     }
 }

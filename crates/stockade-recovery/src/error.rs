@@ -22,8 +22,8 @@ pub enum RecoveryError {
     Read(#[from] ReadError),
     #[error("output directory {0} is not empty")]
     OutputNotEmpty(PathBuf),
-    #[error("{path} is not an intact {kind} of format version 1")]
-    MalformedDocument { path: PathBuf, kind: &'static str },
+    #[error("{path} is not an intact {kind} of format version {version}")]
+    MalformedDocument { path: PathBuf, kind: &'static str, version: u16 },
     #[error("backup {directory} is invalid at height {height}: {cause}")]
     InvalidBackup { directory: PathBuf, height: u64, cause: String },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]

@@ -1,6 +1,6 @@
 //! Makes a backup's certified log the log of a data directory.
 //!
-//! Invariant: the directory gets every intact block and snapshot up to the certified height, and nothing above it.
+//! Invariant: the directory gets every intact block and usable snapshot up to the certified height, and nothing above it.
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
 use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
@@ -8,7 +8,6 @@ use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
 use crate::{
     Backup, RecoveryError,
     locked_disk::{LockedDisk, list_block_records},
-    snapshots::copy_snapshots,
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
@@ -68,7 +67,7 @@ pub(crate) fn import_backup(
     } else {
         stage_blocks(&import, &[backup], last_height)?;
     }
-    copy_snapshots(&backup.directory, &import.staging.directory, last_height)?;
+    backup.copy_usable_snapshots(&import.staging.directory, last_height)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }

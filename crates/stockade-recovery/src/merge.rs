@@ -9,24 +9,23 @@ use stockade_storage::{LogImport, StorageConfig};
 use stockade_types::{EpochChain, PublicKey};
 
 use crate::{
-    Backup, RecoveryError,
+    Backup, BackupReport, RecoveryError,
     backup::{check_output_directory, write_description},
     import::stage_blocks,
     plan::select_backup,
-    snapshots::copy_snapshots,
 };
 
 /// Returns the height of the newest certified block that `sources` reach together. It exceeds that of the first source
 /// if they have a damaged block that ends the usable log of another.
 fn find_last_height(sources: &[&Backup]) -> u64 {
     let certified_height = sources[0].get_certified_height();
-    let read_block = |height| sources.iter().find_map(|source| source.read_whole_block(height).ok());
+    let read_block = |height| sources.iter().find_map(|source| source.read_block(height).ok());
     let later_blocks = (certified_height + 1..).map_while(read_block);
-    let newest = later_blocks.filter(|(block, _)| block.certificate.is_some()).last();
-    newest.map_or(certified_height, |(block, _)| block.header.height)
+    let newest = later_blocks.filter(|block| block.certificate.is_some()).last();
+    newest.map_or(certified_height, |block| block.header.height)
 }
 
-/// Verifies `backups`. If the others add blocks or a needed snapshot to the longest, creates a backup with all of them
+/// Verifies `backups`. If the others add blocks, a needed snapshot or a verified state to the longest, creates a backup with all of them
 /// in the new or empty `output_directory`.
 pub fn merge_backups(
     backups: &[Backup],
@@ -42,15 +41,16 @@ pub fn merge_backups(
         }
     }
     let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
-    let last_height = find_last_height(&sources);
-    // No signature covers a snapshot, so those of another backup are used only if they are needed.
-    let has_covering_snapshot = |&index: &usize| {
-        reports[index].snapshot_heights.iter().any(|height| (first_height - 1..=last_height).contains(height))
-    };
-    let snapshot_index =
-        (0..sources.len()).find(has_covering_snapshot).filter(|_| first_height > 1).unwrap_or(0);
     let has_omission = reports.iter().any(|report| reports[0].count_omitted_blocks(report) > 0);
-    if !has_omission && last_height == longest.get_certified_height() && snapshot_index == 0 {
+    // The first source supplies the checkpoint.
+    let state_index = reports.iter().position(|report| report.is_state_verified).unwrap_or(0);
+    sources.swap(0, state_index);
+    let last_height = find_last_height(&sources);
+    let has_covering_snapshot = |report: &BackupReport| {
+        report.usable_snapshots.iter().any(|(height, _)| (first_height - 1..=last_height).contains(height))
+    };
+    let gains_snapshot = reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot);
+    if !has_omission && !gains_snapshot && state_index == 0 && last_height == longest.get_certified_height() {
         return Ok(None);
     }
 
@@ -58,7 +58,9 @@ pub fn merge_backups(
     let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
     let import = LogImport::start(&target)?;
     stage_blocks(&import, &sources, last_height)?;
-    copy_snapshots(&sources[snapshot_index].directory, &import.staging.directory, last_height)?;
+    sources.swap(0, state_index);
+    let snapshot_index = reports.iter().position(has_covering_snapshot).unwrap_or(0);
+    sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height)?;
     import.install_log()?;
     write_description(output_directory, (first_height, last_height), None)?;
     Backup::open(output_directory, known_epochs).map(Some)

@@ -7,11 +7,11 @@ use stockade_types::{Change, Digest, EpochChain, ReplicaId, Signature};
 
 use crate::{
     Backup, RecoveryError,
-    document::{read_document, write_document},
+    document::{DocumentFormat, read_document, write_document},
     tail::{Candidates, StoredTail},
 };
 
-const PLAN_KIND: &str = "Stockade recovery plan";
+const PLAN_FORMAT: DocumentFormat = ("Stockade recovery plan", 2);
 
 /// The part of a plan that signing does not change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -48,12 +48,12 @@ pub struct Plan {
 impl Plan {
     /// Reads a plan. [`crate::Recovery::resume`] verifies it.
     pub fn read_from(path: &Path) -> Result<Self, RecoveryError> {
-        read_document(path, PLAN_KIND)
+        read_document(path, PLAN_FORMAT)
     }
 
     /// Creates or replaces the file at `path` atomically.
     pub fn write_to(&self, path: &Path) -> Result<(), RecoveryError> {
-        write_document(path, PLAN_KIND, self)
+        write_document(path, PLAN_FORMAT, self)
     }
 }
 
@@ -63,8 +63,15 @@ pub(crate) fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError
     for backup in backups {
         let report = backup.verify()?;
         let missing_count = report.list_missing_heights().count();
-        ranked_backups
-            .push(((Reverse(report.certified_height), report.lacks_snapshot, missing_count), backup));
+        ranked_backups.push((
+            (
+                Reverse(report.certified_height),
+                !report.is_state_verified,
+                report.lacks_snapshot,
+                missing_count,
+            ),
+            backup,
+        ));
     }
     let (_, selected) =
         ranked_backups.into_iter().min_by_key(|&(rank, _)| rank).ok_or(RecoveryError::NoBackup)?;

@@ -3,9 +3,9 @@
 //! The blocks are the plan's tail, a block that orders a quorum's approvals, and the closing block. An epoch change that
 //! was already pending is completed first, which takes one more round.
 //! Invariant: the blocks are a function of the backup and the plan, and each signature is verified before it counts.
-//! Rationale: the approved change gives each member a new incarnation, so no statement on a lost disk is evidence
-//! against it. The approvals are in batches without a valid signature, which only the certified header authenticates,
-//! because a signature could conflict with a lost batch.
+//! Rationale: the approved change gives each member a new incarnation, and the closing block yields a new signing id,
+//! so no statement on a lost disk is evidence or valid in the new epoch. The approvals are in batches without a valid
+//! signature, which only the certified header authenticates, because a signature could conflict with a lost batch.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -19,7 +19,8 @@ use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
     ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, LaneId, Member,
-    MemberSet, Membership, RECOVERY_VIEW, Record, ReplicaId, SecretKey, Signature, encode,
+    MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION, Record, ReplicaId,
+    SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -251,10 +252,12 @@ impl Recovery {
 
     /// Returns the signature of `key` for the current round, if there is one.
     pub(crate) fn create_signature(&self, signer: ReplicaId, key: &SecretKey) -> Option<Signature> {
-        let group_id = self.plan.content.group_id;
+        let signing_id = self.state.epochs.get_newest().signing_id;
         match &self.step {
-            Step::Approval(_) => Some(key.sign_statement(group_id, &self.create_approval_statement(signer))),
-            Step::Commit(statement) => Some(key.sign_statement(group_id, statement)),
+            Step::Approval(_) => {
+                Some(key.sign_statement(signing_id, &self.create_approval_statement(signer)))
+            }
+            Step::Commit(statement) => Some(key.sign_statement(signing_id, statement)),
             Step::Complete => None,
         }
     }
@@ -391,13 +394,15 @@ impl Recovery {
                 Record::Approval(Approval { statement: self.create_approval_statement(signer), signature });
             let parent = self.state.ledger.get_state().lane_tips[LaneId::main_of(owner.replica).to_index()];
             let content = BatchContent::Record(encode(&record).into());
-            Arc::new(Batch::seal(membership.group_id, &placeholder_key, owner.incarnation, parent, content))
+            Arc::new(Batch::seal(membership.signing_id, &placeholder_key, owner.incarnation, parent, content))
         };
         let batches: Vec<_> =
             self.get_round_signatures().iter().zip(&membership.epoch.members).map(seal_batch).collect();
         let changes = self.create_proposal(membership.get_leader(0)).changes;
         let expected_epoch = apply_changes(&self.state.epochs, &membership, &changes)?;
-        self.execute_block(&self.create_header(self.get_approval_timestamp_ms(), &batches), &batches);
+        let expected_epoch = Epoch { format_version: RECOVERED_EPOCH_VERSION, ..expected_epoch };
+        let header = self.create_header(self.get_approval_timestamp_ms(), &batches);
+        self.execute_block(&BlockHeader { format_version: RULES_VERSION, ..header }, &batches);
         self.finalize_block(None, batches)?;
         self.is_change_ordered = true;
         (self.state.governance.get_pending_epoch() == Some(&expected_epoch))

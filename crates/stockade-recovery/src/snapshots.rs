@@ -7,8 +7,8 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest};
-use stockade_types::Checkpoint;
+use stockade_sync::{SNAPSHOT_CHUNK_BYTES, SnapshotManifest, SnapshotStanding};
+use stockade_types::{Checkpoint, EpochChain, MAX_MEMBERS, MemberSet};
 
 use crate::{RecoveryError, document::replace_file, error::IoContext};
 
@@ -35,21 +35,23 @@ fn is_manifest(path: &Path) -> bool {
     path.extension().is_some_and(|extension| extension == "manifest")
 }
 
-/// Copies the complete snapshots up to `max_height` that the target lacks. All files are opened before the first is
-/// copied, so a replica that deletes a snapshot meanwhile does not affect its copy.
+/// Copies the files that the target lacks of each complete snapshot whose manifest path `is_selected` accepts. All files
+/// are opened before the first is copied, so a replica that deletes a snapshot meanwhile does not affect its copy.
 pub fn copy_snapshots(
     source_directory: &Path,
     target_directory: &Path,
-    max_height: u64,
+    is_selected: impl Fn(&Path) -> bool,
 ) -> Result<(), RecoveryError> {
     let directory = target_directory.join(SNAPSHOT_DIRECTORY);
     (fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory))
         .add_context("create", &directory)?;
     let mut copies = Vec::new();
-    for (_, path) in list_files(source_directory)?.into_iter().filter(|(height, _)| *height <= max_height) {
-        let target_path = directory.join(path.file_name().unwrap_or_default());
-        if path.with_extension("manifest").try_exists().add_context("inspect", &path)?
-            && !target_path.with_extension("manifest").exists()
+    for (_, path) in list_files(source_directory)? {
+        let (manifest_path, target_path) =
+            (path.with_extension("manifest"), directory.join(path.file_name().unwrap_or_default()));
+        if is_selected(&manifest_path)
+            && manifest_path.try_exists().add_context("inspect", &path)?
+            && !target_path.exists()
         {
             match File::open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -79,10 +81,23 @@ pub fn delete_snapshots_above(data_directory: &Path, max_height: u64) -> Result<
 /// A snapshot whose chunks match its manifest.
 pub struct IntactSnapshot {
     pub manifest: SnapshotManifest,
-    manifest_path: PathBuf,
+    pub manifest_path: PathBuf,
 }
 
 impl IntactSnapshot {
+    /// Returns whether `f + 1` members of the snapshot's epoch or a later one have signed it.
+    pub fn is_certified(&self, epochs: &EpochChain) -> bool {
+        let content = fs::read(self.manifest_path.with_extension("standing")).unwrap_or_default();
+        let Some(SnapshotStanding { offer, .. }) = SnapshotStanding::decode(&content) else { return false };
+        let (id, signatures) = (self.manifest.compute_id(), offer.signatures.iter().take(MAX_MEMBERS));
+        (self.manifest.epoch..=u64::MAX).map_while(|epoch| epochs.get_membership(epoch)).any(|membership| {
+            let valid = signatures
+                .clone()
+                .filter(|(signer, signature)| membership.verify_statement(*signer, &id, signature));
+            valid.map(|&(signer, _)| signer).collect::<MemberSet>().len() >= membership.thresholds.one_honest
+        })
+    }
+
     /// Returns the replica's part of the snapshot.
     pub fn read_checkpoint(&self) -> Result<Checkpoint, RecoveryError> {
         let (path, mut state) = (self.manifest_path.with_extension("data"), Vec::new());

@@ -1,7 +1,7 @@
 //! Verifies the state that no block certificate covers: the governance state, lane tips and deduplication table.
 //!
 //! Invariant: the state that a restored replica derives from its checkpoint equals the state that the certified blocks
-//! yield from the genesis and from each snapshot, unless a damaged block interrupts that replay.
+//! yield from the genesis and from each usable snapshot, unless a damaged block interrupts that replay.
 //! Memory: two deduplication tables.
 
 use std::sync::Arc;
@@ -11,21 +11,22 @@ use stockade_types::{Checkpoint, RecoveredState};
 use crate::{Backup, RecoveryError, chain_state::ChainState, snapshots::IntactSnapshot};
 
 impl Backup {
-    /// Compares `state`, which is that of the certified height, with independent replays.
+    /// Compares `state`, which is that of the certified height, with independent replays. Returns `false` if no replay
+    /// reaches that height.
     pub(crate) fn check_derived_state(
         &self,
         state: &ChainState,
         snapshots: &[IntactSnapshot],
-    ) -> Result<(), RecoveryError> {
-        if self.reader.get_first_height() == 1 && self.recovered.checkpoint.is_some() {
-            self.compare_replay(state, None)?;
+    ) -> Result<bool, RecoveryError> {
+        let mut is_verified = self.recovered.checkpoint.is_none()
+            || (self.reader.get_first_height() == 1 && self.compare_replay(state, None)?);
+        for snapshot in snapshots {
+            is_verified |= self.compare_replay(state, Some(snapshot.read_checkpoint()?))?;
         }
-        snapshots
-            .iter()
-            .try_for_each(|snapshot| self.compare_replay(state, Some(snapshot.read_checkpoint()?)))
+        Ok(is_verified)
     }
 
-    fn compare_replay(&self, state: &ChainState, start: Option<Checkpoint>) -> Result<(), RecoveryError> {
+    fn compare_replay(&self, state: &ChainState, start: Option<Checkpoint>) -> Result<bool, RecoveryError> {
         let (start_height, height) = (start.as_ref().map_or(0, |start| start.height), self.certified_height);
         let recovered = RecoveredState {
             checkpoint: start.map(Arc::new),
@@ -40,7 +41,7 @@ impl Backup {
             && expected.governance == state.governance;
         // The report lists the damage that ends a replay early.
         if is_equal || expected.ledger.get_head().height < height {
-            return Ok(());
+            return Ok(is_equal);
         }
         let cause =
             format!("its checkpoint differs from the state that its blocks yield from height {start_height}");

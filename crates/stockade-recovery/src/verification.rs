@@ -4,12 +4,20 @@
 //! message ids, and the header covers its batches. Unreadable data is reported as damage; false data is an error.
 //! Memory: one block with its batches.
 
-use std::{collections::BTreeMap, ops::RangeInclusive, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    ops::RangeInclusive,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
 
 use serde::Serialize;
 use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree, Record};
 
-use crate::{Backup, RecoveryError, snapshots::verify_snapshots};
+use crate::{
+    Backup, RecoveryError,
+    snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
+};
 
 /// What a backup holds.
 #[derive(Clone, Debug, Serialize)]
@@ -34,8 +42,13 @@ pub struct BackupReport {
     pub damaged_snapshot_heights: Vec<u64>,
     /// The blocks whose damaged records were rebuilt from their proposals and batches.
     pub rebuilt_heights: Vec<u64>,
-    /// Whether blocks are pruned that no intact snapshot covers, so that no service can restore its state.
+    /// Whether blocks are pruned that no usable snapshot covers, so that no service can restore its state.
     pub lacks_snapshot: bool,
+    /// Whether a replay from the genesis or a usable snapshot yields the checkpoint's sanctions, proposals and live messages.
+    pub is_state_verified: bool,
+    /// The height and the manifest of each snapshot that is intact, and certified unless an earlier release took it.
+    #[serde(skip)]
+    pub(crate) usable_snapshots: Vec<(u64, PathBuf)>,
 }
 
 impl BackupReport {
@@ -114,6 +127,32 @@ impl Backup {
         Ok(self.report.get_or_init(|| report).clone())
     }
 
+    /// Copies the usable snapshots up to `max_height`. A replica signs every snapshot that it holds, so the members
+    /// would certify a forged one.
+    pub(crate) fn copy_usable_snapshots(
+        &self,
+        directory: &Path,
+        max_height: u64,
+    ) -> Result<(), RecoveryError> {
+        let snapshots = self.verify()?.usable_snapshots;
+        let is_selected =
+            |path: &Path| snapshots.iter().any(|(height, usable)| *height <= max_height && usable == path);
+        copy_snapshots(&self.directory, directory, is_selected)
+    }
+
+    /// Earlier releases stored no signatures of snapshots. The certified headers show which release wrote a height.
+    fn is_snapshot_usable(&self, snapshot: &IntactSnapshot) -> bool {
+        let height = snapshot.manifest.height.min(self.certified_height);
+        let nearest_heights =
+            (self.reader.get_first_height()..=height).rev().chain(height + 1..=self.certified_height);
+        // A closing header has the same version in every release.
+        let mut blocks = nearest_heights.filter_map(|height| self.read_block(height).ok());
+        blocks
+            .find(|block| block.header.next_epoch.is_none())
+            .is_some_and(|block| !block.header.states_current_rules())
+            || [&self.epochs, &self.known_epochs].into_iter().any(|epochs| snapshot.is_certified(epochs))
+    }
+
     fn build_report(&self) -> Result<BackupReport, RecoveryError> {
         let (first_height, certified_height) = (self.reader.get_first_height(), self.get_certified_height());
         let mut damaged_heights: Vec<RangeInclusive<u64>> = Vec::new();
@@ -141,12 +180,17 @@ impl Backup {
         let (intact_snapshots, damaged_snapshots): (Vec<_>, Vec<_>) =
             verify_snapshots(&self.directory)?.into_iter().partition(|(_, snapshot)| snapshot.is_some());
         let snapshot_heights: Vec<_> = intact_snapshots.iter().map(|&(height, _)| height).collect();
-        let covering_snapshots: Vec<_> = (intact_snapshots.into_iter())
-            .filter(|(height, _)| (first_height - 1..=certified_height).contains(height))
-            .filter_map(|(_, snapshot)| snapshot)
+        let usable_snapshots = intact_snapshots.into_iter().filter_map(|(_, snapshot)| snapshot);
+        let mut snapshots: Vec<_> =
+            usable_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot)).collect();
+        let usable_snapshots = snapshots
+            .iter()
+            .map(|snapshot| (snapshot.manifest.height, snapshot.manifest_path.clone()))
             .collect();
+        snapshots
+            .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));
         let state = self.replay_certified_blocks()?;
-        self.check_derived_state(&state, &covering_snapshots)?;
+        let is_state_verified = self.check_derived_state(&state, &snapshots)?;
         let head = state.ledger.get_head();
         Ok(BackupReport {
             first_height,
@@ -158,7 +202,9 @@ impl Backup {
             damaged_heights,
             snapshot_heights,
             rebuilt_heights: self.rebuilt_blocks.keys().copied().collect(),
-            lacks_snapshot: first_height > 1 && covering_snapshots.is_empty(),
+            lacks_snapshot: first_height > 1 && snapshots.is_empty(),
+            is_state_verified,
+            usable_snapshots,
             damaged_snapshot_heights: damaged_snapshots.into_iter().map(|(height, _)| height).collect(),
         })
     }

@@ -5,7 +5,8 @@ use std::{collections::VecDeque, io, sync::Arc};
 use stockade_accountability::Governance;
 use stockade_consensus::{Ledger, LedgerState};
 use stockade_types::{
-    Certificate, Checkpoint, EpochChain, EpochChainError, FinalBlock, HistoryReader, RecoveredState, encode,
+    Certificate, Checkpoint, EpochChain, EpochChainError, FinalBlock, HistoryReader, ReceiptError,
+    RecoveredState, encode,
 };
 
 /// Version of the encoding of [`Checkpoint::state`].
@@ -17,6 +18,11 @@ const RESTORED_CERTIFICATE_COUNT: usize = 256;
 pub enum StartError {
     #[error("the stored epochs do not match the group file: {0}")]
     Epochs(#[from] EpochChainError),
+    #[error(
+        "a recovery has abandoned the stored log, as the group file shows: {0}; move the data directory away, and the \
+         replica rejoins"
+    )]
+    AbandonedLog(ReceiptError),
     #[error("the checkpoint at height {0} is malformed or has an unsupported version")]
     Checkpoint(u64),
     #[error("the stored block at height {height} does not follow the block at height {previous_height}")]
@@ -86,6 +92,8 @@ pub(crate) fn replay_log(
             newest_certificates.pop_front();
         }
     }
+    let head = ledger.get_head();
+    known_epochs.check_log_end(&epochs, head.height, head.digest).map_err(StartError::AbandonedLog)?;
     Ok(ReplayedLog { ledger, governance, epochs, newest_certificates })
 }
 

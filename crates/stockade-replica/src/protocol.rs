@@ -108,6 +108,8 @@ pub enum Output {
     SetPeers(Vec<Member>),
     /// Snapshot files and artifacts. A driver that never sends [`Input::Service`] may ignore these.
     Service(ServiceOutput),
+    /// A recovery has abandoned the log or the known epochs, so the driver must stop serving them.
+    HistoryAbandoned,
     /// The peer did something that no correct member does, so the transport reads it at the base quota only. It is
     /// repeated while the violations continue.
     Throttle {

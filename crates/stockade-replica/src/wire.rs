@@ -94,7 +94,7 @@ pub enum Control {
 #[cfg(test)]
 mod tests {
     use stockade_consensus::Phase;
-    use stockade_types::{LaneId, MAX_DATAGRAM_FRAME_BYTES, WIRE_VERSION};
+    use stockade_types::{LaneId, MAX_DATAGRAM_FRAME_BYTES, RecoveryId, WIRE_VERSION};
 
     use super::*;
 
@@ -105,13 +105,17 @@ mod tests {
     /// Members with equal versions blame each other for a frame that does not decode.
     #[test]
     fn status_size_changes_only_with_the_wire_version() {
-        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 124));
+        assert_eq!((WIRE_VERSION, get_frame_bytes(Status::default())), (4, 125));
     }
 
     #[test]
     fn largest_status_fits_a_datagram() {
         let (digest, signature) = (Digest::ZERO, Signature([0; 64]));
         let status = Status {
+            position: Position {
+                last_recovery: Some(RecoveryId { timestamp_ms: 0, epoch: 0 }),
+                ..Position::default()
+            },
             echo_ms: Some(0),
             acknowledged: Some([0; 2]),
             votes: [(Phase::Prepare, None), (Phase::Commit, Some(digest))]

@@ -280,6 +280,13 @@ impl Simulation {
             }
             Output::Dropped { message_ids, .. } => self.clients.dropped_count += message_ids.len(),
             Output::ReadBarrier { .. } => {}
+            Output::HistoryAbandoned => {
+                require!(
+                    false,
+                    Contract,
+                    "host {host} regards its history as abandoned, without any recovery"
+                );
+            }
             Output::Throttle { peer } => {
                 tracing::debug!(%peer, "throttled");
                 *self.throttle_counts.entry(peer).or_default() += 1;

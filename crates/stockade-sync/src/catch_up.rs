@@ -8,7 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{
-    Channel, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS, MemberSet, ReplicaId, encode,
+    Channel, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS, MemberSet,
+    RecoveryId, ReplicaId, encode,
 };
 
 use crate::tuning::catch_up::{
@@ -20,6 +21,7 @@ use crate::{
     BlockRepair, DamagedBlock, HistorySync, ServiceInput, ServiceOutput, SyncBlocker, SyncContext, SyncEvent,
     SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
     history::Backfill,
+    recovery_claims::RecoveryClaims,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
@@ -56,6 +58,7 @@ pub struct CatchUp {
     /// Indexed by replica id.
     peers: Vec<Peer>,
     linked: MemberSet,
+    recoveries: RecoveryClaims,
     /// The highest height that any linked peer claims, and that `f + 1` of them claim.
     highest_claim: u64,
     vouched_claim: u64,
@@ -84,6 +87,7 @@ impl CatchUp {
             replica,
             peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
             linked: MemberSet::EMPTY,
+            recoveries: RecoveryClaims::new(),
             highest_claim: 0,
             vouched_claim: 0,
             behind_since: None,
@@ -160,6 +164,7 @@ impl CatchUp {
     /// Starts a new link with `peer`, or ends the current one.
     pub fn reset_link(&mut self, now: Instant, peer: ReplicaId, is_connected: bool) {
         self.linked = if is_connected { self.linked.with(peer) } else { self.linked.without(peer) };
+        self.recoveries.record_claim(peer, None);
         self.certifier.reset_link(peer);
         self.artifacts.reset_link(now, peer, is_connected);
     }
@@ -176,6 +181,16 @@ impl CatchUp {
     pub fn record_claim(&mut self, peer: ReplicaId, height: u64, epoch: u64) {
         let state = &mut self.peers[peer.to_index()];
         (state.height, state.epoch) = (height, epoch);
+    }
+
+    /// Records the newest recovery that `peer` has stated to know.
+    pub fn record_last_recovery(&mut self, peer: ReplicaId, recovery: Option<RecoveryId>) {
+        self.recoveries.record_claim(peer, recovery);
+    }
+
+    /// Returns the value of [`Self::record_last_recovery`] on the current link.
+    pub fn get_last_recovery(&self, peer: ReplicaId) -> Option<RecoveryId> {
+        self.recoveries.get_claim(peer)
     }
 
     /// Replaces the list of stored blocks that cannot be read.
@@ -282,22 +297,35 @@ impl CatchUp {
                 self.backfill.handle_digests(context, peer, last_height, &body)
             }
             SyncRequest::RetainedBlocks { height, .. } => self.backfill.handle_blocks(height, &body),
-            SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, epoch, &body),
+            SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, peer, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)
             }
         }
     }
 
-    fn accept_epoch_proof(&mut self, context: &SyncContext, epoch: u64, body: &[u8]) -> Outcome {
+    fn accept_epoch_proof(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        epoch: u64,
+        body: &[u8],
+    ) -> Outcome {
         let mut epochs = context.position.epochs.clone();
         let is_new = epoch > epochs.get_newest().epoch.number;
         let proof =
             borsh::from_slice::<Arc<EpochProof>>(body).ok().filter(|proof| proof.epoch.number == epoch);
         // A correct peer may send an epoch of a newer format version, so a failure is not blamable.
-        let Some(proof) = proof.filter(|proof| epochs.append_proof(proof.clone()).is_ok()) else {
+        let Some(proof) = proof else { return Outcome::Missing };
+        let (height, digest) = (context.position.height, context.position.digest);
+        let result = (epochs.append_proof(proof.clone()))
+            .and_then(|()| Ok(epochs.check_log_end(context.delivered_epochs, height, digest)?));
+        if let Err(error) = result {
+            if !matches!(error, EpochChainError::Epoch(_)) {
+                self.recoveries.record_contradiction(peer);
+            }
             return Outcome::Missing;
-        };
+        }
         self.events.extend(is_new.then_some(SyncEvent::EpochProof(proof)));
         Outcome::Delivered
     }
@@ -314,6 +342,11 @@ impl CatchUp {
         heights.sort_unstable_by_key(|&height| std::cmp::Reverse(height));
         self.highest_claim = heights.first().copied().unwrap_or(0);
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
+
+        let is_log_contradicted = self.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
+        if self.recoveries.is_history_abandoned(context, is_log_contradicted) {
+            self.events.push_back(SyncEvent::HistoryAbandoned);
+        }
 
         self.certifier.set_first_height(self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
@@ -408,10 +441,11 @@ impl CatchUp {
 
     /// A proof verifies by itself, so one peer suffices: the others may have keys that only the proof names.
     fn collect_epoch_proof_need(&self, context: &SyncContext) -> Option<(SyncRequest, FetchSpec)> {
-        self.behind_since.filter(|(_, since)| context.now - *since >= EPOCH_PROOF_DELAY)?;
+        let is_behind = self.behind_since.is_some_and(|(_, since)| context.now - since >= EPOCH_PROOF_DELAY);
         let epoch = context.position.epochs.get_newest().epoch.number + 1;
-        let holders: MemberSet =
-            context.peers.iter().filter(|peer| self.peers[peer.to_index()].epoch >= epoch).collect();
+        let is_holder = |peer: &ReplicaId| is_behind && self.peers[peer.to_index()].epoch >= epoch;
+        let holders =
+            self.recoveries.select_proof_holders(context) | context.peers.iter().filter(is_holder).collect();
         let spec = FetchSpec {
             holders,
             fallback: MemberSet::EMPTY,

@@ -6,6 +6,7 @@
 mod catch_up;
 mod history;
 mod protocol;
+mod recovery_claims;
 mod service;
 mod state_sync;
 mod tuning;

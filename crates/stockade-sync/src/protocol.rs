@@ -96,4 +96,6 @@ pub enum SyncEvent {
     /// A certified snapshot above the delivered height. The replica continues from `checkpoint` in `epoch`, which it
     /// knows, and outputs [`ServiceOutput::InstallCheckpoint`].
     Restored { checkpoint: Checkpoint, epoch: u64 },
+    /// A recovery has abandoned the replica's log or known epochs. Repeated at each tick.
+    HistoryAbandoned,
 }

@@ -160,7 +160,7 @@ impl EpochChain {
     ) -> Result<(), ReceiptError> {
         match delivered_epochs.proofs.last() {
             Some(proof) if proof.closing_header.height == height => self.check_header(&proof.closing_header),
-            None if height == 0 => Ok(()),
+            _ if height == 0 => Ok(()),
             _ => self.check_block(delivered_epochs.get_newest().epoch.number, height, digest),
         }
     }

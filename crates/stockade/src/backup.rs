@@ -126,7 +126,7 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
         .map(|height| format!("the record of block {height} (a restore rebuilds it)"));
     let missing = report.lacks_snapshot.then(|| {
         format!(
-            "the service's state (no snapshot covers the pruned blocks below height {})",
+            "the service's state (no intact, certified snapshot covers the pruned blocks below height {})",
             report.first_height
         )
     });

@@ -234,6 +234,10 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
             "Damaged in that backup, and repaired only if f + 1 surviving disks have them: {damage}\n"
         );
     }
+    if !backup_report.is_state_verified {
+        text += "Unverified: the sanctions, open proposals and live messages in that backup, which its member could have \
+                 edited; plan with another backup too, unless you trust that member\n";
+    }
     let mut omissions = serde_json::Map::new();
     for other in &backups {
         let (directory, block_count) =

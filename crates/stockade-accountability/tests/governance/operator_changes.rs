@@ -127,3 +127,21 @@ fn invalid_changes_name_their_cause() {
         assert_eq!(log.check_record(&log.create_approvals([0], &proposal)[0]), Err(error.into()));
     }
 }
+
+#[test]
+fn approvals_of_an_abandoned_recovery_plan_do_not_end_the_votes_of_a_running_group() {
+    for (reinstated_count, is_adopted) in [(2, true), (5, false), (7, false)] {
+        let mut log = Log::new(7);
+        log.activate_current_rules();
+        let changes = (0..reinstated_count).map(|index| Change::Reinstate { replica: to_replica(index) });
+        let approvals = log.create_approvals(0..5, &log.create_proposal(0, changes.collect()));
+        let result = log.check_record(&approvals[0]);
+        log.append_records(&approvals);
+        assert_eq!(
+            log.governance.get_pending_epoch().is_some(),
+            is_adopted,
+            "reinstated_count={reinstated_count}"
+        );
+        assert_eq!(result, is_adopted.then_some(()).ok_or(RecordError::RecoveryProposal));
+    }
+}

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use stockade_types::{Batch, BlockHeader, Certificate, DeliveredBlock, LogRecord, Reason};
+use stockade_types::{Batch, BlockHeader, Certificate, DeliveredBlock, LogRecord, Membership, Reason};
 
 use super::{OrderEvent, Orderer, voting::log_body};
 use crate::{BlockStore, Context, Ledger, VoteTable, pipeline::Pipeline};
@@ -104,9 +104,9 @@ impl Orderer {
         self.prune_final_heights();
     }
 
-    /// Starts `epoch`, after its predecessor's closing block or a snapshot.
-    pub fn enter_epoch(&mut self, epoch: u64) {
-        self.voter.enter_epoch(epoch);
+    /// Starts the epoch of `membership`, after its predecessor's closing block or a snapshot.
+    pub fn enter_epoch(&mut self, membership: &Membership) {
+        self.voter.enter_epoch(membership.epoch.number, membership.signing_id);
         (self.blocks, self.votes) = (BlockStore::default(), VoteTable::default());
         self.bodies.enter_epoch(self.get_final_height());
         self.pipeline = Pipeline::new(&self.ledger);

@@ -164,7 +164,7 @@ fn collect_ancestors(
 impl Orderer {
     pub fn new(membership: &Membership, key: SecretKey, state: SigningState, ledger: Ledger) -> Self {
         let mut orderer = Self {
-            voter: Voter::new(membership.group_id, key, state),
+            voter: Voter::new(membership.signing_id, key, state),
             votes: VoteTable::default(),
             previous_view_votes: VoteTable::default(),
             blocks: BlockStore::default(),
@@ -187,7 +187,7 @@ impl Orderer {
             events: VecDeque::new(),
             ledger,
         };
-        orderer.voter.enter_epoch(membership.epoch.number);
+        orderer.voter.enter_epoch(membership.epoch.number, membership.signing_id);
         orderer.reset_view_state();
         orderer
     }

@@ -151,3 +151,30 @@ fn recovers_from_a_disk_whose_newest_checkpoint_is_above_its_newest_certificate(
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
     fixture.check_recovery(&recovery, backup, &chain[..2]);
 }
+
+#[test]
+fn uses_only_a_snapshot_that_a_correct_member_has_signed() {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(8);
+    let path = fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 6).get_directory(), &chain[..6]);
+    for (signer_count, expected) in [(1, false), (2, true)] {
+        fixture.certify_snapshot(&path, signer_count);
+        let (backup, storage) = (fixture.open_backup(0), fixture.get_member(signer_count).storage);
+        restore_backup(&backup, &storage).unwrap();
+        assert_eq!(storage.directory.join("snapshots").join(path.file_name().unwrap()).exists(), expected);
+        let report = backup.verify().unwrap();
+        assert_eq!((report.lacks_snapshot, report.is_state_verified), (!expected, expected));
+    }
+}
+
+/// Open, see `journal/bug-edited-checkpoint-verifies.md`.
+#[test]
+#[should_panic(expected = "a snapshot that nobody has signed is restored")]
+fn refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(8), fixture.get_member(1).storage);
+    let path = fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 6).get_directory(), &chain[..6]);
+    restore_backup(&fixture.open_backup(0), &storage).unwrap();
+    let is_restored = storage.directory.join("snapshots").join(path.file_name().unwrap()).exists();
+    assert!(!is_restored, "a snapshot that nobody has signed is restored");
+}

@@ -8,7 +8,9 @@ use std::{
 
 use stockade_consensus::Ledger;
 use stockade_storage::StorageConfig;
-use stockade_sync::{SNAPSHOT_FORMAT_VERSION, SnapshotManifest, compute_chunk_digest};
+use stockade_sync::{
+    SNAPSHOT_FORMAT_VERSION, SnapshotManifest, SnapshotOffer, SnapshotStanding, compute_chunk_digest,
+};
 use stockade_types::{testing::TestGroup, *};
 use tempfile::TempDir;
 
@@ -65,11 +67,17 @@ pub fn damage_pattern(directory: &Path, pattern: &[u8]) -> PathBuf {
 pub struct Fixture {
     pub group: TestGroup,
     pub directory: TempDir,
+    /// The `format_version` of the headers that it builds.
+    pub header_version: u16,
 }
 
 impl Fixture {
     pub fn new() -> Self {
-        Self { group: TestGroup::new(4), directory: tempfile::tempdir().unwrap() }
+        Self {
+            group: TestGroup::new(4),
+            directory: tempfile::tempdir().unwrap(),
+            header_version: FORMAT_VERSION,
+        }
     }
 
     /// Returns one block per `(view, content)`, a second apart. `None` closes the epoch.
@@ -92,7 +100,7 @@ impl Fixture {
                 content.map(|content| Arc::new(Batch::seal(group_id, &group.keys[0], 0, parent, content))),
             );
             let header = BlockHeader {
-                format_version: FORMAT_VERSION,
+                format_version: self.header_version,
                 group_id,
                 epoch: 0,
                 view,
@@ -168,6 +176,20 @@ impl Fixture {
         fs::write(path.with_extension("data"), data).unwrap();
         fs::write(&path, encode(&manifest)).unwrap();
         path
+    }
+
+    /// Stores the signatures of the first `signer_count` members for the snapshot of `manifest_path`.
+    pub fn certify_snapshot(&self, manifest_path: &Path, signer_count: usize) {
+        let id = SnapshotManifest::decode(&fs::read(manifest_path).unwrap()).unwrap().compute_id();
+        let sign_snapshot = |index| {
+            (
+                ReplicaId::from_index(index),
+                self.group.keys[index].sign_statement(self.group.membership.signing_id, &id),
+            )
+        };
+        let offer = SnapshotOffer { id, signatures: (0..signer_count).map(sign_snapshot).collect() };
+        let standing: SnapshotStanding = borsh::from_slice(&encode(&(offer, 1u8))).unwrap();
+        fs::write(manifest_path.with_extension("standing"), standing.encode()).unwrap();
     }
 
     /// Like [`Self::write_disk`], for a log that lacks the blocks that its checkpoint at `height` does not need.

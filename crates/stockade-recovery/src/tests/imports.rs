@@ -46,6 +46,7 @@ fn leaves_no_file_of_a_failed_import_and_completes_a_repeated_one() {
     let (chain, records) = build_uncertified_log(&fixture);
     let (backup, storage) = (fixture.write_disk(0, records, None), fixture.get_member(1).storage);
     let paths = [4, 5].map(|height| fixture.write_snapshot(backup.get_directory(), &chain[..height]));
+    backup.verify().unwrap();
     // Reading a directory fails, after the log and the first snapshot are copied.
     let data_path = paths[1].with_extension("data");
     fs::remove_file(&data_path).and_then(|()| fs::create_dir(&data_path)).unwrap();

@@ -53,3 +53,19 @@ fn merges_only_if_another_backup_adds_a_block_or_a_needed_snapshot() {
         merge_backups(&backups, &fixture.group.epochs, &directory).unwrap().unwrap().verify().unwrap();
     assert_eq!((report.certified_height, report.snapshot_heights), (9, vec![6]));
 }
+
+#[test]
+fn replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "damaged"), (0, "b"), (0, "c"), (0, "d")]);
+    let checkpoint = Checkpoint { replay_from_height: 4, ..fixture.create_checkpoint(&chain) };
+    fixture.write_disk(
+        0,
+        [list_records(&chain, &[]), vec![LogRecord::Checkpoint(checkpoint.into())]].concat(),
+        None,
+    );
+    damage_pattern(&fixture.get_backup_directory(0), &encode(&chain[0].block.summary));
+    let backups = vec![fixture.open_backup(0), fixture.write_disk(1, list_records(&chain[..3], &[]), None)];
+    assert!(!backups[0].verify().unwrap().is_state_verified);
+    check_merged_recovery(&fixture, backups, &chain);
+}

@@ -230,3 +230,24 @@ fn keeps_the_messages_of_a_prepared_closing_block() {
     let reader = stockade_storage::open(&fixture.get_member(1).storage, drop).unwrap().reader;
     assert_eq!(reader.read_messages(3, 0..9, usize::MAX).unwrap(), chain[2].batches[0].messages);
 }
+
+#[test]
+fn gives_each_recovery_its_own_signing_id() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let recover_group = |backups: &[Backup], timestamp_ms| {
+        (0..4)
+            .map(|index| fixture.get_member(index).storage.directory)
+            .for_each(|path| drop(std::fs::remove_dir_all(path)));
+        let (mut recovery, backup) = fixture.plan_recovery(backups, timestamp_ms);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        apply_plan(&recovery, backup, &fixture.get_member(1)).unwrap();
+        recovery.get_epochs().get_newest().clone()
+    };
+    let [first, second] = [10_000, 15_000].map(|timestamp_ms| recover_group(&backups, timestamp_ms));
+    assert_eq!(first.epoch, second.epoch);
+    let third = recover_group(&[fixture.write_disk(1, Vec::new(), None)], 20_000);
+    let signing_ids = [first.group_id, first.signing_id, second.signing_id, third.signing_id];
+    assert_eq!(std::collections::BTreeSet::from(signing_ids).len(), 4);
+    assert!(first.last_recovery < second.last_recovery && second.last_recovery < third.last_recovery);
+}

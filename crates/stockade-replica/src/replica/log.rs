@@ -265,6 +265,7 @@ impl Replica {
                     self.group.known_epochs.append_proof(proof).expect("the proof extends the known chain");
                     self.update_linked_members();
                 }
+                SyncEvent::HistoryAbandoned => self.outputs.push_back(Output::HistoryAbandoned),
                 SyncEvent::Restored { checkpoint, epoch } => self.restore_snapshot(checkpoint, epoch),
             }
         }
@@ -308,7 +309,7 @@ impl Replica {
                 }
             }
         }
-        self.orderer.enter_epoch(membership.epoch.number);
+        self.orderer.enter_epoch(&membership);
         self.gossip.set_members(membership.members, get_gossip_limits(&membership));
         self.update_linked_members();
         self.guard.enter_epoch();

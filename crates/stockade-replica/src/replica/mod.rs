@@ -549,6 +549,7 @@ impl Replica {
             next_view: orderer.get_next_view(),
             suspected_until: suspicion.until_view,
             suspicion_kind: suspicion.get_kind(),
+            last_recovery: self.get_last_recovery(),
             ..group.timing.to_position()
         };
         if !is_live {

@@ -66,6 +66,8 @@ pub struct HistorySync {
     headers: HeaderWindow,
     chunks: ChunkWindow,
     claims: HeightClaims,
+    /// How often the next header of a closed epoch had another parent than the delivered block.
+    mismatch_count: usize,
 }
 
 impl HistorySync {
@@ -112,14 +114,22 @@ impl HistorySync {
         self.discard_delivered(position);
         self.chunks.plan_entries(position, &self.headers);
         let height = position.height + 1;
-        if self.headers.get_header(height)?.parent != position.digest {
-            // Two branches are certified, which takes more than `f` compromised keys. Deliver neither.
+        let header = self.headers.get_header(height)?;
+        if header.parent != position.digest {
+            // Two branches are certified, which takes a recovery or more than `f` compromised keys. Deliver neither.
+            self.mismatch_count += usize::from(header.epoch < position.epochs.get_newest().epoch.number);
             (self.headers, self.chunks) = Default::default();
             return None;
         }
         let batches = self.chunks.get_batches(height)?;
         let (header, certificate) = self.headers.get_block(height)?.clone();
         Some(SyncedBlock { header, certificate, batches })
+    }
+
+    /// Returns whether the delivered block is no ancestor of a known closing block. The first mismatch may stem from a
+    /// header that was stored before that block was known.
+    pub fn is_log_contradicted(&self) -> bool {
+        self.mismatch_count > 1
     }
 
     /// Returns the greatest height that a fetched certificate has proven final, or 0.

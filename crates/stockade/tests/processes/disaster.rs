@@ -199,3 +199,71 @@ fn refuses_a_plan_that_the_members_could_not_run() {
     run_command(&path, &format!("{arguments} max_live_messages=1000000000"));
     assert_command_fails(&path, &format_step("sign", 0, "backup"), "exceeds this replica's limits");
 }
+
+/// Replica 3 is down with an intact disk while the others recover from an older backup.
+fn check_missed_recovery(has_lost_epoch: bool) {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    let get_height = |group: &Group| group.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    back_up_replica(&group, 0, "old");
+    if has_lost_epoch {
+        group.adopt_changes("--parameter block_interval_ms=20", 3);
+    }
+    let height = get_height(&group);
+    wait_until("the log passes the heights of the recovery's blocks", || {
+        group.save_message(3, &create_request(b"lost"));
+        get_height(&group) > height + 10
+    });
+    fs::write(path.join("lost.json"), group.save_message(3, &create_request(b"lost")).to_string()).unwrap();
+    stop_all(&mut group);
+
+    let config_path = path.join("replica-3/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::copy(path.join("group.toml"), path.join("old.toml")).unwrap();
+    (0..3).for_each(|replica| delete_data(&group, replica));
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    for (step, replica) in
+        ["sign", "sign", "apply"].into_iter().flat_map(|step| [0, 1, 2].map(|id| (step, id)))
+    {
+        run_command(&path, &format_step(step, replica, "old"));
+    }
+    assert_command_fails(&path, "verify --group group.toml lost.json", "lost.json");
+
+    let run_arguments = "run --config replica-3/config.toml";
+    let expected = if has_lost_epoch { "conflicts with the known epoch" } else { "abandoned the stored log" };
+    assert_command_fails(&path, run_arguments, expected);
+    fs::write(&config_path, config.replace("group.toml", "old.toml")).unwrap();
+    for replica in [3, 0, 1, 2] {
+        group.start_replica(replica);
+    }
+    wait_until("replica 3 stops", || path.join("replica-3/data/abandoned").exists());
+    assert!(!group.stop_replica(3, Signal::SIGKILL));
+    assert_command_fails(&path, run_arguments, "know a recovery that abandoned");
+    for replica in 0..3 {
+        wait_until("the replica is ready", || group.get(replica, "/readyz").0 == 200);
+        let peers = group.get(replica, "/v1/status").1["peers"].clone();
+        assert!(
+            peers.as_array().unwrap().iter().all(|peer| peer["has_violated_protocol"] == false),
+            "{peers}"
+        );
+    }
+
+    // A rejoin, a change and a receipt use the signatures of the recovered history.
+    delete_data(&group, 3);
+    group.start_replica(3);
+    group.wait_until_ready();
+    group.adopt_changes("--parameter block_interval_ms=15", 3);
+    let reply = group.save_message(3, &create_request(b"new"));
+    run_command(&path, "group update --group group.toml");
+    check_receipt(&group, &group.read_common_log(1), &reply);
+}
+
+#[test]
+fn member_that_missed_a_recovery_stops_without_being_blamed() {
+    check_missed_recovery(false);
+}
+
+#[test]
+fn signatures_of_a_lost_epoch_are_invalid_in_the_recovered_epoch_of_that_number() {
+    check_missed_recovery(true);
+}

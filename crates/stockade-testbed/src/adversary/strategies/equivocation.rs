@@ -36,7 +36,7 @@ pub(super) struct Equivocation {
 
 impl Strategy for Equivocation {
     fn edit_outgoing(&mut self, context: &mut Context, outgoing: &mut Outgoing) -> bool {
-        let group_id = context.membership.group_id;
+        let signing_id = context.membership.signing_id;
         match (&mut outgoing.frame, self.kind) {
             _ if !context.targets.contains(outgoing.peer) => {}
             (Frame::Control { body: Control::Status(status), .. }, Kind::Batches)
@@ -44,7 +44,7 @@ impl Strategy for Equivocation {
             {
                 if let Some((statement, signature)) = &mut status.batch {
                     statement.digest.0[0] ^= 1;
-                    *signature = context.key.sign_statement(group_id, statement);
+                    *signature = context.key.sign_statement(signing_id, statement);
                     self.statement_count += 1;
                 }
             }
@@ -73,7 +73,7 @@ impl Strategy for Equivocation {
                 for vote in &mut status.votes {
                     let mut block = vote.to_block_ref(status.position.epoch, status.position.view);
                     block.digest.0[0] ^= 1;
-                    *vote = sign_vote(&context.key, group_id, vote.phase, block, vote.summary);
+                    *vote = sign_vote(&context.key, signing_id, vote.phase, block, vote.summary);
                     self.statement_count += 1;
                 }
             }
