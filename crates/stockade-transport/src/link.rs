@@ -119,6 +119,10 @@ impl Link {
         }
     }
 
+    pub fn get_route(&self) -> Route {
+        self.route
+    }
+
     pub fn get_queued_bytes(&self, channel: Channel) -> usize {
         match stream::get_stream_index(channel) {
             Some(stream_index) => self.queues[stream_index].get_queued_bytes(),

@@ -32,6 +32,9 @@ const LOOKUP_POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// An unanswered dial restarts, which resets QUIC's exponential backoff: packets leave at 0, 0.3 and 0.9 s.
 const DIAL_RESPONSE_TIMEOUT: Duration = Duration::from_millis(1200);
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
+/// Both timeouts double, up to this factor, after a dial that timed out although the member's packets arrived.
+/// A partition therefore keeps the short timeouts, and heals quickly.
+const MAX_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds quinn's packet records. A handshake needs about ten packets.
 const MAX_HANDSHAKE_PACKETS: u64 = 128;
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
@@ -49,13 +52,15 @@ pub(crate) const HANDSHAKE_SLOT_COUNT: usize = 3;
 struct Handshake {
     session: Session,
     started_at: Instant,
+    timeout_factor: u32,
 }
 
 impl Handshake {
     fn get_expiry(&self) -> Instant {
         let connection = &self.session.connection;
         let is_unanswered = connection.side().is_client() && connection.stats().udp_rx.datagrams == 0;
-        self.started_at + if is_unanswered { DIAL_RESPONSE_TIMEOUT } else { HANDSHAKE_TIMEOUT }
+        let timeout = if is_unanswered { DIAL_RESPONSE_TIMEOUT } else { HANDSHAKE_TIMEOUT };
+        self.started_at + self.timeout_factor * timeout
     }
 }
 
@@ -72,6 +77,9 @@ pub(crate) struct Peer {
     handshakes: [Option<Box<Handshake>>; HANDSHAKE_SLOT_COUNT],
     handshake_quota: TokenBucket,
     next_dial_at: Instant,
+    dial_timeout_factor: u32,
+    /// When a QUIC packet in the member's name last arrived, whether or not it belonged to a connection.
+    last_packet_at: Option<Instant>,
     next_log_at: Instant,
 }
 
@@ -94,6 +102,8 @@ impl Peer {
             handshakes: Default::default(),
             handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
             next_dial_at: now,
+            dial_timeout_factor: 1,
+            last_packet_at: None,
             next_log_at: now,
         }
     }
@@ -162,7 +172,11 @@ impl Peer {
 
     fn start_handshake(&mut self, origin: Origin, session: Session, context: &mut Context, now: Instant) {
         self.close_handshake(origin as usize, context, now);
-        self.handshakes[origin as usize] = Some(Box::new(Handshake { session, started_at: now }));
+        // An accepted handshake delays nothing, since the dialer's next attempt replaces it.
+        let timeout_factor =
+            if matches!(origin, Origin::Dialed) { self.dial_timeout_factor } else { MAX_TIMEOUT_FACTOR };
+        let handshake = Handshake { session, started_at: now, timeout_factor };
+        self.handshakes[origin as usize] = Some(Box::new(handshake));
     }
 
     /// Handles the packets of one read, whose bytes are `packets`.
@@ -183,6 +197,7 @@ impl Peer {
             }
         }
         if has_quic_packets {
+            self.last_packet_at = Some(now);
             self.read_frames(context, now);
         }
     }
@@ -261,6 +276,7 @@ impl Peer {
             let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
             // The peer drops datagram packets that arrive before the stream credit.
             let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
+            self.dial_timeout_factor = 1;
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
@@ -316,6 +332,11 @@ impl Peer {
         let handshake = self.handshakes[slot].as_mut()?;
         let expiry = handshake.get_expiry();
         if now >= expiry || handshake.session.connection.stats().path.sent_packets > MAX_HANDSHAKE_PACKETS {
+            if slot == Origin::Dialed as usize {
+                let has_received = self.last_packet_at.is_some_and(|time| time >= handshake.started_at);
+                self.dial_timeout_factor =
+                    if has_received { (2 * self.dial_timeout_factor).min(MAX_TIMEOUT_FACTOR) } else { 1 };
+            }
             self.close_handshake(slot, context, now);
             return None;
         }

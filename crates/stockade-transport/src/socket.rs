@@ -120,6 +120,12 @@ impl Socket {
         Ok(Self { socket, route: Some(route), overflow_count: 0, recent_read_bytes: 0 })
     }
 
+    /// Limits the kernel's receive queue to `queue_bytes`, which include its overhead per packet.
+    pub fn set_receive_queue_bytes(&self, queue_bytes: usize) -> io::Result<()> {
+        // Linux doubles the value.
+        Ok(setsockopt(&self.socket, sockopt::RcvBuf, &(queue_bytes / 2))?)
+    }
+
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {
         self.socket.local_addr()
     }

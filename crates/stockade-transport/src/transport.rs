@@ -43,6 +43,8 @@ const QUOTA_BLOCK_INTERVAL: Duration = Duration::from_millis(40);
 /// A group with long blocks is short of CPU, and gains more from fewer wake-ups than it loses by waiting up to 10 ms.
 const TICKS_PER_BLOCK: u32 = 16;
 const MAX_TICKED_INTERVAL: Duration = Duration::from_millis(160);
+/// The listen socket queues what its quota admits in this time, so that a dial does not time out in the queue.
+const MAX_LISTEN_QUEUE_DELAY: Duration = Duration::from_millis(500);
 const UNADVERTISED_HANDSHAKE_FACTOR: u64 = 5;
 
 /// The links of one replica to all other members.
@@ -89,6 +91,8 @@ impl Transport {
         let identity = Identity::new(&config);
         let limits = config.limits;
         let listen_socket = Socket::listen(config.listen_address, limits.socket_buffer_bytes)?;
+        let queue_bytes = limits.throttled_bytes_per_s as f64 * MAX_LISTEN_QUEUE_DELAY.as_secs_f64();
+        listen_socket.set_receive_queue_bytes((queue_bytes as usize).min(limits.socket_buffer_bytes))?;
         let poller = Poller::new(limits.tick, now)?;
         poller.register_socket(&listen_socket, LISTEN_TOKEN)?;
         let handshakes_per_s = limits.peer_handshakes_per_s.saturating_mul(UNADVERTISED_HANDSHAKE_FACTOR);
@@ -228,6 +232,7 @@ impl Transport {
         if now >= self.next_link_check_at {
             self.next_link_check_at = now + LINK_CHECK_INTERVAL;
             self.peers.iter_mut().for_each(|peer| peer.check_link(&mut self.context, now));
+            self.connect_link_sockets(now);
         }
         self.start_dials(now);
         let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
@@ -353,6 +358,24 @@ impl Transport {
                 let route = Route { local_ip: None, remote: address };
                 self.connect_socket(index, route, false, now);
                 self.peers[index].dial_peer(route, &mut self.context, now);
+            }
+        }
+    }
+
+    /// Retries the sockets that could not be opened. Until then, their links share the listen socket's quota.
+    fn connect_link_sockets(&mut self, now: Instant) {
+        for index in 0..self.peers.len() {
+            let Peer { link: Some(link), account, .. } = &self.peers[index] else { continue };
+            let route = link.get_route();
+            if account.get_socket_for(route).is_none() {
+                // Two links with one route would otherwise take the socket from each other at every check.
+                let has_link_on_route = |peer: &Peer| {
+                    peer.account.get_socket_for(route).is_some()
+                        && peer.link.as_ref().is_some_and(|link| link.get_route() == route)
+                };
+                if !self.peers.iter().any(has_link_on_route) {
+                    self.connect_socket(index, route, true, now);
+                }
             }
         }
     }

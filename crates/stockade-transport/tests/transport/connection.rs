@@ -37,6 +37,27 @@ fn handshakes_converge_under_heavy_loss() {
 }
 
 #[test]
+fn link_starts_at_a_round_trip_of_two_seconds() {
+    Group::connect(&[&Limits::default(); 2], create_delay(1000));
+}
+
+#[test]
+fn packets_of_an_ended_link_do_not_delay_a_dial_from_an_unadvertised_address() {
+    let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let mut group = create_unconnected_pair();
+    group.members[1].address = silent_socket.local_addr().unwrap().to_string();
+    let stale_packet = [&[0, 1][..], &[0; 1400]].concat();
+    for _ in 0..3000 {
+        silent_socket.send_to(&stale_packet, group.replicas[0].transport.get_local_address()).unwrap();
+    }
+    group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
+    group.run_until(|group| group.is_connected());
+    // Each dial has at least one packet per 0.6 s, and the handshake has about ten.
+    let stats = group.get_stats(1, 0);
+    assert!(stats.sent_packets < 15, "{stats:?}");
+}
+
+#[test]
 fn port_in_use_is_an_error_even_with_member_sockets_open() {
     let group = Group::connect(&[&Limits::default(); 2], None);
     let listen_address = group.replicas[0].transport.get_local_address();
