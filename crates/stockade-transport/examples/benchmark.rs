@@ -96,6 +96,7 @@ fn main() {
         loss_probability: arguments.loss_percent / 100.0,
         max_payload_bytes: None,
         uplink_bytes_per_s: arguments.uplink_mbit_s.map(|rate| rate * 125_000.0),
+        ..relay::Conditions::default()
     });
     let group = group::Group::start(configs.collect(), conditions);
     let start = Instant::now();

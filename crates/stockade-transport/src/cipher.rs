@@ -8,8 +8,12 @@
 //! number XOR a secret value, as in TLS, so that one key search cannot cover many links. A key
 //! protects 2^22 packets, half of the limit in RFC 9001, section 6.6. A packet is accepted at most once.
 
+use std::time::Instant;
+
 use ring::{aead, hkdf};
 use stockade_types::ReplicaId;
+
+use crate::arrivals::{Arrivals, Novelty, ReorderingWindow};
 
 pub(crate) const HEADER_BYTES: usize = 8;
 const TAG_BYTES: usize = 16;
@@ -96,43 +100,48 @@ pub(crate) struct OpenedPacket<'a> {
     pub payload: &'a [u8],
     /// No other packet with the same duplicated frames was accepted.
     pub is_first_copy: bool,
-    /// No packet with a higher number was accepted.
-    pub is_newest: bool,
+    pub packet_number: u64,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum OpenError {
+    /// A packet with the same number was accepted. This one was not decrypted.
+    Duplicate,
+    /// The packet is forged or too old.
+    Invalid,
 }
 
 pub(crate) struct Opener {
     secret: Secret,
     key: PhaseKey,
-    /// One above the highest accepted packet number.
-    next_packet_number: u64,
-    /// Bit `i` is set if packet `next_packet_number - 1 - i` was accepted. Older packets count as accepted.
-    accepted_mask: u128,
-    accepted_count: u64,
+    /// Of authenticated packets only.
+    arrivals: Arrivals,
 }
 
 impl Opener {
     pub fn new(secret: Secret) -> Self {
-        let key = PhaseKey::derive(&secret, 0);
-        Self { secret, key, next_packet_number: 0, accepted_mask: 0, accepted_count: 0 }
+        Self { secret, key: PhaseKey::derive(&secret, 0), arrivals: Arrivals::default() }
     }
 
-    /// Returns how many packets below the highest accepted one are missing.
-    pub fn get_missing_count(&self) -> u64 {
-        self.next_packet_number - self.accepted_count
+    pub fn get_lost_count(&self) -> u64 {
+        self.arrivals.get_lost_count()
     }
 
-    fn is_accepted(&self, packet_number: u64) -> bool {
-        let age = self.next_packet_number.checked_sub(packet_number + 1);
-        age.is_some_and(|age| age >= u128::BITS.into() || self.accepted_mask >> age & 1 == 1)
-    }
-
-    /// Decrypts `packet` in place. Returns `None` if it is forged, replayed or too old.
-    pub fn open_packet<'a>(&mut self, packet: &'a mut [u8]) -> Option<OpenedPacket<'a>> {
-        let (&mut header, ciphertext) = packet.split_first_chunk_mut::<HEADER_BYTES>()?;
+    /// Decrypts `packet` in place.
+    pub fn open_packet<'a>(
+        &mut self,
+        packet: &'a mut [u8],
+        arrived_at: Instant,
+        window: &mut ReorderingWindow,
+    ) -> Result<OpenedPacket<'a>, OpenError> {
+        let (&mut header, ciphertext) =
+            packet.split_first_chunk_mut::<HEADER_BYTES>().ok_or(OpenError::Invalid)?;
         let packet_number = u64::from_le_bytes(header) >> 16;
-        let (copy_index, copy_count) = *COPIES.get(usize::from(header[0]))?;
-        if self.is_accepted(packet_number) {
-            return None;
+        let (copy_index, copy_count) = *COPIES.get(usize::from(header[0])).ok_or(OpenError::Invalid)?;
+        match self.arrivals.classify_number(packet_number) {
+            Novelty::New => {}
+            Novelty::Duplicate => return Err(OpenError::Duplicate),
+            Novelty::Expired => return Err(OpenError::Invalid),
         }
         let phase = packet_number >> KEY_PHASE_SHIFT;
         let other_key = (phase != self.key.phase).then(|| Box::new(PhaseKey::derive(&self.secret, phase)));
@@ -140,18 +149,15 @@ impl Opener {
         let payload = key
             .key
             .open_in_place(key.create_nonce(packet_number), aead::Aad::from(header), ciphertext)
-            .ok()?;
+            .map_err(|_| OpenError::Invalid)?;
         if let Some(key) = other_key {
             self.key = *key;
         }
         let first_copy = packet_number.saturating_sub(copy_index as u64);
-        let is_first_copy = !(first_copy..first_copy + copy_count as u64).any(|copy| self.is_accepted(copy));
-        let advance = (packet_number + 1).saturating_sub(self.next_packet_number);
-        self.next_packet_number += advance;
-        self.accepted_mask = self.accepted_mask.unbounded_shl(advance.min(u128::BITS.into()) as u32)
-            | 1 << (self.next_packet_number - 1 - packet_number);
-        self.accepted_count += 1;
-        Some(OpenedPacket { payload, is_first_copy, is_newest: advance > 0 })
+        let is_first_copy = (first_copy..first_copy + copy_count as u64)
+            .all(|copy| self.arrivals.classify_number(copy) == Novelty::New);
+        self.arrivals.record_number(packet_number, arrived_at, window);
+        Ok(OpenedPacket { payload, is_first_copy, packet_number })
     }
 }
 
@@ -161,6 +167,12 @@ mod tests {
 
     fn create_pair() -> (Sealer, Opener) {
         (Sealer::new(ReplicaId::from_index(5), [1; 32]), Opener::new([1; 32]))
+    }
+
+    /// All packets arrive at `now`.
+    fn open_payload(opener: &mut Opener, packet: &[u8], now: Instant) -> Option<Vec<u8>> {
+        let mut packet = packet.to_vec();
+        Some(opener.open_packet(&mut packet, now, &mut ReorderingWindow::new(now)).ok()?.payload.to_vec())
     }
 
     fn create_packet(sealer: &mut Sealer) -> Vec<u8> {
@@ -183,16 +195,16 @@ mod tests {
     #[test]
     fn modified_truncated_and_foreign_packets_are_rejected() {
         let (mut sealer, mut opener) = create_pair();
-        let mut packet = create_packet(&mut sealer);
+        let (packet, now) = (create_packet(&mut sealer), Instant::now());
         assert!(!packet.windows(4).any(|window| window == [7; 4]));
         for bit_index in 0..8 * packet.len() {
             let mut modified = packet.clone();
             modified[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert!(opener.open_packet(&mut modified).is_none(), "bit_index={bit_index}");
-            assert!(opener.open_packet(&mut packet.clone()[..bit_index / 8]).is_none());
+            assert!(open_payload(&mut opener, &modified, now).is_none(), "bit_index={bit_index}");
+            assert!(open_payload(&mut opener, &packet[..bit_index / 8], now).is_none());
         }
-        assert!(Opener::new([2; 32]).open_packet(&mut packet.clone()).is_none());
-        assert_eq!(opener.open_packet(&mut packet).unwrap().payload, [7; 20]);
+        assert!(open_payload(&mut Opener::new([2; 32]), &packet, now).is_none());
+        assert_eq!(open_payload(&mut opener, &packet, now).unwrap(), [7; 20]);
     }
 
     #[test]
@@ -201,10 +213,11 @@ mod tests {
         sealer.next_packet_number = (1 << KEY_PHASE_SHIFT) - 100;
         let packets: Vec<_> = (0..200).map(|_| create_packet(&mut sealer)).collect();
         assert_eq!(sealer.key.phase, 1);
+        let now = Instant::now();
         let mut count_accepted = || {
-            let is_accepted = |packet: &&Vec<u8>| opener.open_packet(&mut packet.to_vec()).is_some();
+            let is_accepted = |packet: &&Vec<u8>| open_payload(&mut opener, packet, now).is_some();
             packets.iter().rev().filter(is_accepted).count()
         };
-        assert_eq!([count_accepted(), count_accepted()], [128, 0]);
+        assert_eq!([count_accepted(), count_accepted()], [200, 0]);
     }
 }

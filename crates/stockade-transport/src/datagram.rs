@@ -9,7 +9,8 @@ use bytes::Bytes;
 use stockade_types::{Channel, MAX_DATAGRAM_FRAME_BYTES, ReplicaId};
 
 use crate::{
-    cipher::{MAX_COPY_COUNT, Opener, Sealer, Secret, find_copy_number},
+    arrivals::ReorderingWindow,
+    cipher::{MAX_COPY_COUNT, OpenError, Opener, Sealer, Secret, find_copy_number},
     config::MIN_UDP_PAYLOAD_BYTES,
     feedback::Feedback,
     packing::{Packer, RecordKind, RecordQueue, Role, SendFormat, read_record},
@@ -35,6 +36,10 @@ pub(crate) enum Content {
 pub(crate) struct DatagramPath {
     pub feedback: Feedback,
     pub feedback_sent_at: Instant,
+    /// The link's QUIC packets take the same path, and share it.
+    pub reordering_window: ReorderingWindow,
+    /// Feedback in a packet with a lower number is outdated.
+    feedback_packet_number: u64,
     queue: RecordQueue,
     sealer: Sealer,
     opener: Opener,
@@ -52,6 +57,8 @@ impl DatagramPath {
         Self {
             feedback: Feedback::new(now),
             feedback_sent_at: now,
+            reordering_window: ReorderingWindow::new(now),
+            feedback_packet_number: 0,
             queue: RecordQueue::default(),
             sealer: Sealer::new(local_id, send_secret),
             opener: Opener::new(receive_secret),
@@ -166,13 +173,19 @@ impl DatagramPath {
         if size_bytes > MAX_PACKET_BYTES {
             return;
         }
-        let Some(mut packet) = self.opener.open_packet(packet) else { return };
-        self.feedback.record_packet(size_bytes, self.opener.get_missing_count());
+        let mut packet = match self.opener.open_packet(packet, arrived_at, &mut self.reordering_window) {
+            Ok(packet) => packet,
+            Err(OpenError::Duplicate) => return quota.refund_duplicate(size_bytes),
+            Err(OpenError::Invalid) => return,
+        };
+        quota.record_new_packet();
+        self.feedback.record_packet(size_bytes, self.opener.get_lost_count());
         while let Some((kind, record)) = read_record(&mut packet.payload) {
             quota.charge_frame();
             let content = match kind {
-                RecordKind::Feedback if !packet.is_newest => None,
+                RecordKind::Feedback if packet.packet_number < self.feedback_packet_number => None,
                 RecordKind::Feedback => {
+                    self.feedback_packet_number = packet.packet_number;
                     self.feedback.handle_record(record, arrived_at).map(Content::RoundTrip)
                 }
                 RecordKind::Shard => self.decoder.decode_shard(record).map(|frame| {

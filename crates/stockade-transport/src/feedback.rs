@@ -18,7 +18,6 @@ pub(crate) struct Feedback {
     /// The peer's newest `send_time_us`, less the local time of its arrival.
     echo_offset_us: Option<u32>,
     received_bytes: u64,
-    /// Never decreases, although a reordered packet is missing only for a while.
     missing_packets: u64,
     sent_bytes: u64,
     pub sent_packets: u64,
@@ -52,7 +51,7 @@ impl Feedback {
 
     pub fn record_packet(&mut self, size_bytes: usize, missing_packets: u64) {
         self.received_bytes += size_bytes as u64;
-        self.missing_packets = self.missing_packets.max(missing_packets);
+        self.missing_packets = missing_packets;
     }
 
     /// An `echo_us` of 0 stands for none.
@@ -65,7 +64,7 @@ impl Feedback {
         record
     }
 
-    /// Takes the record of the newest packet. Returns a round-trip sample if the peer got more packets.
+    /// Takes the peer's newest record. Returns a round-trip sample if the peer got more packets.
     pub fn handle_record(&mut self, record: &[u8], arrived_at: Instant) -> Option<Duration> {
         let fields: [[u8; 4]; 4] = record.as_chunks().0.try_into().ok()?;
         let [send_time_us, echo_us, received_bytes, lost_packets] = fields.map(u32::from_le_bytes);

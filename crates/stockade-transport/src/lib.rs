@@ -46,6 +46,7 @@
 //! # Ok::<(), Box<dyn std::error::Error>>(())
 //! ```
 
+mod arrivals;
 mod cipher;
 mod config;
 mod context;
@@ -65,6 +66,7 @@ mod quota;
 mod reassembly;
 mod resolver;
 mod scheduler;
+mod sequencer;
 mod shard;
 mod socket;
 mod stream;

@@ -11,16 +11,19 @@ use stockade_types::{Channel, ReplicaId};
 
 use crate::{
     Event, Limits, PeerStats,
+    arrivals::Novelty,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES, STREAM_RESERVE_BYTES},
     context::{Account, Context},
     datagram::{Content, DatagramPath},
     live_share::LiveShare,
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
+    quota::ReadQuota,
+    sequencer::Sequencer,
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received, Route},
     stream::{self, FrameQueue, OversizedFrame, RETAINED_ENTRY_BYTES, STREAM_CHANNELS, STREAM_COUNT},
-    stream_input::StreamInput,
+    stream_input::{StreamInput, get_max_held_bytes},
 };
 
 const DATAGRAM_SECRET_LABEL: &[u8] = b"EXPORTER-stockade-datagrams";
@@ -73,6 +76,9 @@ pub(crate) struct Link {
     quic_lost_packets: u64,
     needs_keep_alive: bool,
     stream_bytes_since_feedback: usize,
+    sequencer: Sequencer<ConnectionEvent>,
+    /// What QUIC was passed since its streams were last read.
+    unread_packet_bytes: usize,
     input: StreamInput,
     /// Wire bytes of new data that QUIC holds. Whatever else it sends is a retransmission or an ACK.
     granted_bytes: usize,
@@ -108,6 +114,8 @@ impl Link {
             quic_lost_packets: 0,
             needs_keep_alive: false,
             stream_bytes_since_feedback: 0,
+            sequencer: Sequencer::new(),
+            unread_packet_bytes: 0,
             input: StreamInput::default(),
             granted_bytes: 0,
             is_dirty: true,
@@ -283,7 +291,10 @@ impl Link {
 
     /// Returns when the link next needs a flush, apart from its queued streams.
     pub fn get_timeout(&self, now: Instant) -> Option<Instant> {
-        if self.is_dirty || self.input.has_unread_data() { Some(now) } else { self.timeout }
+        if self.is_dirty || self.input.has_unread_data() {
+            return Some(now);
+        }
+        self.timeout.into_iter().chain(self.sequencer.get_timeout(&self.datagrams.reordering_window)).min()
     }
 
     /// Runs QUIC's timers and sends. Retransmissions may use `spare_bytes` of the uplink, or else one packet.
@@ -316,6 +327,9 @@ impl Link {
                 self.granted_bytes = 0;
                 break false;
             };
+            for packet in context.packet_buffer.chunks_mut(transmit.segment_size.unwrap_or(usize::MAX)) {
+                self.sequencer.write_sequence(packet);
+            }
             account.send_packets(self.route, transmit.segment_size, context);
             account.send_quota.charge_quic_send();
             account.read_quota.refund_acknowledgements(transmit.size);
@@ -329,8 +343,54 @@ impl Link {
         check_limit("unacknowledged packets", self.session.get_unacknowledged_count(), limit)
     }
 
-    pub fn handle_quic_packet(&mut self, packet: ConnectionEvent) {
+    /// Takes a QUIC packet and its size. Call [`Self::read_frames`] after the packets of one read.
+    pub fn handle_quic_packet(
+        &mut self,
+        (packet, size_bytes): (ConnectionEvent, usize),
+        sequence: Option<u64>,
+        arrived_at: Instant,
+        quota: &mut ReadQuota,
+    ) {
+        let Some(sequence) = sequence else { return self.deliver_packet(packet, size_bytes) };
+        let window = &mut self.datagrams.reordering_window;
+        match self.sequencer.push_packet(sequence, (packet, size_bytes), arrived_at, window) {
+            Novelty::New => quota.record_new_packet(),
+            Novelty::Duplicate => quota.refund_duplicate(size_bytes),
+            Novelty::Expired => {}
+        }
+    }
+
+    /// Stops waiting for overtaken QUIC packets that had not arrived by `read_until`. Returns whether there were any.
+    pub fn expire_gaps(&mut self, read_until: Instant) -> bool {
+        let window = &self.datagrams.reordering_window;
+        let is_due = self.sequencer.get_timeout(window).is_some_and(|timeout| timeout <= read_until);
+        if is_due {
+            self.sequencer.expire_gaps(read_until, window);
+        }
+        is_due
+    }
+
+    /// Passes QUIC the packets that are next in order, at most as many as one read of the socket holds.
+    /// Returns whether more may follow.
+    fn release_packets(&mut self, limits: &Limits) -> bool {
+        // The stream data of both buffers is within one receive window.
+        let max_bytes = get_max_held_bytes(limits).saturating_sub(self.input.get_held_bytes());
+        while let Some(size_bytes) = self.sequencer.find_releasable_bytes(max_bytes) {
+            if self.unread_packet_bytes > 0
+                && self.unread_packet_bytes + size_bytes > MAX_UDP_PAYLOAD_BYTES.into()
+            {
+                return true;
+            }
+            if let Some(packet) = self.sequencer.pop_packet() {
+                self.deliver_packet(packet, size_bytes);
+            }
+        }
+        false
+    }
+
+    fn deliver_packet(&mut self, packet: ConnectionEvent, size_bytes: usize) {
         self.session.connection.handle_event(packet);
+        self.unread_packet_bytes += size_bytes;
         self.is_dirty = true;
     }
 
@@ -376,13 +436,29 @@ impl Link {
         self.input.has_unread_data()
     }
 
-    /// Turns what QUIC has received into events, as far as the read quota allows.
+    /// Turns the QUIC packets that are next in order into events, as far as the read quota allows.
     pub fn read_frames(
         &mut self,
         account: &mut Account,
         context: &mut Context,
         now: Instant,
     ) -> Result<(), LinkError> {
+        loop {
+            let has_more = self.release_packets(&context.limits);
+            self.read_connection(account, context, now)?;
+            if !has_more {
+                return Ok(());
+            }
+        }
+    }
+
+    fn read_connection(
+        &mut self,
+        account: &mut Account,
+        context: &mut Context,
+        now: Instant,
+    ) -> Result<(), LinkError> {
+        self.unread_packet_bytes = 0;
         self.session.check_received_frames()?;
         while let Some(event) = self.session.connection.poll() {
             match event {
@@ -428,6 +504,7 @@ impl Link {
         stats.udp_payload_bytes = self.udp_payload_bytes;
         stats.pacing_bytes_per_s = self.pacer.get_background_bytes_per_s();
         stats.rtt = self.monitor.get_recent_rtt();
+        self.datagrams.reordering_window.update_bounds(stats.rtt, now);
         self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
         // QUIC cannot see that datagram packets stopped fitting the path, so their loss restarts its MTU discovery.
         if self.datagrams.take_black_hole_suspicion() && self.udp_payload_bytes > MIN_UDP_PAYLOAD_BYTES {

@@ -2,6 +2,7 @@
 
 use crate::{
     Limits, STREAM_RESERVE_BYTES,
+    arrivals::MAX_ARRIVALS_BYTES,
     peer::HANDSHAKE_SLOT_COUNT,
     quic::get_max_unacknowledged_packets,
     shard::MAX_PARTIAL_BYTES,
@@ -37,6 +38,7 @@ impl MemoryBound {
                 + reassembly_bytes
                 + entry_count * ENTRY_BYTES
                 + shard_bytes
+                + 2 * MAX_ARRIVALS_BYTES
                 + (1 + HANDSHAKE_SLOT_COUNT) * CONNECTION_STATE_BYTES,
             send_bytes_per_peer: limits.get_stream_queue_bytes() + STREAM_COUNT * STREAM_RESERVE_BYTES,
         }

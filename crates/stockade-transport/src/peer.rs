@@ -22,6 +22,7 @@ use crate::{
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     resolver::Resolver,
+    sequencer::take_sequence,
     socket::{Received, Route, Socket},
     tls::Identity,
     token_bucket::TokenBucket,
@@ -190,7 +191,7 @@ impl Peer {
         let mut has_quic_packets = false;
         for packet in packets.chunks_mut(received.segment_bytes) {
             if !is_datagram_packet(packet) {
-                self.handle_quic_packet(received.route, packet, context, now);
+                self.handle_quic_packet(received, packet, context, now);
                 has_quic_packets = true;
             } else if let Some(link) = &mut self.link {
                 link.handle_datagram_packet(received, packet, &mut self.account, context, now);
@@ -225,11 +226,26 @@ impl Peer {
         }
     }
 
-    fn handle_quic_packet(&mut self, route: Route, packet: &[u8], context: &mut Context, now: Instant) {
-        match self.endpoint.route_packet(route, packet, now, &mut context.packet_buffer) {
+    fn handle_quic_packet(
+        &mut self,
+        received: &Received,
+        packet: &mut [u8],
+        context: &mut Context,
+        now: Instant,
+    ) {
+        let sequence = take_sequence(packet);
+        match self.endpoint.route_packet(received.route, packet, now, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
-                    return link.handle_quic_packet(event);
+                    // QUIC discards a packet from another address, so it must not displace one of the link's.
+                    let sequence = sequence.filter(|_| received.route.remote == link.get_route().remote);
+                    let quota = &mut self.account.read_quota;
+                    return link.handle_quic_packet(
+                        (event, packet.len()),
+                        sequence,
+                        received.arrived_at,
+                        quota,
+                    );
                 }
                 for slot in 0..HANDSHAKE_SLOT_COUNT {
                     if let Some(handshake) =
@@ -287,9 +303,9 @@ impl Peer {
 
     pub fn read_frames(&mut self, context: &mut Context, now: Instant) {
         let Some(link) = &mut self.link else { return };
-        self.endpoint.exchange_events(&mut link.session);
-        if let Err(error) = link.read_frames(&mut self.account, context, now) {
-            self.close_link(&error, context, now);
+        match link.read_frames(&mut self.account, context, now) {
+            Ok(()) => self.endpoint.exchange_events(&mut link.session),
+            Err(error) => self.close_link(&error, context, now),
         }
     }
 

@@ -30,6 +30,7 @@ use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
     link::{LinkError, check_limit},
+    sequencer::SEQUENCE_BYTES,
     socket::Route,
     tls::{Identity, OfferedVersion},
 };
@@ -40,15 +41,20 @@ const CRYPTO_BUFFER_BYTES: usize = 8 * 1024;
 const MAX_SETUP_FRAMES: usize = 256;
 /// Each stream frame of one read queues an event inside quinn, whose queue never shrinks.
 const MAX_STREAM_FRAMES_PER_READ: usize = 1024;
-const CONNECTION_ID_BYTES: usize = 5;
+/// The sender, three random bytes and the space for a sequence number. quinn accepts no dial to an id below 8 bytes,
+/// so a late reply to an abandoned dial spends no handshake quota.
+pub(crate) const CONNECTION_ID_BYTES: usize = 4 + SEQUENCE_BYTES;
 const INITIAL_CONNECTION_ID_BYTES: usize = 16;
 /// A gap is acknowledged at once, so this delays only the recovery of the last packet before a silence.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
 
+pub(crate) fn has_long_header(packet: &[u8]) -> bool {
+    packet.first().is_some_and(|byte| byte & 0x80 != 0)
+}
+
 /// Returns the member that `packet` claims to come from.
 pub(crate) fn parse_sender(packet: &[u8]) -> Option<ReplicaId> {
-    let has_long_header = packet.first()? & 0x80 != 0;
-    let id_byte = packet.get(if has_long_header { 6 } else { 1 })?;
+    let id_byte = packet.get(if has_long_header(packet) { 6 } else { 1 })?;
     ReplicaId::try_from(u64::from(*id_byte)).ok()
 }
 
@@ -257,7 +263,9 @@ struct SenderIdGenerator(ReplicaId);
 
 impl ConnectionIdGenerator for SenderIdGenerator {
     fn generate_cid(&mut self) -> ConnectionId {
-        generate_connection_id(self.0, CONNECTION_ID_BYTES)
+        let mut id = generate_connection_id(self.0, CONNECTION_ID_BYTES);
+        id[CONNECTION_ID_BYTES - SEQUENCE_BYTES..].fill(0);
+        id
     }
 
     fn cid_len(&self) -> usize {

@@ -5,7 +5,8 @@
 //!
 //! Packets cost CPU regardless of size, so each is charged [`PACKET_COST`] units of work, and each byte that
 //! reaches the application refunds one, except in small plain datagrams. Useful traffic is then limited by bytes,
-//! while padding, duplicates, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
+//! while padding, retransmissions, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
+//! A sender cannot know that the network duplicates its packets, so [`MAX_DUPLICATES_PER_PACKET`] cost only bytes.
 
 use std::time::{Duration, Instant};
 
@@ -22,6 +23,9 @@ const FRAME_COST: f64 = 64.0;
 const MIN_LARGE_DATAGRAM_BYTES: usize = 512;
 /// The debt that one read of coalesced packets can cause.
 const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
+const MAX_DUPLICATES_PER_PACKET: usize = 3;
+/// Covers the duplicates of the packets that are in flight at once.
+const MAX_DUPLICATE_CREDIT: usize = 8192;
 /// A flood is then read in batches, which costs less per packet.
 const MIN_READ_PAUSE: Duration = Duration::from_millis(25);
 const READ_BURST: Duration = Duration::from_secs(2);
@@ -50,6 +54,8 @@ pub(crate) struct ReadQuota {
     bytes: TokenBucket,
     work: TokenBucket,
     datagrams: TokenBucket,
+    /// How many duplicates are refunded.
+    duplicate_credit: usize,
     is_throttled: bool,
 }
 
@@ -59,6 +65,7 @@ impl ReadQuota {
             bytes: create_full_bucket(now),
             work: create_full_bucket(now),
             datagrams: create_full_bucket(now),
+            duplicate_credit: 0,
             is_throttled,
         };
         quota.apply_limits(limits);
@@ -102,6 +109,20 @@ impl ReadQuota {
     pub fn charge_packets(&mut self, packet_count: usize, size_bytes: usize) {
         self.bytes.charge_tokens(size_bytes as f64);
         self.work.charge_tokens(packet_count as f64 * PACKET_COST);
+    }
+
+    pub fn record_new_packet(&mut self) {
+        self.duplicate_credit = (self.duplicate_credit + MAX_DUPLICATES_PER_PACKET).min(MAX_DUPLICATE_CREDIT);
+    }
+
+    /// Refunds the work of a packet that was dropped before its decryption. It then costs [`PACKET_COST`] bytes or
+    /// more, so that duplicates cannot exceed the packet rate of large datagrams.
+    pub fn refund_duplicate(&mut self, size_bytes: usize) {
+        if self.duplicate_credit > 0 && !self.is_throttled {
+            self.duplicate_credit -= 1;
+            self.work.refund_tokens(PACKET_COST);
+            self.bytes.charge_tokens((PACKET_COST - size_bytes as f64).max(0.0));
+        }
     }
 
     pub fn charge_frame(&mut self) {

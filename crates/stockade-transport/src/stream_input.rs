@@ -57,6 +57,11 @@ impl StreamInput {
         self.readable_mask != 0
     }
 
+    /// Returns the stream data that waits behind a gap or an exhausted quota.
+    pub fn get_held_bytes(&self) -> usize {
+        self.withheld_bytes
+    }
+
     /// `None` stands for all streams.
     pub fn set_readable(&mut self, stream_index: Option<usize>) {
         self.readable_mask |= stream_index.map_or((1 << STREAM_COUNT) - 1, |index| 1 << index);

@@ -259,13 +259,22 @@ impl Transport {
         self.scheduler.sync_budget.record_iteration(now - self.iteration_due_at, self.peers.len(), now);
         self.iteration_due_at =
             self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
-        let now = Instant::now();
+        let (polled_at, now) = (self.iteration_due_at, Instant::now());
         self.resume_reading(now);
         self.last_pass_bytes = 0;
         for _ in 0..MAX_TURNS_PER_PASS {
             ready_tokens.retain(|token| self.read_socket(*token, now).unwrap_or(false));
             if ready_tokens.is_empty() || self.last_pass_bytes >= MAX_PASS_BYTES {
                 break;
+            }
+        }
+        for peer in &mut self.peers {
+            // An awaited packet may be in a socket that was not read to its end.
+            if peer.resume_reading_at.is_none()
+                && !ready_tokens.contains(&peer.account.id.to_index())
+                && peer.link.as_mut().is_some_and(|link| link.expire_gaps(polled_at))
+            {
+                peer.read_frames(&mut self.context, now);
             }
         }
         self.backlog_since = self.backlog_since.or(Some(now)).filter(|_| !ready_tokens.is_empty());

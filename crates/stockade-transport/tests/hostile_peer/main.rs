@@ -80,6 +80,21 @@ fn data_behind_a_gap_gets_no_more_than_a_window() {
     }));
 }
 
+#[test]
+fn packets_that_wait_for_overtaken_ones_share_the_window_with_stream_data() {
+    let mut peer = RawPeer::connect(&create_limits());
+    // A late packet opens the reordering window.
+    peer.send_sequenced_packet(2, &[0x01]);
+    std::thread::sleep(Duration::from_millis(20));
+    peer.send_sequenced_packet(1, &[0x01]);
+    let allocations = allocation_counter::measure(|| {
+        (0..380).for_each(|index| peer.send_packet(&encode_stream_frame(0, 1 + 1000 * index, 1000)));
+        (2..500).for_each(|index| peer.send_sequenced_packet(2 * index, &[0; 60_000]));
+    });
+    // The window, its slack and the copies of one packet. Separate buffers would hold 380,000 bytes more.
+    assert!(peer.is_connected && allocations.bytes_max < 1_050_000, "{allocations:?}");
+}
+
 /// Each frame is just over half complete, where a buffer that doubles holds twice its content.
 #[test]
 fn incomplete_frames_hold_little_more_than_their_bytes() {

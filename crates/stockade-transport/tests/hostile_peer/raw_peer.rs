@@ -18,7 +18,7 @@ use stockade_types::ReplicaId;
 use crate::tls::Identity;
 
 pub const PEER: ReplicaId = ReplicaId::from_index(1);
-const CONNECTION_ID_BYTES: usize = 5;
+const CONNECTION_ID_BYTES: usize = 7;
 
 #[derive(Debug, Default)]
 struct SecretLog(OnceLock<Vec<u8>>);
@@ -137,6 +137,11 @@ impl RawPeer {
 
     /// Sends `frames` in one packet, and lets the target handle it.
     pub fn send_packet(&mut self, frames: &[u8]) {
+        self.send_sequenced_packet(0, frames);
+    }
+
+    /// A `sequence_field` of 0 stands for no sequence number.
+    pub fn send_sequenced_packet(&mut self, sequence_field: u32, frames: &[u8]) {
         self.packet_number += 1;
         let number = self.packet_number.to_be_bytes();
         let mut packet = [&[0x43], &self.connection_id[..], &number].concat();
@@ -152,6 +157,7 @@ impl RawPeer {
         let mask = header_key.new_mask(&payload[..16]).unwrap();
         packet[0] ^= mask[0] & 0x1f;
         packet[1 + CONNECTION_ID_BYTES..].iter_mut().zip(&mask[1..]).for_each(|(byte, mask)| *byte ^= mask);
+        packet[CONNECTION_ID_BYTES - 2..][..3].copy_from_slice(&sequence_field.to_le_bytes()[..3]);
         packet.extend(payload);
         self.socket.send(&packet).unwrap();
         self.run_target();

@@ -52,9 +52,9 @@ fn packets_of_an_ended_link_do_not_delay_a_dial_from_an_unadvertised_address() {
     }
     group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
     group.run_until(|group| group.is_connected());
-    // Each dial has at least one packet per 0.6 s, and the handshake has about ten.
+    // Dials send three packets per second, and the handshake about ten. The listen quota admits 3,000 in 16 s.
     let stats = group.get_stats(1, 0);
-    assert!(stats.sent_packets < 15, "{stats:?}");
+    assert!(stats.sent_packets < 35, "{stats:?}");
 }
 
 #[test]

@@ -7,4 +7,5 @@ mod group;
 mod live_share;
 mod quota;
 mod relay;
+mod reordering;
 mod replay;

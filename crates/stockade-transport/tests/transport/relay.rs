@@ -12,6 +12,10 @@ use std::{
 #[derive(Clone, Default)]
 pub struct Conditions {
     pub one_way_delay: Duration,
+    /// Each packet takes up to this much longer, independently, so packets are reordered.
+    pub reordering_jitter: Duration,
+    /// Further copies of each packet.
+    pub duplicate_count: usize,
     pub loss_probability: f64,
     /// Larger packets are dropped.
     pub max_payload_bytes: Option<usize>,
@@ -109,8 +113,10 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
                 *idle_at = now.max(*idle_at) + Duration::from_secs_f64(transmission_s);
                 packet_count += 1;
                 let route = (source_index, addresses[destination_index]);
-                let due_at = *idle_at + conditions.one_way_delay;
-                delayed_packets.push(Reverse((due_at, packet_count, route, buffer[..size_bytes].to_vec())));
+                let jitter = conditions.reordering_jitter * u32::from((random_state >> 32) as u8) / 256;
+                let due_at = *idle_at + conditions.one_way_delay + jitter;
+                let entry = Reverse((due_at, packet_count, route, buffer[..size_bytes].to_vec()));
+                delayed_packets.extend(std::iter::repeat_n(entry, 1 + conditions.duplicate_count));
             }
         }
         let now = Instant::now();
