@@ -7,7 +7,8 @@ and neither client could read a page.
 that status of the stream as a claim about each message.
 
 **Fix.** Python allows a microsecond per byte before a hedge, as Rust does. A read has at most `f + 1` unanswered calls, and is
-repeated without early hedges if they all time out. An upload beyond `request_timeout_ms` gets `busy`.
+repeated without early hedges if they all time out. An upload beyond `request_timeout_ms` gets `busy`. Python then sends the message
+without concurrent attempts, and `submit_messages` shrinks its window while chunks are slow.
 
-**Test.** `page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone`, `incomplete_headers_and_bodies_time_out`, and three
+**Test.** `page_that_hedged_calls_delay_beyond_the_timeout_is_read_alone`, `incomplete_headers_and_bodies_time_out`, and five
 tests in `test_failover.py`.

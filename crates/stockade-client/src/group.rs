@@ -25,7 +25,7 @@ use crate::{
     channel::{MemberChannel, create_channel},
     epochs::EpochCheck,
     linger::compute_linger_time,
-    log_position::LogPosition,
+    log_position::has_recovery_since,
     proto::{self, stockade_client::StockadeClient},
 };
 
@@ -112,13 +112,10 @@ impl Group {
     pub fn append_epoch(&self, proof: EpochProof) -> Result<(), EpochChainError> {
         let mut proofs = lock(&self.proofs);
         let mut epochs = lock(&self.epochs);
-        let known_count = epochs.get_proofs().len();
+        let known_number = epochs.get_newest().epoch.number;
         Arc::make_mut(&mut epochs).append_proof(proof.into())?;
-        if epochs.get_proofs().len() > known_count {
-            proofs.retain(|_, proof| {
-                let epoch = proof.certificate.block.epoch;
-                !proof.summaries.iter().any(|&summary| LogPosition { epoch, summary }.is_abandoned(&epochs))
-            });
+        if has_recovery_since(&epochs, known_number) {
+            proofs.clear();
         }
         Ok(())
     }

@@ -62,6 +62,11 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
         if claim_count == 0 { 0 } else { thresholds.quorum }
     }
 
+    /// Returns the number of claims that ends a round without a verdict.
+    fn get_max_claim_count(thresholds: &Thresholds) -> usize {
+        thresholds.quorum
+    }
+
     /// Returns whether `failure` justifies another round, even if no member has made a claim.
     fn is_transient(failure: &ReplicaFailure) -> bool {
         failure.kind == FailureKind::Behind
@@ -131,7 +136,7 @@ async fn run_round<Q: Query>(
     let (mut unasked, thresholds) = (shuffle_members(membership), &membership.thresholds);
     let (mut calls, mut claims, mut failures) = (JoinSet::new(), Vec::new(), Failures::default());
     let mut hedge_at = Instant::now() + hedging.delay;
-    while claims.len() < thresholds.quorum {
+    while claims.len() < Q::get_max_claim_count(thresholds) {
         let missing_count = Q::get_claim_target(claims.len(), thresholds).saturating_sub(claims.len());
         let mut call_target = missing_count.max(failures.iter().len() - claims.len()).max(1);
         if Instant::now() >= hedge_at {
@@ -223,8 +228,11 @@ pub(crate) async fn run_query<Q: Query>(
         };
         let confirmation = group.confirm_epoch(max_check_age).await;
         if is_epoch_unchanged() {
-            confirmation.map_err(ClientError::Unavailable)?;
-            return result;
+            let is_busy = |failures: &Failures| failures.count_refusals(ErrorCode::Busy) > 0;
+            if !confirmation.as_ref().is_err_and(is_busy) || started_at.elapsed() >= timeout {
+                return confirmation.map_err(ClientError::Unavailable).and(result);
+            }
+            tokio::time::sleep(ROUND_DELAY).await;
         }
     }
 }

@@ -14,9 +14,10 @@ use crate::{
     query::{Answer, Query, ROUND_DELAY, Verdict, run_query},
 };
 
-/// How far ahead of the members a repeated query asks. The margin doubles until every call arrives before that height.
+/// How far ahead of the members a repeated query asks. It then asks for twice the blocks that the last round took,
+/// until every member passes its read barrier before that height.
 const MIN_HEIGHT_MARGIN: u64 = 4;
-const MAX_HEIGHT_MARGIN: u64 = 64;
+const MAX_HEIGHT_MARGIN: u64 = 2048;
 
 /// What a correct member's service has answered.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -100,8 +101,12 @@ impl Query for ServiceQuery {
         }
         let mut heights: Vec<_> = claims.iter().map(|claim| claim.height).collect();
         heights.sort_unstable();
-        *requested_height = heights[heights.len() - thresholds.one_honest].saturating_add(*height_margin);
-        *height_margin = (2 * *height_margin).min(MAX_HEIGHT_MARGIN);
+        let reached_height = heights[heights.len() - thresholds.one_honest];
+        if requested_height > min_height {
+            let round_block_count = height_margin.saturating_add(reached_height - *requested_height);
+            *height_margin = round_block_count.saturating_mul(2).min(MAX_HEIGHT_MARGIN);
+        }
+        *requested_height = reached_height.saturating_add(*height_margin);
         Duration::ZERO
     }
 }

@@ -9,14 +9,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_types::{Membership, ReplicaId};
+use stockade_types::{MemberSet, Membership, ReplicaId};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
     group::{Group, get_unix_ms},
-    log_position::LogPosition,
+    log_position::{LogPosition, has_recovery_since},
     proto,
     query::{find_established_refusal, shuffle_members},
     reads::verify_page,
@@ -118,6 +118,10 @@ pub struct Subscription {
     round_index: u64,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
+    /// The recoveries before this epoch are known to have kept `position`.
+    checked_epoch: u64,
+    /// Returns the newest epoch at its start, and whether the log holds `position`.
+    position_check: JoinSet<(u64, Result<bool, ClientError>)>,
     source: Option<Source>,
     /// The epoch of this round, in which each member is tried once.
     membership: Arc<Membership>,
@@ -134,7 +138,7 @@ pub struct Subscription {
     failing_since: Option<Instant>,
     stall_timeout: Duration,
     /// The replicas in a row that have timed out without a page.
-    silent_count: usize,
+    silent_members: MemberSet,
     outage: Option<ClientError>,
 }
 
@@ -147,6 +151,8 @@ impl Client {
             next_index: from_index,
             round_index: from_index,
             position: None,
+            checked_epoch: membership.epoch.number,
+            position_check: JoinSet::new(),
             source: None,
             untried: shuffle_members(&membership),
             membership,
@@ -156,7 +162,7 @@ impl Client {
             timestamp_ms: 0,
             failing_since: None,
             stall_timeout: STALL_TIMEOUT,
-            silent_count: 0,
+            silent_members: MemberSet::EMPTY,
             outage: None,
         }
     }
@@ -188,7 +194,7 @@ impl Subscription {
     /// never reached. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
-            self.check_position()?;
+            self.check_position().await?;
             let Some(source) = &mut self.source else {
                 match self.untried.pop() {
                     Some(replica) => {
@@ -199,9 +205,9 @@ impl Subscription {
                 continue;
             };
             match source.receive_page(self.stall_timeout).await {
+                // Verifying the page may have revealed a recovery.
+                Ok(_) if self.has_unchecked_recovery() => {}
                 Ok((messages, position)) => {
-                    // Verifying the page may have revealed a recovery.
-                    self.check_position()?;
                     self.record_page(messages.len(), position);
                     // Queued pages delay a consumer that never waits. A slow consumer looks the same, so this is no failure.
                     self.source.take_if(|source| {
@@ -217,19 +223,46 @@ impl Subscription {
         }
     }
 
-    fn check_position(&self) -> Result<(), ClientError> {
-        match self.position.filter(|position| position.is_abandoned(&self.group.get_epochs())) {
-            Some(LogPosition { summary, .. }) => {
-                Err(ClientError::HistoryReplaced { height: summary.height, next_index: self.next_index })
+    fn has_unchecked_recovery(&self) -> bool {
+        has_recovery_since(&self.group.get_epochs(), self.checked_epoch)
+    }
+
+    /// After a recovery, waits until the recovered log is known to hold the subscription's position.
+    async fn check_position(&mut self) -> Result<(), ClientError> {
+        while self.has_unchecked_recovery() {
+            // Its pages may be from the abandoned history.
+            self.source = None;
+            let Some(position) = self.position else {
+                self.checked_epoch = self.group.get_epoch_number();
+                continue;
+            };
+            let error =
+                ClientError::HistoryReplaced { height: position.summary.height, next_index: self.next_index };
+            if position.is_abandoned(&self.group.get_epochs()) {
+                return Err(error);
             }
-            None => Ok(()),
+            if self.position_check.is_empty() {
+                let (group, epoch) = (self.group.clone(), self.group.get_epoch_number());
+                self.position_check.spawn(async move {
+                    tokio::time::sleep(ROUND_DELAY).await;
+                    (epoch, position.confirm_block(group).await)
+                });
+            }
+            match self.position_check.join_next().await {
+                Some(Ok((epoch, Ok(true)))) => self.checked_epoch = epoch,
+                Some(Ok((_, Ok(false)))) => return Err(error),
+                Some(Ok((_, Err(error @ ClientError::Unavailable(_))))) => self.outage = Some(error),
+                Some(Ok((_, Err(error)))) => return Err(error),
+                _ => return Err(ClientError::Closed),
+            }
         }
+        Ok(())
     }
 
     fn record_page(&mut self, message_count: usize, position: Option<LogPosition>) {
         let timestamp_ms = position.map_or(0, |position| position.summary.timestamp_ms);
         self.has_reached_group = true;
-        self.silent_count = 0;
+        self.silent_members = MemberSet::EMPTY;
         self.next_index += message_count as u64;
         let get_end_index =
             |position: Option<LogPosition>| position.map_or(0, |position| position.summary.get_end_index());
@@ -263,11 +296,13 @@ impl Subscription {
         tracing::debug!(%failure, "subscription fails over");
         let has_sent_page = self.source.take().is_some_and(|source| source.has_sent_page);
         self.has_reached_group |= failure.is_answer();
-        self.silent_count += usize::from(failure.kind == FailureKind::Timeout && !has_sent_page);
-        if self.silent_count >= self.membership.thresholds.one_honest {
+        if failure.kind == FailureKind::Timeout && !has_sent_page {
+            self.silent_members.insert(failure.replica);
+        }
+        if self.silent_members.len() >= self.membership.thresholds.one_honest {
             // A correct replica has timed out too, so the link may be too slow for a page.
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
-            self.silent_count = 0;
+            self.silent_members = MemberSet::EMPTY;
         }
         self.failures.record_failure(failure);
         let failing_since = *self.failing_since.get_or_insert_with(Instant::now);

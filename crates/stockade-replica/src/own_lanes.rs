@@ -166,6 +166,10 @@ impl OwnLanes {
             .map(|tip| self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip)))
     }
 
+    pub fn is_space_low(&self) -> bool {
+        self.is_space_low
+    }
+
     /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
     pub fn has_gap(&self, context: &Context, orderer: &Orderer) -> bool {
         get_final_tips(context, orderer).into_iter().enumerate().any(|(index, tip)| {

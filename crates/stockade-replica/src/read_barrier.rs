@@ -9,10 +9,11 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use stockade_types::{Instant, LaneTip};
+use stockade_types::{Instant, LaneTip, Now};
 
 /// Keeps the empty batches of a stall from filling the lane's window.
 const MAX_UNORDERED_BARRIERS: usize = 4;
+const ALIGNED_INTERVAL_MS: u64 = 1_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct ReadBarrier {
@@ -22,6 +23,7 @@ pub(crate) struct ReadBarrier {
     /// Each batch with the newest token at its seal, oldest first.
     unordered: VecDeque<(LaneTip, u64)>,
     sealed_at: Instant,
+    aligned_deadline: Option<Instant>,
 }
 
 impl ReadBarrier {
@@ -45,10 +47,18 @@ impl ReadBarrier {
             .then(|| self.sealed_at + block_interval)
     }
 
+    /// Like [`Self::get_seal_deadline`], for a disk that is nearly full. All members seal at the start of a second of
+    /// their clocks, so their batches share a block, and readers cause about as many blocks as an idle group makes.
+    pub fn get_aligned_seal_deadline(&mut self, now: Now) -> Option<Instant> {
+        self.get_seal_deadline(Duration::ZERO)?;
+        let delay = Duration::from_millis(ALIGNED_INTERVAL_MS - now.unix_ms % ALIGNED_INTERVAL_MS);
+        Some(*self.aligned_deadline.get_or_insert(now.instant + delay))
+    }
+
     pub fn record_sealed_batch(&mut self, now: Instant, tip: LaneTip) {
         if self.needs_batch() && !tip.lane.is_bulk() {
             self.unordered.push_back((tip, self.requested_token));
-            self.sealed_at = now;
+            (self.sealed_at, self.aligned_deadline) = (now, None);
         }
     }
 

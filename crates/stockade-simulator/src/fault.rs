@@ -40,6 +40,11 @@ pub enum Fault {
         host: HostId,
         is_draining: bool,
     },
+    /// A client asks for a negative answer.
+    RequestBarrier {
+        host: HostId,
+        token: u64,
+    },
     SetSpaceLow {
         host: HostId,
         is_low: bool,
@@ -179,6 +184,7 @@ impl Simulation {
                 self.push_input(host, Input::Damage(blocks));
             }
             Fault::SetDraining { host, is_draining } => self.push_input(host, Input::Drain(is_draining)),
+            Fault::RequestBarrier { host, token } => self.push_input(host, Input::ReadBarrier { token }),
             Fault::SetSpaceLow { host, is_low } => self.push_input(host, Input::SpaceLow(is_low)),
             Fault::SetClockOffset { host, offset_ms } => self.hosts[host].clock_offset_ms = offset_ms,
             Fault::Partition(side) => {

@@ -69,7 +69,11 @@ pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
     };
     if arguments.expires_at_ms.is_none() {
         // The file's `max_lifetime_ms` may be outdated. The submission reports an unreachable group.
-        let _ = tokio::time::timeout(EPOCH_REFRESH_TIMEOUT, client.refresh_epochs()).await;
+        let _ = tokio::time::timeout(
+            EPOCH_REFRESH_TIMEOUT.min(arguments.timeout_s / 20),
+            client.refresh_epochs(),
+        )
+        .await;
     }
     let expires_at_ms = arguments.expires_at_ms.unwrap_or_else(|| client.choose_expiry_ms());
     let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, &payload)?;

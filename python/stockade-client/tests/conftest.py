@@ -25,6 +25,7 @@ METHODS = {
     "Subscribe": ("unary_stream", pb.ReadRequest, pb.Page),
     "Read": ("unary_unary", pb.ReadRequest, pb.Page),
     "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
+    "GetBlock": ("unary_unary", pb.BlockRequest, pb.BlockResponse),
     "GetResult": ("unary_unary", pb.ResultRequest, pb.ResultResponse),
     "Query": ("unary_unary", pb.QueryRequest, pb.QueryResponse),
     "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),

@@ -192,3 +192,52 @@ def test_saved_message_whose_connections_fail_has_unknown_outcome(create_mocked_
     client = create_mocked_client(handlers, range(4), hedge_delay_s=20)
     with pytest.raises(OutcomeUnknownError):
         client.submit_message(client.create_message(b"saved without a reply"))
+
+
+def test_read_does_not_follow_growing_log(create_mocked_client, client):
+    def handle_read(forward, request, context):
+        # This stands for a message that is saved while the replica waits for its read barrier.
+        client.submit_message(b"concurrent")
+        return forward(request)
+
+    from_index = client.submit_message(b"first").index
+    assert len(create_mocked_client({"Read": handle_read}, range(4)).read_messages(from_index, 100)) < 100
+
+
+def test_batch_keeps_few_chunks_on_slow_uplink(create_mocked_client):
+    transfer_bytes, lock, open_counts = create_shared_link(0.5), threading.Lock(), [0]
+
+    def handle_submission(forward, requests, context):
+        with lock:
+            open_counts.append(open_counts[-1] + 1)
+        transfer_bytes(context)
+        with lock:
+            open_counts.append(open_counts[-1] - 1)
+        yield from forward(requests)
+
+    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.4)
+    client.submit_messages(bytes(256 << 10) for _ in range(8))
+    assert max(open_counts) <= 8
+
+
+def test_uploads_alone_after_hedged_upload_times_out(create_mocked_client):
+    contexts = []
+
+    def handle_submission(forward, requests, context):
+        contexts.append(context)
+        if len(contexts) == 1:
+            while len(contexts) == 1:
+                time.sleep(0.02)
+            create_aborting_handler("busy")(forward, requests, context)
+        # The uplink carries the message in time only if no other attempt shares it.
+        deadline = time.monotonic() + 1.5
+        while len(contexts) < 3 or time.monotonic() < deadline:
+            time.sleep(0.02)
+            if not context.is_active():
+                return
+        assert [item.is_active() for item in contexts[1:]] == [False, True]
+        yield from forward(requests)
+
+    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.1)
+    client.submit_message(bytes(1 << 20))
+    assert len(contexts) == 3

@@ -5,28 +5,61 @@ import shutil
 import pytest
 
 from stockade_client import Client, HistoryReplacedError
+from stockade_client import stockade_pb2 as pb
 
 
-def test_subscription_fails_if_recovery_abandons_its_messages(create_group, tmp_path):
+def recover_group(group, backup):
+    plan_options = ["--plan", backup.with_name("recovery.plan"), "--backup", backup]
+    group.kill_replicas()
+    for replica in range(4):
+        shutil.rmtree(group.get_config_path(replica).parent / "data")
+    group.run_command("recovery", "plan", "--group", group.group_file, *plan_options)
+    for step, replicas in [("sign", [0, 1, 2] * 2), ("apply", range(4))]:
+        for replica in replicas:
+            group.run_command("recovery", step, "--config", group.get_config_path(replica), *plan_options)
+    group.start_replicas()
+
+
+def test_subscription_fails_if_recovery_abandons_its_messages(create_group, create_mocked_client, tmp_path):
     group, backup = create_group(), tmp_path / "backup"
-    plan_options = ["--plan", tmp_path / "recovery.plan", "--backup", backup]
     group.start_replicas()
     with Client(group.group_file) as client:
         client.submit_message(b"kept", entry=0)
         group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
-        client.submit_message(b"lost")
+        lost_receipt = client.submit_message(b"lost")
         subscription = client.subscribe()
         assert [next(subscription).payload for _ in range(2)] == [b"kept", b"lost"]
-
-        group.kill_replicas()
-        for replica in range(4):
-            shutil.rmtree(group.get_config_path(replica).parent / "data")
-        group.run_command("recovery", "plan", "--group", group.group_file, *plan_options)
-        for step, replicas in [("sign", [0, 1, 2] * 2), ("apply", range(4))]:
-            for replica in replicas:
-                group.run_command("recovery", step, "--config", group.get_config_path(replica), *plan_options)
-        group.start_replicas()
-
+        recover_group(group, backup)
         client.submit_messages([b"new"] * 3)
         with pytest.raises(HistoryReplacedError):
             subscription.receive_messages(timeout_s=60)
+
+    handlers = {"GetResult": lambda *_: pb.ResultResponse(result=b"of another message")}
+    with pytest.raises(HistoryReplacedError):
+        create_mocked_client(handlers, range(4), group).wait_for_result(lost_receipt)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_subscription_checks_block_far_below_closing_block(create_group, tmp_path, is_replaced):
+    group, backup = create_group(), tmp_path / "backup"
+    unused_copy = shutil.copytree(group.directory, tmp_path / "copy")
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        height, subscription = client.submit_message(b"first").height, client.subscribe()
+        assert next(subscription).payload == b"first"
+        if is_replaced:
+            group.kill_replicas()
+            shutil.rmtree(group.directory)
+            unused_copy.rename(group.directory)
+            group.start_replicas()
+        with Client(group.group_file) as writer:
+            while writer.submit_message(b"later", entry=0).height < height + 4:
+                pass
+        group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+        recover_group(group, backup)
+        client.submit_message(b"new")
+        if is_replaced:
+            with pytest.raises(HistoryReplacedError):
+                subscription.receive_messages(timeout_s=60)
+        else:
+            assert next(subscription).payload == b"later"

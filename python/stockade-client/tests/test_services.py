@@ -1,5 +1,6 @@
 """Results and queries, which have no proof. The shared group has no service, so mocks answer for it."""
 
+import itertools
 import time
 
 import pytest
@@ -55,3 +56,14 @@ def test_names_missing_service(client):
         client.wait_for_result(client.submit_message(b"no service"))
     with pytest.raises(NotFoundError):
         client.query_service(b"key")
+
+
+def test_finds_common_height_if_many_blocks_pass_during_call(create_mocked_client):
+    heights = itertools.count(0, 100)
+
+    def handle_query(forward, request, context):
+        height = max(next(heights), request.min_height)
+        return pb.QueryResponse(height=height, result=b"%d" % height)
+
+    answer = create_mocked_client({"Query": handle_query}, replicas=range(4), timeout_s=10).query_service(b"key")
+    assert answer.result == b"%d" % answer.height

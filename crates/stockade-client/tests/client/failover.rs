@@ -148,3 +148,24 @@ async fn polling_subscriber_leaves_a_silent_replica_and_one_that_sends_empty_pag
     };
     tokio::join!(poll_past_first_replica(Behavior::Stall), poll_past_first_replica(Behavior::HideLog));
 }
+
+#[tokio::test]
+async fn query_finds_a_common_height_if_many_blocks_pass_during_a_call() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().blocks_per_query = 100;
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(10), ..Default::default() });
+    client.query_service("height", None).await.unwrap();
+}
+
+#[tokio::test]
+async fn busy_epoch_check_does_not_fail_a_query() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().epoch_refusals.fill(Some(ErrorCode::Busy));
+    let client = group.create_client(ClientConfig::default());
+    let end_overload = async {
+        sleep(Duration::from_millis(500)).await;
+        group.lock_log().epoch_refusals.fill(None);
+    };
+    tokio::join!(client.query_service("key", None), end_overload).0.unwrap();
+}

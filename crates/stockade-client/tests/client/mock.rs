@@ -81,6 +81,9 @@ pub struct Log {
     pub submission_counts: [usize; SERVER_COUNT],
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
+    /// Added to the height of each replica's service. Each query first raises it by `blocks_per_query`.
+    service_height: u64,
+    pub blocks_per_query: u64,
 }
 
 impl Log {
@@ -113,21 +116,26 @@ impl Log {
 
     /// Closes the epoch; every member has a new key in the next one.
     pub fn replace_keys(&mut self) {
-        self.start_epoch(ReplicaId::from_index(3));
+        self.start_epoch(ReplicaId::from_index(3), 0);
+    }
+
+    /// Abandons the blocks above `height`, as a recovery does that keeps other blocks in their place.
+    pub fn truncate_log(&mut self, height: usize) {
+        self.blocks.truncate(height);
     }
 
     /// Abandons the blocks above `height`, and closes the epoch.
     pub fn recover_from_height(&mut self, height: usize) {
         self.blocks.truncate(height);
-        self.replace_keys();
+        self.start_epoch(ReplicaId::from_index(3), RECOVERY_VIEW);
     }
 
     /// Closes the epoch; the spare replica 4 takes the place of replica 3.
     pub fn replace_last_member(&mut self) {
-        self.start_epoch(ReplicaId::from_index(4));
+        self.start_epoch(ReplicaId::from_index(4), 0);
     }
 
-    fn start_epoch(&mut self, last_member: ReplicaId) {
+    fn start_epoch(&mut self, last_member: ReplicaId, view: u64) {
         let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
         let keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([index; 32])).collect();
         let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
@@ -141,7 +149,7 @@ impl Log {
             format_version: FORMAT_VERSION,
             group_id: old.group_id,
             epoch: 0,
-            view: 0,
+            view,
             height,
             parent: Digest::ZERO,
             timestamp_ms: 0,
@@ -422,8 +430,9 @@ impl Stockade for MockReplica {
         Err(Status::unimplemented("mock"))
     }
 
-    async fn get_block(&self, _: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
-        Err(Status::unimplemented("mock"))
+    async fn get_block(&self, request: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
+        let proof = self.log.lock().unwrap().blocks[request.get_ref().height as usize - 1].proof.clone();
+        Ok(Response::new(proto::BlockResponse { block_proof: encode(&proof).into(), ..Default::default() }))
     }
 
     async fn get_evidence(&self, _: Request<proto::EvidenceRequest>) -> Reply<proto::EvidenceResponse> {
@@ -450,7 +459,12 @@ impl Stockade for MockReplica {
         self.check_refusal()?;
         let (proto::QueryRequest { query, min_height }, behavior) =
             (request.into_inner(), self.log.lock().unwrap().behaviors[self.index]);
-        let height = if behavior == Behavior::Lag { 0 } else { min_height.max(self.index as u64) };
+        let applied_height = {
+            let mut log = self.log.lock().unwrap();
+            log.service_height += log.blocks_per_query;
+            log.service_height + self.index as u64
+        };
+        let height = if behavior == Behavior::Lag { 0 } else { min_height.max(applied_height) };
         let result = match behavior {
             Behavior::AlterPayload => "altered".into(),
             _ if query == "height" => height.to_string().into(),
@@ -488,6 +502,8 @@ impl MockGroup {
             page_transfer_time: Duration::ZERO,
             submission_counts: [0; SERVER_COUNT],
             commit_latency: Duration::ZERO,
+            service_height: 0,
+            blocks_per_query: 0,
         };
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));

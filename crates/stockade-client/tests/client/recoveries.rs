@@ -39,3 +39,25 @@ async fn client_discards_the_blocks_that_a_recovery_has_abandoned() {
     assert_saved_once(&group, &submit_to_first_replica(&client).await);
     assert_eq!(client.read_messages(4, 1).await, Ok(Vec::new()));
 }
+
+#[tokio::test]
+async fn subscription_checks_a_block_that_is_far_below_the_closing_block() {
+    for is_replaced in [false, true] {
+        let group = MockGroup::start(&[]);
+        (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
+        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+        assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
+        {
+            let mut log = group.lock_log();
+            if is_replaced {
+                log.truncate_log(1);
+            }
+            (0..4).for_each(|_| log.append_block(0, &[]));
+            log.recover_from_height(5);
+            log.append_block(3, &[]);
+        }
+        let result = subscription.receive_messages().await.map(|messages| messages.len());
+        let error = ClientError::HistoryReplaced { height: 2, next_index: 2 };
+        assert_eq!(result, if is_replaced { Err(error) } else { Ok(3) });
+    }
+}

@@ -27,12 +27,19 @@ impl Api {
         self.wait_for_barrier(|snapshot| snapshot.get_complete_height().is_some()).await
     }
 
-    /// Succeeds once the snapshot has every epoch that had started before this call. Unlike a negative answer, this
-    /// needs no old history, and works during a drain.
-    pub async fn confirm_newest_epoch(&self) -> Result<(), ApiError> {
-        self.wait_for_barrier(|snapshot| snapshot.status.role == Role::Voter && snapshot.is_delivering())
-            .await
-            .map(drop)
+    /// Succeeds once the snapshot has epoch `number`, or every epoch that had started before this call. Unlike other
+    /// negative answers, this needs no old history, and works during a drain.
+    pub async fn wait_for_epoch_if_started(&self, number: u64) -> Result<(), ApiError> {
+        let has_epoch = || self.node.get_snapshot().epochs.get_newest().epoch.number >= number;
+        let is_eligible =
+            |snapshot: &NodeSnapshot| snapshot.status.role == Role::Voter && snapshot.is_delivering();
+        if !has_epoch()
+            && let Err(error) = self.wait_for_barrier(is_eligible).await
+            && !has_epoch()
+        {
+            return Err(error);
+        }
+        Ok(())
     }
 
     async fn wait_for_barrier(&self, is_eligible: fn(&NodeSnapshot) -> bool) -> Result<u64, ApiError> {

@@ -342,6 +342,8 @@ impl Server {
             .and_then(|()| self.check_group_header(&head.headers))
             .and_then(|()| self.api.check_browser_request(&head))
             .and_then(|()| match is_grpc {
+                // HTTP/1 reveals a closed connection only at a write, which a streaming call may never make.
+                true if head.version != Version::HTTP_2 => Err(ApiError::invalid("gRPC needs HTTP/2")),
                 true => role.check_role(grpc::get_required_role(head.uri.path())),
                 false => Ok(()),
             })

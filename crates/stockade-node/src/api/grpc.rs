@@ -320,14 +320,8 @@ impl Stockade for GrpcService {
 
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {
         let (caller, request) = split_request(request);
-        let has_requested_epoch =
-            || self.0.node.get_snapshot().epochs.get_newest().epoch.number >= request.from_epoch;
-        if request.is_confirmation_required
-            && !has_requested_epoch()
-            && let Err(error) = self.0.confirm_newest_epoch().await
-            && !has_requested_epoch()
-        {
-            return Err(error.into());
+        if request.is_confirmation_required {
+            self.0.wait_for_epoch_if_started(request.from_epoch).await?;
         }
         caller.client.unsent_bytes.check_room(0, 100)?;
         let proofs =
@@ -403,7 +397,7 @@ fn read_page(
 }
 
 /// Returns the next messages, or an empty page after `HEARTBEAT_INTERVAL` and a read barrier. A replica that cannot
-/// pass a barrier sends nothing.
+/// pass a barrier sends nothing while it gets blocks, and otherwise ends the stream: silence looks like a slow link.
 async fn wait_for_page(
     api: &Api,
     client: &Arc<ClientQuota>,
@@ -413,14 +407,15 @@ async fn wait_for_page(
     let wait_for_heartbeat = async {
         loop {
             tokio::time::sleep(HEARTBEAT_INTERVAL).await;
-            if api.wait_for_complete_log().await.is_ok() {
-                return;
+            let result = api.wait_for_complete_log().await;
+            if result.is_ok() || !api.node.get_snapshot().is_delivering() {
+                return result;
             }
         }
     };
     tokio::select! {
         _ = head.wait_for(|head| head.message_count > request.from_index) => {}
-        () = wait_for_heartbeat => {}
+        result = wait_for_heartbeat => result.map(drop)?,
     }
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
     loop {

@@ -376,7 +376,9 @@ async fn handle_route(
             })
         }
         Route::Epochs => {
-            let proofs = api.list_epoch_proofs(query.get_value("from_epoch")?.unwrap_or(0));
+            let from_epoch = query.get_value("from_epoch")?.unwrap_or(0);
+            api.wait_for_epoch_if_started(from_epoch).await?;
+            let proofs = api.list_epoch_proofs(from_epoch);
             let epochs = &api.node.get_snapshot().epochs;
             json!({
                 "group_id": api.group_id,

@@ -27,6 +27,9 @@ use super::{
 
 const RESERVE_DIVISOR: usize = 4;
 const BASIC_SHARE_DIVISOR: usize = 64;
+/// Charged for each query in the service's queue, so that one client cannot fill it. Queries get half of the client's
+/// in-flight bytes.
+pub(super) const QUERY_CHARGE_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum ClientKey {
@@ -176,6 +179,7 @@ pub(super) struct ClientQuota {
     pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
     pub reads: Arc<Semaphore>,
+    pub queries: Semaphore,
     /// Shared by all clients.
     pub refusals: Arc<RefusalCounts>,
 }
@@ -259,6 +263,7 @@ impl Quotas {
             ),
             refusals: self.refusals.clone(),
             reads: Arc::new(Semaphore::new(config.client_max_reads)),
+            queries: Semaphore::new((config.client_max_in_flight_bytes / 2 / QUERY_CHARGE_BYTES).max(1)),
         });
         clients.insert(key, Arc::downgrade(&client));
         client

@@ -2,17 +2,21 @@
 //!
 //! Invariant: a query reads a state that includes every block that the group had saved when it arrived.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use serde::Deserialize;
 use stockade_client::proto::ErrorCode;
 
-use super::{Api, error::ApiError, quota::ClientQuota};
+use super::{
+    Api,
+    error::ApiError,
+    quota::{ClientQuota, QUERY_CHARGE_BYTES},
+};
 use crate::service::{ServiceAnswer, ServiceCallError, ServiceGateway};
 
-/// Charged to the client for each waiting query, so that one client cannot fill the service's queue.
-const QUERY_CHARGE_BYTES: usize = 256 << 10;
+/// How long a query waits for the client's earlier ones. One read barrier releases many queries at once.
+const QUERY_PERMIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -58,8 +62,12 @@ impl Api {
         min_height: u64,
     ) -> Result<ServiceAnswer, ApiError> {
         let gateway = self.get_gateway()?;
-        let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
         let complete_height = self.wait_for_complete_log().await?;
+        let _permit =
+            tokio::time::timeout(QUERY_PERMIT_TIMEOUT, client.queries.acquire()).await.map_err(|_| {
+                ApiError::at_limit("client_max_in_flight_bytes", self.config.client_max_in_flight_bytes)
+            })?;
+        let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
         let min_height = min_height.max(complete_height).max(self.get_delivered_height());
         let answer = gateway.query_state(query, min_height).await?;
         client.unsent_bytes.check_shared_room(answer.result.len())?;

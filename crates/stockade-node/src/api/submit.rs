@@ -41,7 +41,8 @@ impl Api {
     pub fn submit_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>) {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
         let snapshot = self.node.get_snapshot();
-        let was_caught_up = snapshot.get_complete_height().is_some();
+        let caught_up_epoch =
+            snapshot.get_complete_height().map(|_| snapshot.epochs.get_newest().epoch.number);
         let parameters = &snapshot.epochs.get_newest().epoch.parameters;
         let window_bytes = parameters.lane_window_bytes as usize;
         // The lock is held across the submission, so the events find the waiters registered.
@@ -77,7 +78,7 @@ impl Api {
                 expires_at_ms: message.get_expiry_ms(),
                 arrived_at: now,
                 admitted_at: None,
-                was_caught_up,
+                caught_up_epoch,
                 serial: token + admitted.len() as u64,
                 rejection: None,
                 _charges: [
@@ -239,9 +240,11 @@ impl Api {
                 let complete_height =
                     if has_rejection { api.wait_for_complete_log().await } else { api.get_complete_height() };
                 api.wait_for_head(height).await;
+                // A rejection under the parameters of an earlier epoch may be wrong.
+                let epoch = api.node.get_snapshot().epochs.get_newest().epoch.number;
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
                 let read = move |history: &History, evidence| {
-                    answer_waiters(history, &evidence, &job);
+                    answer_waiters(history, &evidence, epoch, &job);
                     Ok(())
                 };
                 if let Err(error) = api.read_once(&session.client, complete_height, read).await {
@@ -267,7 +270,7 @@ fn describe_history_failure(error: ApiError) -> ApiError {
 }
 
 /// Replies to waiters of one session.
-fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter]) {
+fn answer_waiters(history: &History, evidence: &Evidence, epoch: u64, job: &[HistoryWaiter]) {
     let Some(session) = job.first().map(|(waiter, _)| &waiter.session) else { return };
     let (mut refusals, mut leaves_by_height) = (Refusals::default(), BTreeMap::<u64, Vec<(u64, u64)>>::new());
     for (waiter, index) in job {
@@ -288,7 +291,7 @@ fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter])
                 ApiError::new(ErrorCode::Expired, message)
             }
             Ok(Location::Absent) if let Some(rejection) = &waiter.rejection => match evidence {
-                Ok(()) if waiter.was_caught_up => ApiError::invalid(rejection),
+                Ok(()) if waiter.caught_up_epoch == Some(epoch) => ApiError::invalid(rejection),
                 Ok(()) => ApiError::new(
                     ErrorCode::Unavailable,
                     "the replica was catching up when it judged the message",

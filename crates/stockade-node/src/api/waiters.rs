@@ -108,8 +108,8 @@ pub(super) struct Waiter {
     pub arrived_at: Instant,
     /// Set for one message of each submission, which stands for it in the stage histograms.
     pub admitted_at: Option<Instant>,
-    /// Whether the replica had fresh evidence of a complete log when the message arrived.
-    pub was_caught_up: bool,
+    /// The replica's epoch when the message arrived, unless it knew that it was behind.
+    pub caught_up_epoch: Option<u64>,
     /// The submission's token plus the message's position in it.
     pub serial: u64,
     /// Why the message is invalid, unless it was saved earlier.

@@ -14,7 +14,10 @@ impl Replica {
         self.read_barrier.discard_lost_batches(final_sequence, signed_sequence);
         let readiness_sequence = self.readiness.get_barrier_sequence()?;
         let block_interval = Duration::from_millis(self.group.membership.epoch.parameters.block_interval_ms);
-        let deadline = self.read_barrier.get_seal_deadline(block_interval);
+        let deadline = match self.own_lanes.is_space_low() {
+            true => self.read_barrier.get_aligned_seal_deadline(self.group.now),
+            false => self.read_barrier.get_seal_deadline(block_interval),
+        };
         // Admitted messages keep the time of their seal, which then serves the barrier too.
         let is_due = !crate::Protocol::has_unsealed_messages(self)
             && deadline.is_some_and(|deadline| self.group.to_context().poll_deadline(deadline));

@@ -54,3 +54,30 @@ fn draining_leader_keeps_leading_until_a_member_can_take_over() -> Result<(), Vi
     simulation.run_until(TIMEOUT, |simulation| get_final_header(simulation).view == 2)?;
     save_message(&mut simulation, 2).map(drop)
 }
+
+/// Requests a read barrier at every host each 10 ms, and returns the lowest `unordered_bytes` of host 2 in the second half.
+fn run_readers(simulation: &mut Simulation, step_count: u64) -> Result<u64, Violation> {
+    let mut lowest_bytes = u64::MAX;
+    for token in 1..=step_count {
+        (0..MEMBER_COUNT)
+            .try_for_each(|host| simulation.apply_fault(Fault::RequestBarrier { host, token }))?;
+        simulation.run_for(Duration::from_millis(10))?;
+        if token > step_count / 2 {
+            lowest_bytes = lowest_bytes.min(simulation.get_status(2).unwrap().unordered_bytes);
+        }
+    }
+    Ok(lowest_bytes)
+}
+
+#[test]
+fn read_barriers_cause_few_blocks_while_space_is_low() -> Result<(), Violation> {
+    let mut simulation = start_group(create_wide_area_config(MEMBER_COUNT))?;
+    (0..MEMBER_COUNT)
+        .try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true }))?;
+    let (height, tip) = (get_final_header(&simulation).height, get_main_tip(&simulation, 2));
+    run_readers(&mut simulation, 1_000)?;
+    let block_count = get_final_header(&simulation).height - height;
+    assert!(block_count <= 40, "{block_count} blocks in 10 s");
+    assert!(get_main_tip(&simulation, 2).sequence >= tip.sequence + 8, "barriers still pass");
+    Ok(())
+}

@@ -1,12 +1,13 @@
 """Groups the input of `submit_messages` into chunks.
 
 Invariant: a message waits at most MAX_CHUNK_DELAY_S for further input, so a slow input cannot let it expire unsent.
-Memory: one chunk, which ends with the message that reaches MAX_CHUNK_MESSAGES or MAX_CHUNK_BYTES.
+Memory: the window, and one more chunk. A chunk ends with the message that reaches MAX_CHUNK_BYTES.
 """
 
 import os
 import threading
-from collections.abc import Callable
+import time
+from collections.abc import Callable, Iterable
 from concurrent.futures import Future
 
 from .errors import OutcomeUnknownError, StockadeError
@@ -18,6 +19,8 @@ NONCE_BYTES = 16
 MAX_CHUNK_MESSAGES = 1024
 MAX_CHUNK_BYTES = 256 * 1024
 MAX_CHUNK_DELAY_S = 0.1
+MAX_CHUNKS_IN_FLIGHT = 16
+MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
 
 Results = list[Receipt | StockadeError]
 
@@ -27,6 +30,8 @@ class Chunk:
 
     def __init__(self, first_item: Message | bytes, expires_at_ms: int) -> None:
         self.byte_count = 0
+        # From the start of the submission to its last result.
+        self.duration_s = 0.0
         self.results: Future[Results] = Future()
         self.closed = threading.Event()
         self._messages: list[Message] = []
@@ -54,7 +59,9 @@ class Chunk:
             with self._lock:
                 self.closed.set()
             try:
-                self.results.set_result(submit_messages(self._messages))
+                started_at, results = time.monotonic(), submit_messages(self._messages)
+                self.duration_s = time.monotonic() - started_at
+                self.results.set_result(results)
             except Exception as error:
                 self._fail_messages(error)
 
@@ -66,3 +73,22 @@ class Chunk:
 
     def _fail_messages(self, error: Exception) -> None:
         self.results.set_result([OutcomeUnknownError(f"{item!r}: {error!r}", item) for item in self._messages])
+
+
+class ChunkWindow:
+    """Limits the bytes in flight. On a slow uplink every chunk would be hedged, and the copies would slow it more."""
+
+    def __init__(self, hedge_delay_s: float) -> None:
+        self._hedge_delay_s = hedge_delay_s
+        self._limit_bytes = 2 * MAX_CHUNK_BYTES
+
+    def record_chunk(self, chunk: Chunk) -> None:
+        if chunk.duration_s < self._hedge_delay_s:
+            self._limit_bytes = min(self._limit_bytes + chunk.byte_count, MAX_BYTES_IN_FLIGHT)
+        else:
+            self._limit_bytes = max(self._limit_bytes // 2, MAX_CHUNK_BYTES)
+
+    def is_full(self, chunks: Iterable[Chunk]) -> bool:
+        """A chunk that is still being filled is not in flight."""
+        byte_counts = [chunk.byte_count for chunk in chunks if chunk.closed.is_set()]
+        return len(byte_counts) >= MAX_CHUNKS_IN_FLIGHT or sum(byte_counts) >= self._limit_bytes

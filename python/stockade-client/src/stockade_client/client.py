@@ -4,32 +4,32 @@ import os
 import time
 from collections import deque
 from collections.abc import Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from itertools import count
 from typing import Self, TypeVar
 
-from .chunks import NONCE_BYTES, Chunk, Results
-from .connections import Connections
+from .chunks import NONCE_BYTES, Chunk, ChunkWindow, Results
+from .connections import Connections, LogPosition
 from .epochs import EpochChecker
 from .errors import (
     BatchError,
     ConfigurationError,
+    HistoryReplacedError,
     InvalidMessageError,
     InvalidQueryError,
     StockadeError,
 )
-from .group import Group
+from .group import Group, decode_block_proof
 from .messages import LogMessage, Message
 from .options import ClientOptions, FilePath
 from .queries import Query, QueryRun
-from .reads import LookupQuery, PageQuery
+from .reads import MAX_INDEX, LogEndQuery, LookupQuery, PageQuery, confirm_block
 from .receipts import Receipt
 from .services import MessageResultQuery, QueryResult, StateQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
-
-MAX_CHUNKS_IN_FLIGHT = 16
-MAX_BYTES_IN_FLIGHT = 8 * 1024 * 1024
+from .workers import start_job
 
 T = TypeVar("T")
 Claim = TypeVar("Claim")
@@ -38,12 +38,6 @@ Claim = TypeVar("Claim")
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
     if not (isinstance(value, int) and minimum <= value <= maximum):
         raise ConfigurationError(f"{name} {value!r} is not an integer from {minimum} to {maximum}")
-
-
-def is_window_full(chunks: deque[Chunk]) -> bool:
-    """Return whether the input must wait for a result. A chunk that is still being filled is not in flight."""
-    byte_counts = [chunk.byte_count for chunk in chunks if chunk.closed.is_set()]
-    return len(byte_counts) >= MAX_CHUNKS_IN_FLIGHT or sum(byte_counts) >= MAX_BYTES_IN_FLIGHT
 
 
 class Client:
@@ -72,7 +66,7 @@ class Client:
     def create_message(self, payload: bytes) -> Message:
         """Choose a random nonce and an expiry. Submitting the result any number of times saves it at most once.
 
-        The first call asks the members for the group's current `max_lifetime_ms`, for at most `hedge_delay_s`.
+        Until a member has answered, it asks for the current `max_lifetime_ms`, for at most `hedge_delay_s`.
         """
         self._checker.load_parameters()
         return Message(payload, os.urandom(NONCE_BYTES), self._compute_expiry())
@@ -97,6 +91,7 @@ class Client:
         self._checker.load_parameters()
         results: Results = []
         in_flight: deque[Chunk] = deque()
+        window = ChunkWindow(self._connections.options.hedge_delay_s)
         has_failed = False
         iteration_error: Exception | None = None
         invalid_item_errors: Results = []
@@ -116,7 +111,9 @@ class Client:
 
         def collect_oldest_chunk() -> None:
             nonlocal has_failed
-            chunk_results = in_flight.popleft().results.result()
+            chunk = in_flight.popleft()
+            chunk_results = chunk.results.result()
+            window.record_chunk(chunk)
             has_failed = has_failed or any(isinstance(result, StockadeError) for result in chunk_results)
             results.extend(chunk_results)
 
@@ -131,7 +128,7 @@ class Client:
             except InvalidMessageError as error:
                 invalid_item_errors.append(error)
                 break
-            while in_flight and (in_flight[0].results.done() or is_window_full(in_flight)):
+            while in_flight and (in_flight[0].results.done() or window.is_full(in_flight)):
                 collect_oldest_chunk()
             if has_failed:
                 break
@@ -154,15 +151,25 @@ class Client:
         return self._run_query(LookupQuery(self.group.group_id, message))
 
     def read_messages(self, from_index: int = 0, limit: int = 1000) -> list[LogMessage]:
-        """Return `limit` consecutive messages, or fewer if a quorum of members states that the log ends earlier."""
+        """Return `limit` consecutive messages, or fewer if a quorum states that the log ends earlier."""
         check_range("from_index", from_index, 0, 2**63)
         check_range("limit", limit, 1, 2**32 - 1)
         messages: list[LogMessage] = []
+        end_index = MAX_INDEX
+
+        def find_end_index() -> None:
+            nonlocal end_index
+            with suppress(StockadeError):
+                end_index = self._run_query(LogEndQuery())
+
         # Each page is from another replica, so one that sends short pages slowly cannot hold the whole read.
         for rotation in count():
+            if rotation == 2:
+                # A log that grows during each read barrier never yields an empty page.
+                start_job(find_end_index)
             page = self._run_query(PageQuery(from_index + len(messages), limit - len(messages)), rotation)
             messages += page
-            if not page or len(messages) == limit:
+            if not page or len(messages) == limit or from_index + len(messages) >= end_index:
                 break
         return messages
 
@@ -174,7 +181,14 @@ class Client:
         """Return what the service answered to the message with this receipt or index, once f + 1 members agree."""
         index = receipt.index if isinstance(receipt, Receipt) else receipt
         check_range("index", index, 0, 2**63)
-        return self._run_query(MessageResultQuery(index)).result
+        result = self._run_query(MessageResultQuery(index)).result
+        if isinstance(receipt, Receipt):
+            position = LogPosition(decode_block_proof(receipt._block.block_proof)[1].epoch, receipt._block.summary)
+            if self.group.has_recovery_since(position.epoch) and not confirm_block(
+                self._connections, self._checker, position
+            ):
+                raise HistoryReplacedError(f"a recovery of the group may have given index {index} to another message")
+        return result
 
     def query_service(self, query: bytes, min_height: int | None = None) -> QueryResult:
         """Read the service's state at `min_height` or later, once f + 1 members agree.

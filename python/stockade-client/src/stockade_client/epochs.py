@@ -42,7 +42,7 @@ class EpochChecker:
             return self._is_confirmed
 
     def load_parameters(self) -> None:
-        """Look once for a later epoch than that of the group file, whose `max_lifetime_ms` may be outdated."""
+        """Look for a later epoch, until a member has answered once. The group file's parameters may be outdated."""
         if self._has_loaded_parameters:
             return
         connections, epoch = self._connections, self._connections.group.get_newest_epoch()
@@ -55,7 +55,7 @@ class EpochChecker:
             if (received := calls.receive_result(deadline - time.monotonic())) is None:
                 break
             answer_count += not isinstance(received[1], ReplicaError)
-        self._has_loaded_parameters = True
+        self._has_loaded_parameters = answer_count > 0
 
     def refresh_epoch(self) -> None:
         """Look for a later epoch in the background, unless a check is running or recent."""

@@ -54,7 +54,7 @@ class PrunedError(StockadeError):
 
 
 class HistoryReplacedError(StockadeError):
-    """A recovery has abandoned a block that the subscription had passed. Earlier indexes may hold other messages."""
+    """A recovery has abandoned a block of a receipt or a subscription. Its indexes may hold other messages."""
 
 
 class NotFoundError(StockadeError):

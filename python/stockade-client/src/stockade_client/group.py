@@ -138,11 +138,12 @@ class Group:
             self._closing_headers.append(header)
             self._epochs.append((epoch, header.height, signing_id))
 
-    def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
-        """Return whether the closing header of `epoch_number` excludes the block from the log.
+    def has_recovery_since(self, epoch_number: int) -> bool:
+        """Return whether a recovery has closed this epoch or a later one."""
+        return any(header.view >= RECOVERY_VIEW for header in self._closing_headers[epoch_number:])
 
-        A recovery appends at most two blocks to the history that it keeps, and the closing header names both.
-        """
+    def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
+        """Return whether the closing header of `epoch_number` or its parent excludes the block."""
         if epoch_number >= len(self._closing_headers):
             return False
         header = self._closing_headers[epoch_number]

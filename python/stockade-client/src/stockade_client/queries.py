@@ -58,6 +58,10 @@ class Query(ABC, Generic[T, Claim]):
         """Return the number of claims to request. Each takes one commit, so they are requested together."""
         return epoch.get_quorum() if claim_count > 0 else 0
 
+    def get_max_claim_count(self, epoch: Epoch) -> int:
+        """Return the number of claims that ends a round without a result."""
+        return epoch.get_quorum()
+
     def prepare_retry(self, claims: list[Claim], epoch: Epoch) -> float:
         """Adjust the query after a round without a result, and return the pause before the next one."""
         return RETRY_DELAY_S
@@ -118,7 +122,7 @@ class QueryRun(Generic[T, Claim]):
         failures: Failures = {}
         hedge_delay_s = timeout_s if self._is_link_slow else HEDGE_DELAY_S
         hedge_time = time.monotonic() + hedge_delay_s
-        while (unasked or calls.open_count) and len(self._claims) < epoch.get_quorum():
+        while (unasked or calls.open_count) and len(self._claims) < query.get_max_claim_count(epoch):
             if (now := time.monotonic()) >= self._deadline:
                 return None
             claim_count = len(self._claims)

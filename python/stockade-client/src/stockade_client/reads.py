@@ -6,14 +6,22 @@
 from typing import NamedTuple
 
 from . import stockade_pb2 as pb
-from .codec import Epoch
+from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
-from .errors import ExpiredError, VerificationError
+from .epochs import EpochChecker
+from .errors import ExpiredError, PrunedError, VerificationError
 from .failures import ReplicaError
+from .group import decode_block_proof
 from .hashing import verify_multiproof
 from .messages import MAX_NONCE_BYTES, LogMessage, Message, compute_message_id
-from .queries import Established, Proven, Query
+from .queries import Established, Proven, Query, QueryRun
 from .receipts import Receipt
+
+MAX_INDEX = 2**63
+
+
+def get_end_index(position: LogPosition | None) -> int:
+    return position.summary.first_index + position.summary.message_count if position else 0
 
 
 class VerifiedPage(NamedTuple):
@@ -71,6 +79,48 @@ class PageQuery(Query[list[LogMessage], None]):
 
     def evaluate_claims(self, claims: list[None], epoch: Epoch) -> Established[list[LogMessage]] | None:
         return Established([]) if len(claims) >= epoch.get_quorum() else None
+
+
+class LogEndQuery(Query[int, int]):
+    """Returns an index beyond every message that had a receipt when the query began. One correct member proves it."""
+
+    description = "search for the end of the log"
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> int:
+        request = pb.ReadRequest(from_index=MAX_INDEX)
+        response = connections.call_method(replica, "Read", request, pb.Page, timeout_s)
+        return get_end_index(verify_page(connections, replica, response, MAX_INDEX).position)
+
+    def evaluate_claims(self, claims: list[int], epoch: Epoch) -> Established[int] | None:
+        return Established(max(claims)) if len(claims) >= epoch.get_quorum() else None
+
+
+class SummaryQuery(Query[Summary, Summary]):
+    """Returns the summary that a quorum has at a height. That of an abandoned block may have a valid proof too."""
+
+    HAS_PROOFS = False
+
+    def __init__(self, height: int) -> None:
+        self.description, self._request = f"block at height {height}", pb.BlockRequest(height=height)
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Summary:
+        response = connections.call_method(replica, "GetBlock", self._request, pb.BlockResponse, timeout_s)
+        return decode_block_proof(response.block_proof)[0][0]
+
+    def evaluate_claims(self, claims: list[Summary], epoch: Epoch) -> Established[Summary] | None:
+        return Established(claims[-1]) if claims.count(claims[-1]) >= epoch.get_quorum() else None
+
+    def get_max_claim_count(self, epoch: Epoch) -> int:
+        return len(epoch.members)
+
+
+def confirm_block(connections: Connections, checker: EpochChecker, position: LogPosition) -> bool:
+    """Return whether a quorum has the block. A pruned block cannot be compared, and counts as lost."""
+    run = QueryRun(connections, checker, SummaryQuery(position.summary.height), 0)
+    try:
+        return not connections.is_abandoned(position) and run.collect_result() == position.summary
+    except PrunedError:
+        return False
 
 
 class LookupQuery(Query[Receipt | None, bool]):

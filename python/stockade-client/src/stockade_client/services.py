@@ -11,9 +11,10 @@ from .errors import InvalidQueryError, NotFoundError, PrunedError, StockadeError
 from .failures import ReplicaError
 from .queries import Established, Query
 
-# How far ahead of the members a repeated query asks. The margin doubles until every call arrives before that height.
+# How far ahead of the members a repeated query asks. It then asks for twice the blocks that the last round took,
+# until every member passes its read barrier before that height.
 MIN_HEIGHT_MARGIN = 4
-MAX_HEIGHT_MARGIN = 64
+MAX_HEIGHT_MARGIN = 2048
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +75,9 @@ class StateQuery(ServiceQuery):
         if len(heights) < epoch.get_quorum():
             self._requested_height = self._min_height
             return super().prepare_retry(claims, epoch)
-        self._requested_height = heights[-1 - epoch.get_max_faulty()] + self._height_margin
-        self._height_margin = min(2 * self._height_margin, MAX_HEIGHT_MARGIN)
+        reached_height = heights[-1 - epoch.get_max_faulty()]
+        if self._requested_height > self._min_height:
+            round_block_count = self._height_margin + reached_height - self._requested_height
+            self._height_margin = min(2 * round_block_count, MAX_HEIGHT_MARGIN)
+        self._requested_height = reached_height + self._height_margin
         return 0

@@ -34,6 +34,8 @@ from .receipts import ProvenBlock, Receipt
 ATTEMPT_TIMEOUT_S = 15.0
 # Added to hedge_delay_s, for the upload and the dissemination of a chunk.
 TRANSFER_S_PER_BYTE = 1e-6
+# Replaces it once a replica has given up on an upload. A message of 2 MiB then has no concurrent attempt.
+SLOW_TRANSFER_S_PER_BYTE = 6e-6
 MAX_RETRY_AFTER_S = 2.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
@@ -71,6 +73,7 @@ class ChunkSubmission:
         # Tags that a replica may have admitted without a final answer.
         self._uncertain: set[int] = set()
         self._hedge_time = 0.0
+        self._transfer_s_per_byte = TRANSFER_S_PER_BYTE
         self._busy_tags: set[int] = set()
         self._busy_reply_count = 0
 
@@ -159,7 +162,7 @@ class ChunkSubmission:
         self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
         # Concurrent attempts share the uplink, so a hedge gets twice the time for its transfer.
         byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
-        transfer_s = TRANSFER_S_PER_BYTE * byte_count * (2 if active else 1)
+        transfer_s = self._transfer_s_per_byte * byte_count * (2 if active else 1)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now
 
@@ -217,6 +220,11 @@ class ChunkSubmission:
                 code = "unavailable" if error.code in FINAL_ERRORS else error.code
                 self._handle_refusal(stream, set(self._attempts[stream]), code)
             self._end_attempt(stream)
+            if error.code == "busy" and not is_newest and self._transfer_s_per_byte == TRANSFER_S_PER_BYTE:
+                # The upload timed out beside its hedges, which have shared the link and would time out too.
+                self._transfer_s_per_byte, self._hedge_time = SLOW_TRANSFER_S_PER_BYTE, 0.0
+                for attempt in list(self._attempts):
+                    self._end_attempt(attempt)
         for attempt, unanswered in list(self._attempts.items()):
             if unanswered.isdisjoint(self._pending):
                 self._end_attempt(attempt)

@@ -18,13 +18,9 @@ from .errors import ClosedError, HistoryReplacedError, PrunedError, UnavailableE
 from .failures import REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures, list_claimants
 from .messages import LogMessage
 from .queries import is_refusal_established
-from .reads import verify_page
+from .reads import confirm_block, get_end_index, verify_page
 
 MAX_STALL_TIMEOUT_FACTOR = 8
-
-
-def get_end_index(position: LogPosition | None) -> int:
-    return position.summary.first_index + position.summary.message_count if position else 0
 
 
 class Subscription:
@@ -56,6 +52,8 @@ class Subscription:
         self._current_at = 0.0
         # A block that holds the message before `_stream_index`, or follows it.
         self._position: LogPosition | None = None
+        # The recoveries before this epoch are known to have kept `_position`.
+        self._checked_epoch_number = self._epoch.number
 
     @property
     def next_index(self) -> int:
@@ -103,26 +101,47 @@ class Subscription:
             if self._is_closed:
                 self.close()
                 raise ClosedError("the subscription is closed")
-            self._check_position()
-            replica = self._stream.replica if self._stream else self._select_replica()
-            try:
-                messages = self._receive_page(replica, deadline)
-            except REPLICA_ERRORS as error:
-                if self._stream:
-                    self._stream.cancel_call()
-                self._stream = None
-                if not self._is_closed:
-                    self._record_failure(replica, convert_error(error))
+            if self._has_unchecked_recovery():
+                self._check_position()
+            else:
+                messages = self._receive_page_or_fail_over(deadline)
             if time.monotonic() >= deadline:
                 break
         return messages
 
+    def _receive_page_or_fail_over(self, deadline: float) -> list[LogMessage]:
+        replica = self._stream.replica if self._stream else self._select_replica()
+        try:
+            return self._receive_page(replica, deadline)
+        except REPLICA_ERRORS as error:
+            if self._stream:
+                self._stream.cancel_call()
+            self._stream = None
+            if not self._is_closed:
+                self._record_failure(replica, convert_error(error))
+            return []
+
+    def _has_unchecked_recovery(self) -> bool:
+        return self._connections.group.has_recovery_since(self._checked_epoch_number)
+
     def _check_position(self) -> None:
-        if self._position and self._connections.is_abandoned(self._position):
-            raise HistoryReplacedError(
-                f"a recovery of the group has abandoned the block at height {self._position.summary.height}; "
-                f"the indexes below {self._stream_index} may now hold other messages"
-            )
+        """Ask whether the recovered log holds the position."""
+        connections, position = self._connections, self._position
+        if self._stream:
+            # Its pages may be from the abandoned history.
+            self._stream.cancel_call()
+            self._stream = None
+        epoch_number = connections.group.get_newest_epoch().number
+        try:
+            if position and not confirm_block(connections, self._checker, position):
+                raise HistoryReplacedError(
+                    f"a recovery of the group has abandoned the block at height {position.summary.height}; "
+                    f"the indexes below {self._stream_index} may now hold other messages"
+                )
+        except UnavailableError as error:
+            self._outage = error
+            return
+        self._checked_epoch_number = epoch_number
 
     def _record_failure(self, replica: int, error: ReplicaError) -> None:
         connections, now = self._connections, time.monotonic()
@@ -191,7 +210,8 @@ class Subscription:
         self._stream.acknowledge_response()
         messages, position = verify_page(self._connections, replica, response, self._stream_index)
         # Verifying the page may have revealed a recovery.
-        self._check_position()
+        if self._has_unchecked_recovery():
+            return []
         if messages or get_end_index(position) > get_end_index(self._position):
             self._position = position
         timestamp_ms = position.summary.timestamp_ms if position else 0

@@ -241,3 +241,15 @@ async fn denied_key_loses_its_open_and_new_connections() {
         assert!(error.to_string().contains("denied_client_keys_file"), "{error}");
     }
 }
+
+#[tokio::test]
+async fn streaming_call_cannot_outlive_a_closed_http1_connection() {
+    let server = TestServer::start(ApiConfig::default());
+    let request = "POST /grpc.health.v1.Health/Watch HTTP/1.1\r\nhost: localhost\r\n\
+                   content-type: application/grpc\r\ncontent-length: 5\r\n\r\n\0\0\0\0\0";
+    let (mut stream, mut response) = (server.connect_from(1).await, Vec::new());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream.shutdown().await.unwrap();
+    let read_response = tokio::time::timeout(Duration::from_secs(30), stream.read_to_end(&mut response));
+    read_response.await.expect("the replica closes the connection").unwrap();
+}
