@@ -13,4 +13,5 @@ makes it rejoin.
 **Not fixed.** The view is taken from `f + 1` members, since the claims of `f` could keep every restarted member from leading. So a view that at most `f` of the
 answering members had entered is not covered. Neither is a copy from before the first start, which looks like a new member's disk, nor a hostile witness.
 
-**Test.** `leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered`.
+**Tests.** `leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered`. A first version of the fix barred every view of an epoch with a pending
+successor, which halted a restarted group: `pending_epoch_closes_after_a_restart_of_all_members_but_one`.

@@ -41,6 +41,15 @@ pub(crate) enum RoleStep {
     RestartLanes(Digest),
 }
 
+/// The views in which the key may have proposed before the start. Later ones remain open, so a leader is always found.
+#[derive(Clone, Copy, Debug)]
+struct UnconfirmedViews {
+    /// With its epoch. Every earlier view counts too.
+    highest_view: (u64, u64),
+    /// Its first view needs no leave votes, so the members that answered need not have entered it.
+    pending_epoch: Option<u64>,
+}
+
 #[derive(Debug)]
 pub(crate) struct SigningGuard {
     /// Fresh for each start and each loss of the signing state.
@@ -48,8 +57,8 @@ pub(crate) struct SigningGuard {
     /// What the disk is known to have signed: its state at the start, or nothing while it rejoins.
     initial_state: SigningState,
     answered: MemberSet,
-    /// The highest epoch and view in which the key may have proposed before the start, until every member has answered.
-    unconfirmed_view: Option<(u64, u64)>,
+    /// `None` once every member has answered.
+    unconfirmed_views: Option<UnconfirmedViews>,
     gap_since: Option<Instant>,
 }
 
@@ -61,7 +70,7 @@ impl SigningGuard {
                 .filter(|state| state.incarnation.is_some() || state.rejoin_nonce.is_none())
                 .unwrap_or_default(),
             answered: MemberSet::EMPTY,
-            unconfirmed_view: None,
+            unconfirmed_views: None,
             gap_since: None,
         }
     }
@@ -82,12 +91,18 @@ impl SigningGuard {
         self.answered = MemberSet::EMPTY;
     }
 
+    fn is_view_unconfirmed(&self, epoch: u64, view: u64) -> bool {
+        self.unconfirmed_views.is_some_and(|views| {
+            (epoch, view) <= views.highest_view || (Some(epoch), view) == (views.pending_epoch, 0)
+        })
+    }
+
     pub fn may_propose(&self, group: &Group, orderer: &Orderer) -> bool {
-        Some((group.membership.epoch.number, orderer.get_view())) > self.unconfirmed_view
+        !self.is_view_unconfirmed(group.membership.epoch.number, orderer.get_view())
     }
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
-        (group.role == Role::Recovering || self.unconfirmed_view.is_some()) && nonce == self.nonce
+        (group.role == Role::Recovering || self.unconfirmed_views.is_some()) && nonce == self.nonce
     }
 
     /// Counts an expected answer. Returns `false` if it shows a statement that the signing state does not cover.
@@ -125,7 +140,7 @@ impl SigningGuard {
         if group.role == Role::Voter {
             // Since the start, the replica has signed anything but a proposal in these views.
             return uncovered_prepare.is_some_and(|(PrepareStatement { block }, _)| {
-                Some((block.epoch, block.view)) <= self.unconfirmed_view
+                self.is_view_unconfirmed(block.epoch, block.view)
                     && (group.delivered_epochs.get_membership(block.epoch))
                         .is_none_or(|membership| membership.get_leader(block.view) == group.id)
             });
@@ -158,7 +173,7 @@ impl SigningGuard {
         let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
         let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
-            self.unconfirmed_view = self.unconfirmed_view.filter(|_| !unanswered.is_empty());
+            self.unconfirmed_views = self.unconfirmed_views.filter(|_| !unanswered.is_empty());
             self.gap_since =
                 self.gap_since.or(Some(now)).filter(|_| has_lane_gap && state.rejoin_nonce.is_none());
             return if !is_resumed {
@@ -178,25 +193,22 @@ impl SigningGuard {
         if (self.answered & group.membership.members).len() + 1 >= group.membership.thresholds.quorum
             && !is_lagging
         {
-            self.unconfirmed_view =
-                (is_resumed && !unanswered.is_empty()).then(|| find_highest_entered_view(group, orderer));
+            self.unconfirmed_views =
+                (is_resumed && !unanswered.is_empty()).then(|| find_unconfirmed_views(group, orderer));
             return RoleStep::Vote { incarnation: member.incarnation, tips };
         }
         RoleStep::Confirm(unanswered, query)
     }
 }
 
-/// Returns the highest epoch and view that a quorum may have entered, as far as `f + 1` members show it. The claims of
-/// fewer could keep the replica from ever leading.
-fn find_highest_entered_view(group: &Group, orderer: &Orderer) -> (u64, u64) {
-    let epoch = group.membership.epoch.number;
-    if group.governance.get_pending_epoch().is_some() {
-        return (epoch + 1, 0);
-    }
+/// Takes the highest view from `f + 1` members, since the claims of fewer could keep the replica from ever leading.
+fn find_unconfirmed_views(group: &Group, orderer: &Orderer) -> UnconfirmedViews {
     let views = group.peers.iter().map(|peer| (peer.position.epoch, peer.position.view));
-    select_largest(views, group.membership.thresholds.one_honest)
-        .unwrap_or_default()
-        .max((epoch, orderer.get_view()))
+    let vouched_view = select_largest(views, group.membership.thresholds.one_honest).unwrap_or_default();
+    UnconfirmedViews {
+        highest_view: vouched_view.max((group.membership.epoch.number, orderer.get_view())),
+        pending_epoch: group.governance.get_pending_epoch().map(|epoch| epoch.number),
+    }
 }
 
 /// Returns the newest signed tips of the own lanes in `member`'s incarnation, or `None` if they are unknown.

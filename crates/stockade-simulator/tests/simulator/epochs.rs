@@ -248,3 +248,26 @@ fn learner_without_signing_state_votes_in_the_epoch_that_adds_it() -> TestResult
     assert_eq!(get_epoch_number(&simulation), 1);
     Ok(())
 }
+
+/// No start gets every answer, so each member declines to lead in the views that it may have led before.
+#[test]
+fn pending_epoch_closes_after_a_restart_of_all_members_but_one() -> TestResult {
+    let mut simulation = start_group(create_idle_config(4))?;
+    FrameLog::install(&mut simulation, |_, _, frame| {
+        get_proposal(frame).is_none_or(|proposal| proposal.header.next_epoch.is_none())
+    });
+    let parameters = Parameters { max_lifetime_ms: 150_000, ..create_idle_config(4).parameters };
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::SetParameters(parameters)))?;
+    let has_pending_epoch = |simulation: &Simulation, host| {
+        simulation.get_protocol(host).unwrap().get_governance().get_pending_epoch().is_some()
+    };
+    simulation.run_until(TIMEOUT, |simulation| (0..4).all(|host| has_pending_epoch(simulation, host)))?;
+    FrameLog::install(&mut simulation, |_, _, frame| is_passive_frame(frame) && !is_repair_request(frame));
+    simulation.run_for(Duration::from_secs(2))?;
+    simulation.apply_fault(Fault::Destroy(3))?;
+    (0..3).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    (0..3).try_for_each(|host| simulation.apply_fault(Fault::Restart(host)))?;
+    assert!((0..3).all(|host| has_pending_epoch(&simulation, host)));
+    simulation.set_frame_filter(|_| true);
+    wait_for_honest_members(&mut simulation, |status| status.is_ready && status.epoch == 1)
+}
