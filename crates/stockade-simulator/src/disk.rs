@@ -72,6 +72,13 @@ impl Disk {
         self.batches.get(&digest).is_some_and(|&(record_index, _)| record_index < self.synced_record_count)
     }
 
+    /// Returns whether a start would find the proof of `epoch`, even after a power loss.
+    pub(crate) fn is_epoch_synced(&self, epoch: u64) -> bool {
+        let is_closing = |record: &LogRecord| matches!(record, LogRecord::Final(block) if block.next_epoch.as_ref().is_some_and(|next| next.number == epoch));
+        self.records[..self.synced_record_count].iter().any(is_closing)
+            || self.installed_epoch_proofs.iter().any(|proof| proof.epoch.number == epoch)
+    }
+
     pub(crate) fn append_record(&mut self, record: LogRecord) {
         match &record {
             LogRecord::Batch(batch) => {

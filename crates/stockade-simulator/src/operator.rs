@@ -59,7 +59,10 @@ impl Simulation {
     }
 
     fn drive_changes(&mut self) -> Result<(), Violation> {
-        if self.operators.proposal.is_some() && self.get_pending_proposal().is_none() {
+        if self.operators.proposal.is_some()
+            && self.get_pending_proposal().is_none()
+            && self.can_finish_change()
+        {
             self.finish_change()?;
         }
         let Some(change) = self.operators.changes.front().cloned() else { return Ok(()) };
@@ -133,6 +136,15 @@ impl Simulation {
             changes,
         });
         Ok(())
+    }
+
+    /// Until another correct member has stored the new epoch, the old key may be needed to close the previous one again.
+    /// Destroying its host would then be one fault more than `f`.
+    fn can_finish_change(&self) -> bool {
+        let Some(&MembershipChange::Rekey(replica)) = self.operators.changes.front() else { return true };
+        let epoch = self.get_epochs().get_newest().epoch.number;
+        let mut hosts = self.get_honest_members().into_iter().map(|host| &self.hosts[host]);
+        hosts.any(|host| host.replica != replica && host.disk.is_epoch_synced(epoch))
     }
 
     fn finish_change(&mut self) -> Result<(), Violation> {
