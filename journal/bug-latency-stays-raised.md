@@ -7,8 +7,9 @@ partitions, p99 was 1.28 times the baseline for two minutes.
 sealing margin by a step, which takes 200 batches to undo.
 
 **Fix.** A member asks for a faster pace if its waiting share, scaled by the number of blocks, would stay below the limit. A batch
-that misses several blocks leaves the margin unchanged, since no margin would have helped it.
+that misses several blocks, or whose block may not have arrived, leaves the margin unchanged.
 
 **Cost.** The pace of hosts near the limit changes by a step more often.
 
-**Tests.** `returns_to_the_fastest_pace_that_the_hosts_sustain` and `margin_grows_for_a_batch_that_misses_one_block_and_not_for_an_outage`.
+**Tests.** `returns_to_the_fastest_pace_that_the_hosts_sustain`, `margin_grows_for_a_batch_that_misses_one_block_and_not_for_an_outage`
+and `latency_is_normal_right_after_a_run_of_short_partitions`.

@@ -1,15 +1,17 @@
-//! Answers peers' history requests on a separate thread.
+//! Answers peers' history requests on separate threads.
 //!
-//! Invariant: each peer has at most one read in progress, so the thread's first-in, first-out queue serves peers
+//! Invariant: each peer has at most one read in progress per thread, so its first-in, first-out queue serves peers
 //! round-robin. A read starts only when the peer has taken most of the previous response, so a peer that does not
-//! read causes no disk reads. Reads take about half of the thread's time at most, however costly the requests are,
-//! and each peer that uses the thread gets an equal share of that time.
-//! Memory: per peer, [`MAX_QUEUED_REQUESTS`] requests, one response and [`REFILL_BYTES`] of the previous one.
+//! read causes no disk reads. Reads take a fixed part of a thread's time at most, however costly the requests are,
+//! and each peer that uses the thread gets an equal share of that.
+//! Rationale: a request for record digests reads up to 256 whole blocks, which a hostile member can fill with records.
+//! Only a backfill needs them, so they have their own thread, and never delay a replica that must catch up to vote.
+//! Memory: per peer and thread, [`MAX_QUEUED_REQUESTS`] requests and one response; per peer, [`REFILL_BYTES`] more.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     io,
-    sync::mpsc,
+    sync::{Arc, mpsc},
     time::Duration,
 };
 
@@ -29,6 +31,8 @@ const REFILL_BYTES: usize = 256 << 10;
 const MIN_READ_INTERVAL: Duration = Duration::from_millis(4);
 /// A read costs its CPU time, or its duration up to this. A longer wait is due to a stalled disk or a pause.
 const MAX_CHARGED_WAIT: Duration = Duration::from_millis(250);
+/// The name of each thread, and the inverse of the part of its time that reads may take.
+const THREADS: [(&str, u32); 2] = [("history", 2), ("record-digests", 8)];
 
 struct Read {
     peer: ReplicaId,
@@ -39,6 +43,7 @@ struct Read {
 }
 
 pub(crate) struct HistoryResponse {
+    thread_index: usize,
     peer: ReplicaId,
     link_number: u64,
     frame: Bytes,
@@ -53,7 +58,9 @@ struct PeerState {
     next_read: Instant,
 }
 
-pub(crate) struct HistoryServer {
+/// The reads of one thread.
+struct ReadQueue {
+    pause_factor: u32,
     peers: BTreeMap<ReplicaId, PeerState>,
     reads: mpsc::Sender<Read>,
     refill_bytes: usize,
@@ -64,69 +71,53 @@ fn get_thread_cpu_time() -> Duration {
     clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).map_or(Duration::ZERO, Duration::from)
 }
 
+pub(crate) struct HistoryServer {
+    /// Parallel to [`THREADS`].
+    queues: Vec<ReadQueue>,
+}
+
 impl HistoryServer {
-    /// Starts the thread, which ends when the server is dropped.
+    /// Starts the threads, which end when the server is dropped.
     pub fn start(
-        reader: impl HistoryReader + Send + 'static,
+        reader: impl HistoryReader + Send + Sync + 'static,
         limits: &Limits,
         notifier: Notifier,
     ) -> io::Result<Self> {
-        let (reads, receiver) = mpsc::channel();
-        std::thread::Builder::new().name("history".into()).spawn(move || {
-            for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {
-                let (started_at, first_cpu_time) = (std::time::Instant::now(), get_thread_cpu_time());
-                let frame = build_history_response(&reader, request_id, request, max_frame_bytes);
-                notifier.send_notification(Notification::History(HistoryResponse {
-                    peer,
-                    link_number,
-                    frame,
-                    cost: started_at
-                        .elapsed()
-                        .min(MAX_CHARGED_WAIT)
-                        .max(get_thread_cpu_time().saturating_sub(first_cpu_time)),
-                }));
-            }
-        })?;
-        Ok(Self {
-            peers: BTreeMap::new(),
-            reads,
-            refill_bytes: REFILL_BYTES.min(limits.queue_bytes),
-            polled_at: Instant::default(),
-        })
+        let reader = Arc::new(reader);
+        let start_thread = |(thread_index, (name, pause_factor)): (usize, (&str, u32))| {
+            let ((reads, receiver), reader, notifier) = (mpsc::channel(), reader.clone(), notifier.clone());
+            std::thread::Builder::new().name(name.into()).spawn(move || {
+                for Read { peer, link_number, request_id, request, max_frame_bytes } in receiver {
+                    let (started_at, first_cpu_time) = (std::time::Instant::now(), get_thread_cpu_time());
+                    let frame = build_history_response(&*reader, request_id, request, max_frame_bytes);
+                    let cpu_time = get_thread_cpu_time().saturating_sub(first_cpu_time);
+                    let cost = started_at.elapsed().min(MAX_CHARGED_WAIT).max(cpu_time);
+                    let response = HistoryResponse { thread_index, peer, link_number, frame, cost };
+                    notifier.send_notification(Notification::History(response));
+                }
+            })?;
+            Ok(ReadQueue::new(reads, pause_factor, REFILL_BYTES.min(limits.queue_bytes)))
+        };
+        Ok(Self { queues: THREADS.into_iter().enumerate().map(start_thread).collect::<io::Result<_>>()? })
     }
 
     pub fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
-        let requests = &mut self.peers.entry(peer).or_default().requests;
-        if requests.len() < MAX_QUEUED_REQUESTS {
-            requests.push_back((request_id, request));
-        }
+        let thread_index = usize::from(matches!(request, SyncRequest::RecordDigests { .. }));
+        self.queues[thread_index].queue_request(peer, request_id, request);
     }
 
     /// Discards the requests of the peer's previous link: their ids mean nothing on the next one.
     pub fn reset_link(&mut self, peer: ReplicaId) {
-        if let Some(state) = self.peers.get_mut(&peer) {
+        for state in self.queues.iter_mut().filter_map(|queue| queue.peers.get_mut(&peer)) {
             state.link_number += 1;
             state.requests.clear();
         }
     }
 
     pub fn send_response(&mut self, transport: &mut Transport, response: HistoryResponse) {
-        if self.finish_read(&response) {
+        if self.queues[response.thread_index].finish_read(&response) {
             transport.send_frame(response.peer, Channel::Sync, response.frame);
         }
-    }
-
-    /// Pauses the peer in proportion to the read's cost. Returns whether the response is for its current link.
-    fn finish_read(&mut self, response: &HistoryResponse) -> bool {
-        // A paused peer counts, or colluders would get larger shares by sending each request just in time.
-        let is_busy = |state: &&PeerState| {
-            state.is_reading || !state.requests.is_empty() || state.next_read > self.polled_at
-        };
-        let pause = 2 * self.peers.values().filter(is_busy).count() as u32 * response.cost;
-        let state = self.peers.entry(response.peer).or_default();
-        state.is_reading = false;
-        state.next_read = state.next_read + pause.saturating_sub(MIN_READ_INTERVAL);
-        state.link_number == response.link_number
     }
 
     /// Starts the reads that are due. Returns when to call it again, if requests are waiting.
@@ -136,7 +127,37 @@ impl HistoryServer {
         transport: &Transport,
         max_frame_bytes: usize,
     ) -> Option<Instant> {
-        self.start_due_reads(now, |peer| transport.get_queued_bytes(peer, Channel::Sync), max_frame_bytes)
+        let get_queued_bytes = |peer| transport.get_queued_bytes(peer, Channel::Sync);
+        self.queues
+            .iter_mut()
+            .filter_map(|queue| queue.start_due_reads(now, get_queued_bytes, max_frame_bytes))
+            .min()
+    }
+}
+
+impl ReadQueue {
+    fn new(reads: mpsc::Sender<Read>, pause_factor: u32, refill_bytes: usize) -> Self {
+        Self { pause_factor, peers: BTreeMap::new(), reads, refill_bytes, polled_at: Instant::default() }
+    }
+
+    fn queue_request(&mut self, peer: ReplicaId, request_id: u64, request: SyncRequest) {
+        let requests = &mut self.peers.entry(peer).or_default().requests;
+        if requests.len() < MAX_QUEUED_REQUESTS {
+            requests.push_back((request_id, request));
+        }
+    }
+
+    /// Pauses the peer in proportion to the read's cost. Returns whether the response is for its current link.
+    fn finish_read(&mut self, response: &HistoryResponse) -> bool {
+        // A paused peer counts, or colluders would get larger shares by sending each request just in time.
+        let is_busy = |state: &&PeerState| {
+            state.is_reading || !state.requests.is_empty() || state.next_read > self.polled_at
+        };
+        let pause = self.pause_factor * self.peers.values().filter(is_busy).count() as u32 * response.cost;
+        let state = self.peers.entry(response.peer).or_default();
+        state.is_reading = false;
+        state.next_read = state.next_read + pause.saturating_sub(MIN_READ_INTERVAL);
+        state.link_number == response.link_number
     }
 
     fn start_due_reads(
@@ -169,12 +190,30 @@ impl HistoryServer {
 mod tests {
     use super::*;
 
+    #[test]
+    fn requests_for_record_digests_do_not_wait_in_the_queue_of_other_reads() {
+        let (queues, receivers): (Vec<_>, Vec<_>) = THREADS
+            .into_iter()
+            .map(|(_, pause_factor)| {
+                let (reads, receiver) = mpsc::channel();
+                (ReadQueue::new(reads, pause_factor, 1), receiver)
+            })
+            .unzip();
+        let (mut server, peer) = (HistoryServer { queues }, ReplicaId::from_index(1));
+        server.queue_request(peer, 0, SyncRequest::RecordDigests { last_height: 1, holder: peer });
+        server.queue_request(peer, 1, SyncRequest::RetainedBlocks { height: 1, first_item: 0 });
+        server.queues.iter_mut().for_each(|queue| _ = queue.start_due_reads(Instant::default(), |_| 0, 0));
+        let request_ids: Vec<_> =
+            receivers.iter().map(|receiver| receiver.try_recv().unwrap().request_id).collect();
+        assert_eq!(request_ids, [1, 0]);
+    }
+
     /// Peer 0 has reads of 1 ms. Four colluders have reads of 300 ms, and queue each request only when it is due.
     #[test]
     fn colluders_with_costly_reads_leave_half_of_the_thread_to_other_peers() {
         let (reads, receiver) = mpsc::channel();
         let mut now = Instant::default();
-        let mut server = HistoryServer { peers: BTreeMap::new(), reads, refill_bytes: 1, polled_at: now };
+        let mut server = ReadQueue::new(reads, THREADS[0].1, 1);
         let (request, mut honest_count) = (SyncRequest::RetainedBlocks { height: 1, first_item: 0 }, 0);
         while now - Instant::default() < Duration::from_secs(60) {
             for peer in (0..5).map(ReplicaId::from_index) {
@@ -188,7 +227,13 @@ mod tests {
             let cost = Duration::from_millis(if is_hostile { 300 } else { 1 });
             now = now + cost;
             if let Some(Read { peer, link_number, .. }) = read {
-                server.finish_read(&HistoryResponse { peer, link_number, frame: Bytes::new(), cost });
+                server.finish_read(&HistoryResponse {
+                    thread_index: 0,
+                    peer,
+                    link_number,
+                    frame: Bytes::new(),
+                    cost,
+                });
                 honest_count += usize::from(!is_hostile);
             }
         }

@@ -91,6 +91,8 @@ impl Cadence {
         self.regular_until = if Duration::from_millis(step_ms) < interval + tolerance {
             now + CADENCE_INTERVALS * interval
         } else {
+            // The batches may be in a block that did not arrive, which says nothing about the margin.
+            self.expectations.clear();
             now
         };
     }

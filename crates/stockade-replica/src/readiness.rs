@@ -23,6 +23,8 @@ pub(crate) struct Readiness {
     /// Until when each peer's newest echo counts; indexed by replica id.
     echo_expiries: [Instant; MAX_MEMBERS],
     quorum_until: Instant,
+    /// The group's round trip, which even the newest echo has taken.
+    round_trip: Duration,
     /// The sequence of the own main lane that must be final. `None` while the replica lags or has no quorum.
     barrier_sequence: Option<u64>,
     has_caught_up: bool,
@@ -35,6 +37,7 @@ impl Readiness {
         Self {
             echo_expiries: [never; MAX_MEMBERS],
             quorum_until: never,
+            round_trip: Duration::ZERO,
             barrier_sequence: None,
             has_caught_up: false,
             lag: OwnLag::default(),
@@ -43,7 +46,9 @@ impl Readiness {
 
     pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, age: Duration) {
         let expiry = &mut self.echo_expiries[peer.to_index()];
-        *expiry = QUORUM_TIMEOUT.checked_sub(age).map_or(*expiry, |remainder| (now + remainder).max(*expiry));
+        *expiry = (QUORUM_TIMEOUT + self.round_trip)
+            .checked_sub(age)
+            .map_or(*expiry, |remainder| (now + remainder).max(*expiry));
     }
 
     /// `signed_sequence` is that of the own main lane, or `None` unless the replica is a voter.
@@ -56,6 +61,7 @@ impl Readiness {
     ) {
         let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
         let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
+        self.round_trip = group.timing.round_trip;
         let has_lapsed = group.now.instant >= self.quorum_until;
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();

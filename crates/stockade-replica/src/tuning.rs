@@ -60,7 +60,7 @@ pub(crate) const LEADER_LINK_TIMEOUT: Duration = from_ms(1_000);
 /// A large message counts as omitted once it has waited this long while blocks had room.
 pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 
-/// The replica is ready while a quorum has echoed a status that it sent within this time.
+/// The replica is ready while a quorum has echoed a status that it sent within this time and a round trip.
 pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);
 /// The replica is ready while the blocks that it lacks span at most this time.
 pub(crate) const MAX_READY_LAG_MS: u64 = 2_560;

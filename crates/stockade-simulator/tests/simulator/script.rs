@@ -129,6 +129,40 @@ pub fn run_load(
     })
 }
 
+/// Submits a message every 7 ms to `entries` in turn, and calls `run_step` before each. Returns the p99 latency, for
+/// which a message without a receipt 3 s after the last submission is infinitely late.
+pub fn measure_p99(
+    simulation: &mut Simulation,
+    entries: &[HostId],
+    duration: Duration,
+    mut run_step: impl FnMut(&mut Simulation),
+) -> Result<Duration, Violation> {
+    const STEP: Duration = Duration::from_millis(7);
+    let mut request_indexes = Vec::new();
+    for &entry in entries.iter().cycle().take(duration.div_duration_f64(STEP) as usize) {
+        run_step(simulation);
+        request_indexes.push(submit_payload(simulation, entry, 512));
+        simulation.run_for(STEP)?;
+    }
+    let deadline = simulation.get_elapsed() + Duration::from_secs(3);
+    while simulation.get_elapsed() < deadline
+        && request_indexes.iter().any(|&index| simulation.get_completion(index).is_none())
+    {
+        run_step(simulation);
+        simulation.run_for(STEP)?;
+    }
+    let get_latency =
+        |index| simulation.get_completion(index).map_or(Duration::MAX, |completion| completion.latency);
+    let mut latencies: Vec<_> = request_indexes.into_iter().map(get_latency).collect();
+    latencies.sort();
+    Ok(latencies[latencies.len() * 99 / 100])
+}
+
+#[track_caller]
+pub fn assert_within_bound(p99: Duration, baseline: Duration) {
+    assert!(p99 <= baseline * 120 / 100, "p99 exceeds 1.2 times the baseline: {p99:?} against {baseline:?}");
+}
+
 pub fn wait_for_index(simulation: &mut Simulation, request_index: usize) -> Result<u64, Violation> {
     simulation.run_until(TIMEOUT, |simulation| simulation.get_completion(request_index).is_some())?;
     Ok(simulation.get_completion(request_index).unwrap().index)

@@ -153,8 +153,7 @@ fn reports_no_member_whose_votes_the_leader_prevents() -> TestResult {
 
 /// The leader withholds the slices of hosts 4 to 6, and its colluder relays only to the hosts up to 4. Those certify
 /// on time, while hosts 5 and 6 must fetch every body before they can issue receipts.
-#[test]
-fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> TestResult {
+fn start_selective_leader() -> Result<Simulation, Violation> {
     let starve_victims = create_editor(|context, peer, mut frame| {
         let first_victim = if context.identity.replica == context.status.leader { 4 } else { 5 };
         get_status_mut(&mut frame).into_iter().for_each(|status| status.position.suspected_until = 0);
@@ -163,7 +162,22 @@ fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> Te
             _ => vec![frame],
         }
     });
-    let mut simulation = start_steady_group(create_config(Some(starve_victims), [0, 2]))?;
+    start_steady_group(create_config(Some(starve_victims), [0, 2]))
+}
+
+/// To the others, its `f` victims look like colluders that accuse an honest leader.
+#[test]
+#[should_panic(expected = "the starving leader was not replaced")]
+fn replaces_a_leader_that_chooses_who_can_decode() {
+    let mut simulation = start_selective_leader().unwrap();
+    run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 125).unwrap();
+    let leader = simulation.get_status(6).unwrap().leader.to_index();
+    assert!(![0, 2].contains(&leader), "the starving leader was not replaced");
+}
+
+#[test]
+fn leader_that_chooses_who_can_decode_does_not_keep_delaying_its_victims() -> TestResult {
+    let mut simulation = start_selective_leader()?;
     let frames = FrameLog::install(&mut simulation, |_, _, _| true);
     run_load(&mut simulation, &[3, 4, 5, 6], 4_000, 75)?;
     assert!(frames.has_status(|sender, status| sender > 4 && status.position.is_starved));

@@ -1,6 +1,5 @@
-//! Measures the latency that a hostile leader and its colluders can cause without a view change.
-//!
-//! These attacks exceed promise 2. See `journal/independent-attack-coded-path.md`.
+//! A hostile leader and its colluders raise latency without a view change. Each test asserts promise 2, and is expected to
+//! fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
 
 use std::{rc::Rc, time::Duration};
 
@@ -9,10 +8,10 @@ use stockade_replica::{
     Protocol,
     wire::{Control, Frame},
 };
-use stockade_simulator::{Config, Simulation, adversaries::*};
-use stockade_types::{Instant, Message, Parameters};
+use stockade_simulator::{Config, Simulation, Violation, adversaries::*};
+use stockade_types::{Batch, Instant, Message, Parameters};
 
-use crate::script::TestResult;
+use crate::script::*;
 
 const MEMBER_COUNT: usize = 13;
 const LEADER: usize = 0;
@@ -76,12 +75,12 @@ impl Strategy for Attacker {
     }
 }
 
-/// Runs `attack` for 20 s and prints the view and the latency of the last 12 s.
-fn measure_attack(attack: Attack) -> TestResult {
+/// Returns the p99 latency from 4 s after the start of `attack`.
+fn measure_attack(attack: Attack) -> Result<Duration, Violation> {
     let mut config = Config::new(MEMBER_COUNT, 1);
     config.parameters = Parameters::for_new_group();
     config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
-    config.load.messages_per_s = 300.0;
+    config.load.messages_per_s = 50.0;
     config.load.payload_bytes = 6_000;
     config.load.uses_hostile_entries = false;
     for host in HOSTILE_HOSTS {
@@ -96,24 +95,47 @@ fn measure_attack(attack: Attack) -> TestResult {
             simulation.set_round_trip(host, colluder, Duration::from_millis(round_trip_ms));
         }
     }
-    simulation.run_for(Duration::from_secs(20))?;
-    let end = simulation.get_completion_count();
-    let mut latencies: Vec<_> =
-        (end - 3_600..end).filter_map(|index| Some(simulation.get_completion(index)?.latency)).collect();
-    latencies.sort();
-    let [p50, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100].as_millis());
-    let view = simulation.get_status(VICTIMS[0]).unwrap().view;
-    println!("view {view}, p50 {p50} ms, p99 {p99} ms, {} saved: {attack:?}", latencies.len());
-    Ok(())
+    simulation.run_for(Duration::from_secs(8))?;
+    let entries = simulation.get_honest_members();
+    measure_p99(&mut simulation, &entries, Duration::from_secs(4), |_| {})
+}
+
+fn check_attack(attack: Attack) {
+    assert_within_bound(measure_attack(attack).unwrap(), measure_attack(Attack::default()).unwrap());
+}
+
+const LOADING_ATTACK: Attack = Attack {
+    starves_victims: true,
+    withholds_commit_votes: true,
+    large_message_bytes: Some(500_000),
+    colluder_round_trip_ms: None,
+};
+
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn leader_that_starves_f_members_under_large_messages_stays_within_the_bound() {
+    check_attack(LOADING_ATTACK);
 }
 
 #[test]
-#[ignore = "a measurement; run it with --profile simulation --nocapture"]
-fn measure_latency_under_tolerated_leaders() -> TestResult {
-    let honest = Attack::default();
-    let starving = Attack { starves_victims: true, ..honest };
-    let abstaining = Attack { withholds_commit_votes: true, ..starving };
-    let loading = Attack { large_message_bytes: Some(500_000), ..abstaining };
-    let distant = Attack { colluder_round_trip_ms: Some(600), ..loading };
-    [honest, starving, abstaining, loading, distant].into_iter().try_for_each(measure_attack)
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn starving_leader_with_distant_colluders_stays_within_the_bound() {
+    check_attack(Attack { colluder_round_trip_ms: Some(600), ..LOADING_ATTACK });
+}
+
+/// Its claim that lanes wait for the budget excuses the omission.
+#[test]
+#[should_panic(expected = "the leader still omits the large messages after 20 s")]
+fn replaces_a_leader_that_omits_the_large_messages_of_all_members() {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        get_status_mut(frame)
+            .filter(|_| sender == 0)
+            .into_iter()
+            .for_each(|status| status.position.is_limiting = true);
+        !matches!(frame, Frame::Batch(encoding) if Batch::decode_header(encoding).unwrap().lane.is_bulk())
+    });
+    (1..4).for_each(|entry| _ = submit_payload(&mut simulation, entry, 40_000));
+    run_load(&mut simulation, &[1], 16, 500).unwrap();
+    assert!(get_highest_view(&simulation) > 0, "the leader still omits the large messages after 20 s");
 }

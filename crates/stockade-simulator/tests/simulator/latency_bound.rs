@@ -1,0 +1,167 @@
+//! Cases in which promise 2 does not hold under an honest leader. Each test asserts the promise, and is expected to fail.
+//! All times are simulated.
+
+use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
+
+use bytes::Bytes;
+use stockade_replica::Admission;
+use stockade_simulator::{Fault, HostId, Simulation};
+use stockade_types::{Channel, MAX_PAYLOAD_BYTES};
+
+use crate::script::*;
+
+const HONEST_HOSTS: [HostId; 5] = [0, 1, 2, 3, 4];
+const FILLERS: [HostId; 2] = [5, 6];
+const MEASURED_DURATION: Duration = Duration::from_secs(3);
+
+fn start_sized_group() -> Simulation {
+    let mut config = create_wide_area_config(7);
+    config.parameters.capacity_bytes_per_s = 4_500_000;
+    config.network.round_trip = Duration::from_millis(40)..=Duration::from_millis(40);
+    config.network.uplink_bytes_per_s = Some(12_500_000);
+    start_steady_group(config).unwrap()
+}
+
+fn fill_lanes(simulation: &mut Simulation) {
+    for filler in FILLERS {
+        while offer_payload(simulation, filler, 30_000) == Admission::Admitted {}
+    }
+}
+
+/// Every member carries filler until the leader has shrunk its blocks.
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn onset_of_filler_stays_within_the_bound() {
+    let mut simulation = start_sized_group();
+    let baseline = measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, |_| {}).unwrap();
+    assert_within_bound(
+        measure_p99(&mut simulation, &HONEST_HOSTS, MEASURED_DURATION, fill_lanes).unwrap(),
+        baseline,
+    );
+}
+
+/// The leader cannot tell a lane without history from filler, so it gets an equal share of the spare rate.
+#[test]
+#[should_panic(expected = "honest messages were refused")]
+fn admits_new_load_of_half_the_capacity_beside_filler() {
+    let (mut simulation, mut refused_count) = (start_sized_group(), 0);
+    for _ in 0..250 {
+        fill_lanes(&mut simulation);
+        refused_count += usize::from(offer_payload(&mut simulation, 1, 30_000) != Admission::Admitted);
+        simulation.run_for(Duration::from_millis(13)).unwrap();
+    }
+    assert_eq!(refused_count, 0, "honest messages were refused");
+}
+
+/// Entries stay until their messages expire. The later load alone would need half of the table.
+#[test]
+#[should_panic(expected = "messages were refused after the burst")]
+fn admits_normal_load_after_a_burst_has_filled_the_deduplication_table() {
+    let mut config = create_wide_area_config(4);
+    config.parameters.max_live_messages = 4_000;
+    let (mut simulation, mut refused_count) = (start_steady_group(config).unwrap(), 0);
+    for step in 0..100 {
+        for entry in (0..4).cycle().take(if step < 20 { 400 } else { 4 }) {
+            let is_refused = offer_payload(&mut simulation, entry, 0) != Admission::Admitted;
+            refused_count += usize::from(is_refused && step >= 25);
+        }
+        simulation.run_for(Duration::from_millis(200)).unwrap();
+    }
+    assert_eq!(refused_count, 0, "messages were refused after the burst");
+}
+
+/// Without the votes of two nearby members, each certificate needs the two distant ones.
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn silent_members_on_uneven_geography_stay_within_the_bound() {
+    let mut simulation = start_sized_group();
+    for (host, peer) in [3, 4].into_iter().flat_map(|host| (0..7).map(move |peer| (host, peer))) {
+        simulation.set_round_trip(host, peer, Duration::from_millis(120));
+    }
+    let measure =
+        |simulation: &mut Simulation| measure_p99(simulation, &[0, 1, 2], MEASURED_DURATION, |_| {}).unwrap();
+    let baseline = measure(&mut simulation);
+    (5..7).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host))).unwrap();
+    assert_within_bound(measure(&mut simulation), baseline);
+}
+
+/// The default capacity overstates links of 100 Mbit/s, so bursts delay the votes.
+#[test]
+#[should_panic(expected = "an honest leader was replaced")]
+fn keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity() {
+    for round_trip in [20, 10, 15, 25, 30, 40, 60].map(Duration::from_millis) {
+        let mut config = create_wide_area_config(4);
+        (config.network.round_trip, config.network.uplink_bytes_per_s) =
+            (round_trip..=round_trip, Some(12_500_000));
+        let mut simulation = start_steady_group(config).unwrap();
+        simulation.set_message_rate(100.0);
+        for entry in (0..4).cycle().take(60) {
+            offer_payload(&mut simulation, entry, MAX_PAYLOAD_BYTES);
+            simulation.run_for(Duration::from_millis(166)).unwrap();
+            assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
+        }
+    }
+}
+
+/// A host that handles `bytes_per_s` of frames. It drops datagrams while a quarter of a second of frames waits.
+struct SlowHost {
+    host: HostId,
+    bytes_per_s: i64,
+    balance_bytes: i64,
+    polled_at: Duration,
+    frames: Rc<RefCell<VecDeque<(HostId, Bytes)>>>,
+}
+
+impl SlowHost {
+    fn install(simulation: &mut Simulation, host: HostId, bytes_per_s: i64) -> Self {
+        let frames = Rc::<RefCell<VecDeque<(HostId, Bytes)>>>::default();
+        let queued = frames.clone();
+        simulation.set_frame_filter(move |envelope| {
+            let is_datagram =
+                matches!(envelope.channel, Channel::Datagram | Channel::Duplicated | Channel::Protected);
+            let is_full =
+                || queued.borrow().iter().map(|(_, frame)| frame.len() as i64).sum::<i64>() > bytes_per_s / 4;
+            if envelope.receiver == host && !(is_datagram && is_full()) {
+                queued.borrow_mut().push_back((envelope.sender, envelope.frame.clone()));
+            }
+            envelope.receiver != host
+        });
+        Self { host, bytes_per_s, balance_bytes: 0, polled_at: simulation.get_elapsed(), frames }
+    }
+
+    fn pass_frames(&mut self, simulation: &mut Simulation) {
+        let elapsed =
+            simulation.get_elapsed() - std::mem::replace(&mut self.polled_at, simulation.get_elapsed());
+        self.balance_bytes =
+            self.balance_bytes.min(0) + self.bytes_per_s * elapsed.as_millis() as i64 / 1_000;
+        while let Some((sender, frame)) = self.frames.borrow_mut().pop_front_if(|_| self.balance_bytes > 0) {
+            self.balance_bytes -= frame.len() as i64;
+            simulation.misattribute_frame(sender, self.host, frame);
+        }
+    }
+}
+
+/// Returns the p99 latency with `f` members silent, after `extra_duration` of load that host 3 cannot follow.
+fn measure_with_slow_host(extra_duration: Duration) -> Duration {
+    let mut simulation = start_sized_group();
+    let mut slow_host = SlowHost::install(&mut simulation, 3, 1_000_000);
+    for step in 0..extra_duration.as_millis() / 7 {
+        slow_host.pass_frames(&mut simulation);
+        (step % 2 == 0).then(|| offer_payload(&mut simulation, 5, 30_000));
+        simulation.run_for(Duration::from_millis(7)).unwrap();
+    }
+    (5..7).try_for_each(|host| simulation.apply_fault(Fault::Destroy(host))).unwrap();
+    measure_p99(&mut simulation, &[0, 1, 2], MEASURED_DURATION, |simulation| {
+        slow_host.pass_frames(simulation)
+    })
+    .unwrap()
+}
+
+/// The leader follows the fastest quorum, since `f` members could otherwise throttle the group by claiming a lag.
+#[test]
+#[should_panic(expected = "p99 exceeds 1.2 times the baseline")]
+fn slow_member_keeps_up_so_that_the_group_can_lose_f_others() {
+    let baseline = measure_with_slow_host(Duration::ZERO);
+    assert!(baseline < Duration::from_millis(300), "baseline={baseline:?}");
+    assert_within_bound(measure_with_slow_host(Duration::from_secs(6)), baseline);
+}
