@@ -9,7 +9,7 @@ use stockade_types::{
     EpochChain, Instant, Member, MemberSet, Membership, Now, PublicKey, ReplicaId, SecretKey,
 };
 
-use crate::Role;
+use crate::{Role, space_limit::SpaceLimit};
 
 pub(crate) struct Group {
     pub id: ReplicaId,
@@ -38,6 +38,7 @@ pub(crate) struct Group {
     /// The members that did something that no correct member does, and those against which a proof is held.
     pub violators: MemberSet,
     pub convicted: MemberSet,
+    pub space_limit: SpaceLimit,
     pub peers: Peers,
     pub timing: Timing,
     pub clock: GroupClock,
@@ -45,7 +46,10 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn to_context(&self) -> Context<'_> {
-        let faulty_members = self.governance.get_disconnected() | self.violators | self.convicted;
+        let faulty_members = self.governance.get_disconnected()
+            | self.violators
+            | self.convicted
+            | self.space_limit.exceeding_members;
         Context {
             now: self.now,
             id: self.id,
@@ -55,7 +59,7 @@ impl Group {
             pending_epoch: self.governance.get_pending_epoch(),
             unfit_members: self.governance.get_demoted() | faulty_members,
             demoted_members: self.governance.get_demoted() - faulty_members,
-            limited_members: self.governance.get_limited(),
+            limited_members: self.governance.get_limited() | self.space_limit.limited_members,
             peers: &self.peers,
             timing: &self.timing,
             clock: &self.clock,

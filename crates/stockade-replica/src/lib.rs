@@ -63,6 +63,7 @@ mod readiness;
 mod recoding;
 mod replica;
 mod signing_guard;
+mod space_limit;
 mod statements;
 mod status;
 mod status_sender;

@@ -140,8 +140,7 @@ impl CatchUp {
         self.state_sync.get_blocker().is_none() && self.backfill.is_complete()
     }
 
-    /// Returns whether `f + 1` peers state that their disk space is low, as of the last tick. The group has no quorum
-    /// without them, so the replica must not admit messages.
+    /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
     pub fn is_group_space_low(&self) -> bool {
         self.is_group_space_low
     }
@@ -193,6 +192,11 @@ impl CatchUp {
         self.recoveries.get_claim(peer)
     }
 
+    /// Sets what the replica states about its own disk.
+    pub fn set_space_low(&mut self, is_space_low: bool) {
+        self.certifier.set_space_low(is_space_low);
+    }
+
     /// Replaces the list of stored blocks that cannot be read.
     pub fn set_damaged_blocks(&mut self, blocks: &[DamagedBlock]) {
         self.repair.set_damaged_blocks(blocks);
@@ -216,10 +220,7 @@ impl CatchUp {
                 self.state_sync.set_retention(has_retention);
                 self.certifier.set_takes_snapshots(interval_blocks.is_some());
             }
-            ServiceInput::StoredHistory(stored) => {
-                self.backfill.set_stored_history(stored);
-                self.certifier.set_space_low(stored.is_space_low);
-            }
+            ServiceInput::StoredHistory(stored) => self.backfill.set_stored_history(stored),
             ServiceInput::NeedSnapshot(height) => self.state_sync.set_service_height(height),
             ServiceInput::StateSample(sample) => self.divergence.add_sample(sample, context.peers),
             ServiceInput::ServiceReset => self.divergence.reset_service(),
@@ -354,7 +355,7 @@ impl CatchUp {
         let has_stored_blocks = self.backfill.has_stored_blocks(context.position.height);
         let output = self.state_sync.select_snapshot(context, &self.certifier, has_stored_blocks);
         self.is_group_space_low =
-            (self.certifier.select_low_space_peers() & newest.members).len() >= newest.thresholds.one_honest;
+            self.certifier.count_low_space_members(newest.members) >= newest.thresholds.one_honest;
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.divergence.compare_samples(context.peers, newest.thresholds);
         let status = self.build_status(newest.thresholds.one_honest);

@@ -91,6 +91,7 @@ impl Replica {
                 linked_keys: Vec::new(),
                 violators: MemberSet::EMPTY,
                 convicted: MemberSet::EMPTY,
+                space_limit: Default::default(),
                 peers: Default::default(),
                 timing: Default::default(),
                 clock,

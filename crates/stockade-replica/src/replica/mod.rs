@@ -83,7 +83,7 @@ impl Replica {
     }
 
     fn is_lane_limited(&self) -> bool {
-        self.group.governance.get_limited().contains(self.group.id)
+        self.group.to_context().limited_members.contains(self.group.id)
     }
 
     /// Returns whether the own lanes are limited, and would hold more than a second of their share with `message`.
@@ -150,6 +150,9 @@ impl Replica {
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
+        let (is_space_low, is_lagging) = (self.catch_up.is_group_space_low(), self.is_lagging());
+        let Group { id, membership, space_limit, .. } = &mut self.group;
+        space_limit.update_limits(now.instant, (*id, membership), &self.orderer, is_space_low, is_lagging);
         if self.group.learners != self.group.list_learners() {
             self.update_linked_members();
         }
@@ -622,14 +625,17 @@ impl Protocol for Replica {
             }
             Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
-            Input::SpaceLow(is_space_low) => self.own_lanes.set_space_low(is_space_low),
+            Input::SpaceLow(is_space_low) => {
+                self.own_lanes.set_space_low(is_space_low);
+                self.catch_up.set_space_low(is_space_low);
+            }
         }
     }
 
     fn submit_message(&mut self, now: Now, message: Message) -> Admission {
         self.group.now = now;
         let (is_ready, is_large) = (self.get_unready_cause(now).is_none(), is_large_message(&message));
-        let has_room = !self.exceeds_lane_limit(&message) && !self.catch_up.is_group_space_low();
+        let has_room = !self.exceeds_lane_limit(&message) && !self.group.space_limit.is_space_low();
         match self.own_lanes.admit_message(
             &self.group.to_context(),
             &self.orderer,

@@ -1,8 +1,17 @@
-//! Snapshots and pruning.
+//! Snapshots, pruning and low disk space.
 
-use std::time::Duration;
+use std::{rc::Rc, time::Duration};
 
-use stockade_simulator::{Config, Fault, MembershipChange, RetentionConfig, Simulation, Violation};
+use bytes::Bytes;
+use stockade_replica::{
+    SyncFrame,
+    wire::{Control, Frame},
+};
+use stockade_simulator::{
+    Config, Fault, HostId, MembershipChange, RetentionConfig, Simulation, Violation,
+    adversaries::{Context, Strategy, edit_frame},
+};
+use stockade_types::{LaneId, ReplicaId};
 
 use crate::script::*;
 
@@ -39,4 +48,60 @@ fn retained_blocks_survive_the_rotation_of_every_key() -> TestResult {
         wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
     }
     simulation.verify_recovery().map(drop)
+}
+
+/// A member that does not see that its peers' space is low, so it keeps admitting and ordering messages.
+struct IgnoreLowSpace;
+
+impl Strategy for IgnoreLowSpace {
+    fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
+        Some(edit_frame(frame, |frame| {
+            if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = frame {
+                inventory.is_space_low = false;
+            }
+        }))
+    }
+}
+
+/// Makes the space of `f + 1` members low, while `hostile_host` sends 3 MB of filler per second for 10 s. Returns
+/// the bytes that the group orders in the last 5 s.
+fn measure_filler_at_low_space(hostile_host: HostId) -> Result<(Simulation, u64), Violation> {
+    let mut config = create_idle_config(4);
+    config.adversaries.insert(hostile_host, Rc::new(|| Box::new(IgnoreLowSpace)));
+    let mut simulation = start_steady_group(config)?;
+    [1, 2]
+        .into_iter()
+        .try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true }))?;
+    let mut offsets = Vec::new();
+    for _ in 0..2 {
+        for _ in 0..250 {
+            submit_payload(&mut simulation, hostile_host, 60_000);
+            simulation.run_for(Duration::from_millis(20))?;
+        }
+        offsets.push(
+            LaneId::both_of(to_replica(hostile_host)).map(|lane| get_final_tip(&simulation, lane).offset),
+        );
+    }
+    let ordered_bytes = offsets[1].iter().sum::<u64>() - offsets[0].iter().sum::<u64>();
+    Ok((simulation, ordered_bytes))
+}
+
+#[test]
+fn leader_limits_filler_while_f_plus_one_members_have_low_space_and_stays() -> TestResult {
+    let (mut simulation, ordered_bytes) = measure_filler_at_low_space(3)?;
+    assert!(ordered_bytes < 200_000, "ordered_bytes={ordered_bytes}");
+    assert_eq!(get_highest_view(&simulation), 0);
+    simulation.apply_fault(Fault::SetSpaceLow { host: 2, is_low: false })?;
+    save_message(&mut simulation, 0)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn leader_that_orders_filler_while_f_plus_one_members_have_low_space_is_replaced() -> TestResult {
+    let (simulation, ordered_bytes) = measure_filler_at_low_space(0)?;
+    assert!(ordered_bytes < 200_000, "ordered_bytes={ordered_bytes}");
+    assert_eq!(get_highest_view(&simulation), 1);
+    Ok(())
 }

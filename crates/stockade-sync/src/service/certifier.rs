@@ -113,8 +113,10 @@ impl Certifier {
         }
     }
 
-    pub fn select_low_space_peers(&self) -> MemberSet {
-        self.select_peers(|inventory| inventory.is_space_low)
+    /// Counts this replica too, so that all members get the same result.
+    pub fn count_low_space_members(&self, members: MemberSet) -> usize {
+        (self.select_peers(|inventory| inventory.is_space_low) & members).len()
+            + usize::from(self.is_space_low)
     }
 
     pub fn add_snapshot(&mut self, id: SnapshotId) {
