@@ -90,7 +90,8 @@ impl Backup {
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
         let Description { heights, prepared } =
             read_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_FORMAT)?;
-        let LogCopy { recovered, reader, .. } = open_copy(directory, known_epochs.get_group_id())?;
+        let LogCopy { recovered, reader, epoch_proofs, .. } =
+            open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
             .map_err(stockade_types::EpochChainError::from)?;
         let mut backup = Self {
@@ -105,7 +106,9 @@ impl Backup {
             epochs,
         };
         let actual_heights = (backup.reader.get_first_height(), backup.reader.get_stored_height());
-        if actual_heights != heights {
+        // Earlier releases described a pruned log without a usable checkpoint as starting at height 1.
+        let is_set_back = backup.reader.get_final_height() + 1 < actual_heights.0;
+        if actual_heights != heights && !(is_set_back && heights == (1, actual_heights.1)) {
             let cause = format!(
                 "it was created with heights {heights:?}, but has {actual_heights:?}; files are missing"
             );
@@ -116,7 +119,11 @@ impl Backup {
             backup.epochs.append_proof(proof).map_err(|error| backup.report_invalid(height, error))?;
         }
         if backup.reader.get_final_height() < backup.reader.get_stored_height() {
-            backup.rebuild_damaged_blocks();
+            backup.extend_past_damage(&epoch_proofs)?;
+        }
+        if is_set_back && backup.certified_height == 0 {
+            let cause = "its log is pruned, and damage prevents a replay from each checkpoint and snapshot";
+            return Err(backup.report_invalid(actual_heights.0, cause));
         }
         backup.check_history()?;
         Ok(backup)

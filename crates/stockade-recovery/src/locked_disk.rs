@@ -1,11 +1,11 @@
 //! A data directory that an offline command has opened. A full disk fails the command instead of blocking it.
 
-use std::{path::PathBuf, sync::mpsc};
+use std::{io, ops::RangeInclusive, path::PathBuf, sync::mpsc};
 
 use stockade_storage::{Storage, StorageConfig, StorageEvent};
 use stockade_types::{Digest, LogRecord, SigningState};
 
-use crate::{Backup, RecoveryError, backup::WholeBlock};
+use crate::{Backup, RecoveryError, backup::WholeBlock, snapshots::verify_snapshots};
 
 pub(crate) struct LockedDisk {
     pub storage: Storage,
@@ -20,7 +20,16 @@ pub(crate) fn list_block_records((block, batches): WholeBlock) -> impl Iterator<
 impl LockedDisk {
     pub fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
         let (sender, events) = mpsc::channel();
-        let storage = stockade_storage::open(config, move |event| drop(sender.send(event)))?;
+        // As at the replica's start. A write would otherwise record a damaged, pruned log as starting at height 1.
+        let read_snapshot = |heights: RangeInclusive<u64>| {
+            let snapshots = verify_snapshots(&config.directory).map_err(io::Error::other)?.into_iter().rev();
+            let newest =
+                snapshots.filter(|(height, _)| heights.contains(height)).find_map(|(_, snapshot)| snapshot);
+            newest.map(|snapshot| snapshot.read_checkpoint()).transpose().map_err(io::Error::other)
+        };
+        let storage = stockade_storage::open_with_snapshots(config, read_snapshot, move |event| {
+            drop(sender.send(event))
+        })?;
         storage.writer.disable_retries();
         Ok(Self { storage, events, directory: config.directory.clone() })
     }

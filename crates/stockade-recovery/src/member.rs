@@ -168,9 +168,16 @@ pub fn apply_plan(
     }
     let has_unusable_blocks = disk.check_prefix(backup, &digests, stored_height).is_err()
         && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
-    if has_unusable_blocks || (stored_height == 0 && base_height > 0) {
+    // The log cannot be extended past a block whose record is damaged in the backup.
+    let final_height = reader.get_final_height();
+    let is_damaged = |height| {
+        backup.read_block(height).is_err()
+            && (height >= backup.reader.get_first_height() || height <= stored_height)
+    };
+    let replaces_blocks = has_unusable_blocks || (final_height + 1..=base_height).any(is_damaged);
+    if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
-        import_backup(backup, &member.storage, state, has_unusable_blocks)?;
+        import_backup(backup, &member.storage, state, replaces_blocks)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
         let shared_height = base_height.max(stored_height);

@@ -1,13 +1,17 @@
-//! Extends a backup's usable log past damaged block records, by executing their proposals and batches again.
+//! Extends a backup's usable log past damaged block records, by executing their proposals and batches again, or else by
+//! continuing from a later snapshot.
 //!
-//! Invariant: a rebuilt block is kept only if the summaries link it to a later certificate that verifies.
+//! Invariant: a rebuilt block or a snapshot's state is kept only if the summaries link it to a later certificate that verifies.
 //! Memory: the rebuilt blocks, whose batches the opened backup already holds.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use stockade_types::{BlockProof, Digest};
+use stockade_types::{BlockProof, Digest, EpochProof, RecoveredState};
 
-use crate::{Backup, backup::WholeBlock, chain_state::ChainState, tail::Candidates};
+use crate::{
+    Backup, RecoveryError, backup::WholeBlock, chain_state::ChainState, snapshots::verify_snapshots,
+    tail::Candidates,
+};
 
 /// Executes the block with `digest` on `state`, and makes it final.
 fn rebuild_block(state: &mut ChainState, candidates: &Candidates, digest: Digest) -> Option<WholeBlock> {
@@ -28,12 +32,43 @@ impl Backup {
             .try_fold(descendant.header.parent, |digest, _| Some(candidates.get_header(digest)?.parent))
     }
 
-    /// Raises the certified height as far as the blocks are readable or can be rebuilt. Returns `None` if it stops early.
-    pub(crate) fn rebuild_damaged_blocks(&mut self) -> Option<()> {
-        let mut state = self.replay_certified_blocks().ok()?;
+    /// Raises the certified height of a backup in which damage ends the replay of the checkpoint.
+    pub(crate) fn extend_past_damage(
+        &mut self,
+        stored_proofs: &[Arc<EpochProof>],
+    ) -> Result<(), RecoveryError> {
+        self.replay_certified_blocks().ok().and_then(|state| self.rebuild_damaged_blocks(state));
+        for snapshot in verify_snapshots(&self.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot) {
+            let height = snapshot.manifest.height;
+            if height <= self.certified_height {
+                continue;
+            }
+            let epoch_proofs = stored_proofs.to_vec();
+            let recovered = RecoveredState {
+                checkpoint: Some(snapshot.read_checkpoint()?.into()),
+                epoch_proofs,
+                ..RecoveredState::default()
+            };
+            let Ok(state) = ChainState::replay(self.epochs.get_genesis(), &recovered, std::iter::empty())
+            else {
+                continue;
+            };
+            let previous_height = self.certified_height;
+            self.rebuild_damaged_blocks(state);
+            if self.certified_height > previous_height {
+                (self.recovered.checkpoint, self.recovered.epoch_proofs) =
+                    (recovered.checkpoint, recovered.epoch_proofs);
+            }
+        }
+        Ok(())
+    }
+
+    /// Raises the certified height as far as the blocks after `state` are readable or can be rebuilt. Returns `None` if
+    /// it stops early.
+    fn rebuild_damaged_blocks(&mut self, mut state: ChainState) -> Option<()> {
         let (mut candidates, mut unproven_blocks) = (Candidates::default(), BTreeMap::new());
         candidates.add_disk(&self.recovered, None);
-        for height in self.certified_height + 1..=self.reader.get_stored_height() {
+        for height in state.ledger.get_head().height + 1..=self.reader.get_stored_height() {
             let previous_summary = state.ledger.get_head().summary;
             let block = if let Ok(block) = self.reader.read_block(height) {
                 state.ledger.replay_block(&block);

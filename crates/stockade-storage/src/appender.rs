@@ -72,6 +72,10 @@ impl Appender {
             .map_or_else(|| self.blocks.segments.get_end_position(), ActiveSegment::get_written_position)
     }
 
+    pub fn list_epoch_proofs(&self) -> Vec<Arc<EpochProof>> {
+        self.manifest.epoch_proofs.values().cloned().collect()
+    }
+
     fn get_signing_state(&self) -> Option<&SigningState> {
         self.active.as_ref().map_or(self.recovered_state.as_ref(), ActiveSegment::get_signing_state)
     }

@@ -12,7 +12,7 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{Digest, PublicKey, RecoveredState, SigningState};
+use stockade_types::{Digest, EpochProof, PublicKey, RecoveredState, SigningState};
 
 use crate::{
     Reader, Replay, Shared, StorageConfig, StorageError,
@@ -35,6 +35,8 @@ pub struct LogCopy {
     /// The final blocks from `recovered.checkpoint.replay_from_height`, or else from height 1.
     pub replay: Replay,
     pub reader: Reader,
+    /// Unlike those of `recovered`, they include the proofs above the final height.
+    pub epoch_proofs: Vec<Arc<EpochProof>>,
 }
 
 /// Opens a result of [`copy_log`] without writing to it.
@@ -44,9 +46,9 @@ pub fn open_copy(directory: &Path, group_id: Digest) -> Result<LogCopy, StorageE
     if blocks.segments.list_segments().is_empty() {
         return Err(io::ErrorKind::NotFound).add_context("find a segment in", &directory.join(LOG_DIRECTORY));
     }
-    let (recovered, replay, _) = recover_log(&blocks, &config)?;
+    let (recovered, replay, appender) = recover_log(&blocks, &config)?;
     let reader = Reader::new(Arc::new(Shared::new(config, blocks, Box::new(drop))?));
-    Ok(LogCopy { recovered, replay, reader })
+    Ok(LogCopy { recovered, replay, reader, epoch_proofs: appender.list_epoch_proofs() })
 }
 
 /// Copies the log in `source_directory` to `target`, which must hold no block, and binds it to `target.public_key`.

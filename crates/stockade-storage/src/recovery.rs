@@ -102,7 +102,8 @@ pub fn recover_log_with_snapshots(
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
     }
-    if final_height + 1 < first_height {
+    // The reader of a copy can still continue from a snapshot.
+    if final_height + 1 < first_height && !blocks.disk.is_read_only {
         (manifest.first_height, manifest.first_index) = (1, 0);
     }
     let Manifest { first_height, first_index, .. } = manifest;

@@ -258,7 +258,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
 fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let (config, member) = load_member(config_path)?;
     let (backup, recovery) = options.resume_recovery(&member.known_epochs)?;
-    backup.verify()?;
+    let damage = describe_damage(&backup.verify()?);
     let outcome = apply_plan(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
     let (epoch, digest) = (epochs.get_newest().epoch.number, epochs.get_newest().epoch_digest);
@@ -267,7 +267,8 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
         replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
     }
     let report = recovery.build_report();
-    let (loss, kept_height) = (describe_loss(&report), report.kept_height);
+    let (mut loss, kept_height) = (describe_loss(&report), report.kept_height);
+    loss.extend(damage.map(|damage| format!("\nExcept for damage in the backup: {damage}")));
     let service_step = format!(
         "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
     );

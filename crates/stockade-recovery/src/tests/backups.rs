@@ -178,3 +178,31 @@ fn refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote() {
     let is_restored = storage.directory.join("snapshots").join(path.file_name().unwrap()).exists();
     assert!(!is_restored, "a snapshot that nobody has signed is restored");
 }
+
+#[test]
+fn continues_from_a_snapshot_after_a_damaged_block_that_cannot_be_rebuilt() {
+    for is_pruned in [false, true] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        match is_pruned {
+            true => fixture.write_pruned_disk(0, &chain, 5),
+            false => fixture.write_disk(0, list_records(&chain, &[]), None),
+        };
+        // Member 1 is behind the damaged block.
+        fixture.write_disk(1, list_records(&chain[..4], &[]), None);
+        for directory in [fixture.get_backup_directory(0), fixture.get_member(0).storage.directory] {
+            fixture.write_snapshot(&directory, &chain[..7]);
+            damage_pattern(&directory, &encode(&chain[4].block.summary));
+        }
+        let backups = [fixture.open_backup(0)];
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        assert_eq!(recovery.build_report().end_index, 9, "is_pruned={is_pruned}");
+        for member in (0..4).map(|index| fixture.get_member(index)) {
+            apply_plan(&recovery, backup, &member).unwrap();
+            let disk = crate::locked_disk::LockedDisk::open(&member.storage).unwrap();
+            assert_eq!(disk.storage.reader.get_final_height(), 11);
+            assert_eq!(disk.storage.reader.read_block(6).unwrap(), chain[5].block);
+        }
+    }
+}

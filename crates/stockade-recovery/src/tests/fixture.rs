@@ -54,11 +54,17 @@ pub fn create_content(group_id: Digest, payload: &str) -> BatchContent {
     BatchContent::Messages(vec![Message::new(group_id, &[], 100_000, payload.as_bytes()).unwrap()])
 }
 
-/// Flips a bit of `pattern` in the newest segment, and returns that segment's path.
+/// Flips a bit of `pattern` in the newest segment that has it, and returns that segment's path.
 pub fn damage_pattern(directory: &Path, pattern: &[u8]) -> PathBuf {
-    let path = fs::read_dir(directory.join("log")).unwrap().map(|entry| entry.unwrap().path()).max().unwrap();
-    let mut content = fs::read(&path).unwrap();
-    let offset = content.windows(pattern.len()).position(|window| window == pattern).unwrap();
+    let find_pattern = |path: PathBuf| {
+        let content = fs::read(&path).unwrap();
+        content
+            .windows(pattern.len())
+            .position(|window| window == pattern)
+            .map(|offset| (path, offset, content))
+    };
+    let paths = fs::read_dir(directory.join("log")).unwrap().map(|entry| entry.unwrap().path());
+    let (path, offset, mut content) = paths.filter_map(find_pattern).max().unwrap();
     content[offset] ^= 1;
     fs::write(&path, content).unwrap();
     path
