@@ -14,8 +14,8 @@ use bytes::Bytes;
 use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, SealedMessage, is_large_message};
 use stockade_gossip::LaneSender;
 use stockade_types::{
-    Batch, Channel, Digest, Epoch, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message, Parameters,
-    Proposal, SecretKey,
+    Batch, BatchKind, Channel, Digest, Epoch, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message,
+    Parameters, Proposal, SecretKey,
 };
 
 use crate::{
@@ -42,6 +42,8 @@ pub(crate) struct OwnLanes {
     /// The own batches of the log, by digest, until the replica becomes a voter.
     recovered: BTreeMap<Digest, Arc<Batch>>,
     is_space_low: bool,
+    /// The charges of the empty batches since the main lane's last message or record.
+    trailing_empty_bytes: u64,
     /// Of the main lane and of the bulk lane.
     queue_delays: [QueueDelay; 2],
     cadence: Cadence,
@@ -122,6 +124,7 @@ impl OwnLanes {
         tips: [LaneTip; 2],
     ) {
         self.writer = Some(LaneWriter::new(context.membership.signing_id, key, incarnation, start_id, tips));
+        self.trailing_empty_bytes = 0;
         self.synced_sequences = tips.map(|tip| tip.sequence);
         let recovered = std::mem::take(&mut self.recovered);
         for (sender, tip) in self.senders.iter_mut().zip(tips) {
@@ -164,6 +167,15 @@ impl OwnLanes {
     pub fn get_unordered_bytes(&self, context: &Context, orderer: &Orderer) -> [u64; 2] {
         get_final_tips(context, orderer)
             .map(|tip| self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip)))
+    }
+
+    /// Returns the unordered bytes of both lanes, without the empty batches that end the main lane. A stop loses
+    /// nothing with those, and read barriers can keep adding them.
+    pub fn get_unordered_content_bytes(&self, context: &Context, orderer: &Orderer) -> u64 {
+        let [main_bytes, bulk_bytes] = self.get_unordered_bytes(context, orderer);
+        let is_pending = self.has_unsealed_messages();
+        bulk_bytes
+            + if is_pending { main_bytes } else { main_bytes.saturating_sub(self.trailing_empty_bytes) }
     }
 
     pub fn is_space_low(&self) -> bool {
@@ -291,6 +303,9 @@ impl OwnLanes {
             } else {
                 break;
             };
+            let is_empty = batch.header.kind == BatchKind::Messages && batch.messages.is_empty();
+            self.trailing_empty_bytes =
+                if is_empty { self.trailing_empty_bytes + batch.charge_bytes } else { 0 };
             self.interval_bytes += batch.charge_bytes;
             if self.interval_bytes >= self.peak_demand.0 || self.peak_demand.1 <= main_tip.sequence {
                 self.peak_demand = (self.interval_bytes, sequence);

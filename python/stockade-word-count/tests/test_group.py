@@ -95,7 +95,11 @@ class Group:
                 "expires_at_ms": int(time.time() * 1000) + 1500,
             }
             replies.append(self.send_request(replica, "/v1/messages", body))
-            return replies[-1].get("error", {}).get("code") not in retried_codes
+            code = replies[-1].get("error", {}).get("code")
+            if code in ("expired", "pruned"):
+                status = self.send_request(replica, "/v1/status")
+                assert status["block_timestamp_ms"] > body["expires_at_ms"], f"a live message got {replies[-1]}"
+            return code not in retried_codes
 
         wait_until("the replica answers", is_answered)
         if "index" in replies[-1]:

@@ -78,3 +78,19 @@ fn blocked_service_makes_only_its_replica_busy_and_gets_every_block_once() {
     assert_eq!(group.post_until_answered(1, &create_request("fourth", 120_000)).0, 400);
     assert_eq!(group.post_until_answered(1, &request).1["index"], first["index"].as_u64().unwrap());
 }
+
+#[test]
+fn waiting_queries_leave_room_for_submissions() {
+    let group = Arc::new(Group::create(4, |_| {}));
+    let _nodes: Vec<_> =
+        (0..4).map(|replica| group.start_node(replica, Arc::<Recorder>::default())).collect();
+    group.save_message(1, "first");
+    let start_query = |_| {
+        let group = group.clone();
+        std::thread::spawn(move || group.post_query(1, "", u64::MAX).0)
+    };
+    let queries: Vec<_> = (0..70).map(start_query).collect();
+    wait_until("a query is refused", || queries.iter().any(|query| query.is_finished()));
+    let (status, reply) = group.post_message(1, &create_request("second", 120_000));
+    assert!(!reply.to_string().contains("in_flight_bytes"), "{status}: {reply}");
+}

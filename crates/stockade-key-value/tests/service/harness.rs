@@ -147,12 +147,18 @@ impl Group {
     #[track_caller]
     pub fn save_message(&self, replica: usize, payload: &str) -> Value {
         loop {
-            let (status, reply) = self.post_until_answered(replica, &create_request(payload, 1_500));
+            let request = create_request(payload, 1_500);
+            let (status, reply) = self.post_until_answered(replica, &request);
             // A replica that has pruned part of the lifetime cannot call the message expired.
             if !matches!(reply["error"]["code"].as_str(), Some("expired" | "pruned")) {
                 assert_eq!(status, 200, "{reply}");
                 return reply;
             }
+            let status = self.get_status(replica);
+            assert!(
+                status["block_timestamp_ms"].as_u64() > request["expires_at_ms"].as_u64(),
+                "a live message got {reply}"
+            );
         }
     }
 

@@ -113,7 +113,12 @@ fn store_survives_kills_pruning_and_a_lost_disk() {
         let (id, expiry_ms) = (live["message_id"].as_str().unwrap(), &live["expires_at_ms"]);
         let path = format!("/v1/messages/{id}?expires_at_ms={expiry_ms}");
         let lookup = retry_until_answered(|| group.get(3, &path)).1;
-        assert!(lookup["index"] == live["index"] || lookup["error"]["code"] == "pruned", "{lookup}");
+        for reply in [&retried, &lookup] {
+            let error = &reply["error"];
+            let is_pruned =
+                error["code"] == "pruned" && error["first_index"].as_u64() > live["index"].as_u64();
+            assert!(reply["index"] == live["index"] || is_pruned, "{reply}");
+        }
         let saved = group.save_message(0, "set size small");
         wait_until("the restored replica continues with history", || {
             group.get_status(3)["service_applied_height"].as_u64() >= saved["height"].as_u64()

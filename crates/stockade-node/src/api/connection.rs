@@ -239,7 +239,12 @@ impl Server {
         };
         drop(handshake_marker);
         let chain = stream.get_ref().1.peer_certificates().unwrap_or_default().to_vec();
-        let Some(role) = context.find_role(&chain) else { return };
+        let Some(role) = context.find_role(&chain) else {
+            let message =
+                "the client's key is in api.tls.denied_client_keys_file, or its certificate has expired";
+            let refusal = Some(ApiError::new(ErrorCode::Forbidden, message));
+            return self.serve_http(stream, address_client, ClientRole::Monitor, refusal).await;
+        };
         let create_key =
             if role == ClientRole::Write { ClientKey::Certificate } else { ClientKey::ReadOnlyCertificate };
         let key = chain.first().map(|der| create_key(Digest::of_parts("stockade/client", [&der[..]])));

@@ -70,6 +70,14 @@ fn run_readers(simulation: &mut Simulation, step_count: u64) -> Result<u64, Viol
 }
 
 #[test]
+fn read_barriers_do_not_prolong_a_drain() -> Result<(), Violation> {
+    let mut simulation = start_group(create_wide_area_config(MEMBER_COUNT))?;
+    set_draining(&mut simulation, 2, true)?;
+    assert_eq!(run_readers(&mut simulation, 200)?, 0);
+    Ok(())
+}
+
+#[test]
 fn read_barriers_cause_few_blocks_while_space_is_low() -> Result<(), Violation> {
     let mut simulation = start_group(create_wide_area_config(MEMBER_COUNT))?;
     (0..MEMBER_COUNT)

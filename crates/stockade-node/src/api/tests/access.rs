@@ -229,9 +229,10 @@ async fn denied_key_loses_its_open_and_new_connections() {
     server.tls.as_ref().unwrap().send_replace(tls.load_context().unwrap().into());
     let wait_for_disconnect = async { while subscription.message().await.is_ok() {} };
     tokio::time::timeout(Duration::from_secs(30), wait_for_disconnect).await.unwrap();
-    let disconnected = Some(ErrorCode::Unspecified);
-    for (client, expected) in [(&first, disconnected), (&second, disconnected), (&third, None)] {
-        assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(client))).await, [expected; 3]);
+    let forbidden = Some(ErrorCode::Forbidden);
+    for (client, expected) in [(&first, forbidden), (&second, forbidden), (&third, None)] {
+        let result = create_tls_stub(&server, &own, Some(client)).submit(proto::Submission::default()).await;
+        assert_eq!(result.err().as_ref().map(ErrorCode::from_status), expected);
     }
 
     let unknown_item = second_key.replace("PUBLIC KEY", "RSA PUBLIC KEY");
