@@ -75,7 +75,7 @@ pub mod backfill {
     pub const MAX_UNSTORED_BYTES: u64 = 8 << 20;
     /// After this time, a shorter agreed prefix of the digests is accepted, so that a short response delays nobody.
     pub const DIGEST_TIMEOUT: Duration = Duration::from_secs(1);
-    /// Without a stored block for this long, fetching starts again.
+    /// Without a stored block for this long, fetching starts again, and `f + 1` claims to lack the block end it.
     pub const PROGRESS_TIMEOUT: Duration = Duration::from_secs(5);
     pub const EXPECTED_DIGEST_BYTES: u64 = 24 << 10;
     /// Bounds the number of unstored blocks.

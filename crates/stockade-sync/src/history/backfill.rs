@@ -249,9 +249,10 @@ impl Backfill {
             return Vec::new();
         }
         let progressed_at = *self.progressed_at.get_or_insert(now);
-        // This replica is one of the `f` faulty members until it has the blocks, so `f` others include a correct one.
-        // A timeout proves nothing, so the replica waits for silent holders.
-        self.is_exhausted |= !can_fetch && non_holders.len() + 1 >= thresholds.quorum;
+        // If a quorum lacks the block, it has too few holders. Otherwise `f + 1` claims show that a correct member
+        // has pruned it, so it is past its retention, and silent holders get only the timeout.
+        self.is_exhausted |= (!can_fetch && non_holders.len() + 1 >= thresholds.quorum)
+            || (now - progressed_at >= PROGRESS_TIMEOUT && non_holders.len() >= thresholds.one_honest);
         if !can_fetch {
             self.transfer = None;
             return Vec::new();

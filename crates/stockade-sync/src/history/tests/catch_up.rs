@@ -198,6 +198,9 @@ fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
     assert!(!is_ready_after(&[2, 1, 1, 1, 1, 1], 100));
     assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 10));
     assert!(!is_ready_after(&[2, 2, 1, 1, 1, 1], 100), "f claims and a timeout prove nothing");
+    assert!(!is_ready_after(&[2, 2, 2, 1], 10));
+    assert!(is_ready_after(&[2, 2, 2, 1], 100), "f members that are down cannot keep the replica unready");
+    assert!(is_ready_after(&[2, 2, 2, 1, 1, 1], 100));
     assert!(is_ready_after(&[2, 2, 2, 2, 1, 1], 1), "false holders cannot keep the replica from being ready");
     assert!(is_ready_after(&[2, 2, 2, 2], 1));
 }
