@@ -68,3 +68,75 @@ impl RecoveryClaims {
         (witnesses | self.partition_later_peers(context).1).len() >= newest.thresholds.one_honest
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stockade_types::{testing::TestGroup, *};
+
+    use super::*;
+    use crate::HistoryPosition;
+
+    /// Returns whether replica 0 of seven, in epoch 1 after a recovery at time 100, stops once `claimant_count` peers
+    /// state `claim`.
+    fn is_abandoned(
+        claim: RecoveryId,
+        claimant_count: usize,
+        is_proof_unusable: bool,
+        is_log_contradicted: bool,
+    ) -> bool {
+        let TestGroup { keys, membership, mut epochs } = TestGroup::new(7);
+        let epoch = Epoch { number: 1, previous: membership.epoch_digest, ..membership.epoch.clone() };
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: membership.group_id,
+            epoch: 0,
+            view: RECOVERY_VIEW,
+            height: 2,
+            parent: Digest::ZERO,
+            timestamp_ms: 100,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block =
+            BlockRef { epoch: 0, view: RECOVERY_VIEW, height: 2, digest: closing_header.compute_digest() };
+        let certificate = TestGroup::new(7).create_certificate(block, Digest::ZERO);
+        epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        let mut claims = RecoveryClaims::new();
+        for peer in (1..=claimant_count).map(ReplicaId::from_index) {
+            claims.record_claim(peer, Some(claim));
+            if is_proof_unusable {
+                claims.record_contradiction(peer);
+            }
+        }
+        let context = SyncContext {
+            now: Instant(0),
+            key: &keys[0],
+            position: HistoryPosition { height: 0, digest: Digest::ZERO, lane_tips: &[], epochs: &epochs },
+            delivered_epochs: &epochs,
+            signing_epoch: 0,
+            peers: membership.members.without(ReplicaId::from_index(0)),
+            former_members: MemberSet::EMPTY,
+            round_trip: Duration::ZERO,
+        };
+        claims.is_history_abandoned(&context, is_log_contradicted)
+    }
+
+    #[test]
+    fn history_is_abandoned_only_if_a_correct_member_knows_a_recovery_that_contradicts_it() {
+        for (timestamp_ms, epoch, is_proof_unusable, is_log_contradicted, expected) in [
+            (200, 1, false, false, true),
+            (200, 2, true, false, true),
+            (100, 1, false, true, true),
+            (200, 2, false, false, false),
+            (100, 1, true, false, false),
+            (50, 1, true, true, false),
+        ] {
+            let claim = RecoveryId { timestamp_ms, epoch };
+            assert!(!is_abandoned(claim, 2, is_proof_unusable, is_log_contradicted), "{claim:?}");
+            assert_eq!(is_abandoned(claim, 3, is_proof_unusable, is_log_contradicted), expected, "{claim:?}");
+        }
+    }
+}

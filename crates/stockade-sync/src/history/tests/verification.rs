@@ -278,3 +278,20 @@ fn long_closed_epoch_is_synced_in_parallel_ranges_and_keeps_its_certificates() {
     assert!(round_count < 6_000 / 32 / 4, "round_count={round_count}");
     assert!(follower.certificate_count >= 6_000 / 32, "certificate_count={}", follower.certificate_count);
 }
+
+#[test]
+fn detects_a_delivered_block_that_does_not_lead_to_the_closing_block() {
+    let mut history = create_history(4, 100, 1);
+    history.close_epoch();
+    for (payload_bytes, expected) in [(100, false), (200, true)] {
+        let own_history = create_history(1, payload_bytes, 1);
+        let mut follower = Follower::new(&own_history);
+        follower.advance_position();
+        (follower.history, follower.epochs) = (&history, history.group.epochs.clone());
+        for _ in 0..10 {
+            follower.get_requests().into_iter().for_each(|request| _ = follower.fetch_request(request));
+            follower.deliver_blocks();
+        }
+        assert_eq!((follower.sync.is_log_contradicted(), follower.height == 1), (expected, expected));
+    }
+}
