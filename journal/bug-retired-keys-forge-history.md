@@ -6,12 +6,15 @@ with the newest group file accepted forged receipts. One retired key made eviden
 **Cause.** A certificate of a closed epoch counted like a current one. The fault budget covers only current keys.
 
 **Fix.** A replica fetches a closed epoch's headers downward from the closing header first, keeps one digest per range, and accepts only that hash chain. A block
-repair trusts such a certificate only with `f + 1` current members. `stockade verify` refuses evidence that rests on a retired key against a current member.
+repair trusts such a certificate only with `f + 1` current members. Both clients have `f + 1` current members confirm a block unless more than `f` current keys
+attest it. `stockade verify` refuses evidence that rests on a retired key against a current member.
 
-**Cost.** The headers of a closed epoch are fetched twice, or three times beyond 500,000 blocks.
+**Cost.** The headers of a closed epoch are fetched twice, or three times beyond 500,000 blocks. A client makes one call per member for each such certificate.
 
 **Not fixed.** Offline, nothing shows when a signature was made. Receipts of such an epoch and evidence against a removed member still verify, with the retired
-signers named.
+signers named. A client that sees more than `f` current keys knows that a correct member voted to commit the block; retired keys could still complete the certificate
+of a block that a view change then dropped.
 
 **Tests.** `blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block`,
-`certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`.
+`certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`, and
+`certificate_of_retired_keys_needs_confirmation_by_current_members` in both clients.

@@ -201,6 +201,7 @@ impl Group {
                 return Err(ReplicaFailure::from_invalid_answer(replica, detail));
             }
         }
+        self.check_retired_keys(replica, &proof).await?;
         self.verify_and_cache(proof).map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))
     }
 

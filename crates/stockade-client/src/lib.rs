@@ -37,6 +37,7 @@ pub mod proto;
 mod query;
 mod reads;
 mod refusals;
+mod retired_keys;
 mod service;
 mod status;
 mod submission;

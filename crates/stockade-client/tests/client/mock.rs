@@ -32,6 +32,8 @@ pub enum Behavior {
     SkippedDuplicate,
     /// Proves the message in a block that no quorum signed.
     UnorderedFork,
+    /// Proves its own messages in block 1, with the keys of the first epoch.
+    ForgeFirstBlock,
     /// Keeps streams open and never answers.
     Stall,
     Refuse(ErrorCode),
@@ -102,6 +104,14 @@ impl Log {
         };
         let block = BlockRef { epoch: self.signers.membership.epoch.number, view: 0, height, digest };
         let certificate = self.signers.create_certificate(block, summary.compute_digest());
+        Block { messages, tree, proof: BlockProof { summaries: vec![summary], certificate } }
+    }
+
+    fn forge_first_block(&self, message: Message) -> Block {
+        let Block { messages, tree, proof } = self.create_block(vec![message], Digest::ZERO);
+        let summary = DeliverySummary { height: 1, first_index: 0, ..proof.summaries[0] };
+        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: summary.block };
+        let certificate = TestGroup::new(4).create_certificate(block, summary.compute_digest());
         Block { messages, tree, proof: BlockProof { summaries: vec![summary], certificate } }
     }
 
@@ -188,7 +198,10 @@ impl Log {
         let message =
             Message::new(group_id, submission.nonce(), submission.expires_at_ms(), &submission.payload)
                 .unwrap();
-        let is_saving = !matches!(behavior, Behavior::Stall | Behavior::Refuse(_) | Behavior::UnorderedFork);
+        let is_saving = !matches!(
+            behavior,
+            Behavior::Stall | Behavior::Refuse(_) | Behavior::UnorderedFork | Behavior::ForgeFirstBlock
+        );
         if is_saving && self.find_message(message.get_id()).is_none() {
             self.append_block(2, std::slice::from_ref(&message));
         }
@@ -206,6 +219,7 @@ impl Log {
                 });
             }
             Behavior::UnorderedFork => (&fork, 0),
+            Behavior::ForgeFirstBlock => (&self.forge_first_block(message), 0),
             Behavior::WrongIndex => {
                 self.find_message(message.get_id()).map(|(block, leaf)| (block, leaf - 1)).unwrap()
             }
@@ -228,8 +242,11 @@ impl Log {
     fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
         let behavior = self.behaviors[replica];
         let start_index = from_index + u64::from(behavior == Behavior::OmitFirstMessage);
+        let forged_message = Message::new(self.signers.membership.group_id, b"", 0, b"forged").unwrap();
+        let forged = (behavior == Behavior::ForgeFirstBlock).then(|| self.forge_first_block(forged_message));
+        let stored = forged.as_ref().map_or(&self.blocks[..], std::slice::from_ref);
         let unread =
-            self.blocks.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
+            stored.iter().skip_while(|block| block.proof.summaries[0].get_end_index() <= start_index);
         let blocks: Vec<_> = unread.take(if behavior == Behavior::ShortPages { 1 } else { 2 }).collect();
         let Some(last) = blocks.last().filter(|_| !matches!(behavior, Behavior::HideLog | Behavior::Lag))
         else {

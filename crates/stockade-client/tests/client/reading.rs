@@ -3,7 +3,10 @@ use std::time::Duration;
 use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
 use stockade_types::{Digest, Message};
 
-use crate::mock::{Behavior, FIRST_REPLICA, MockGroup};
+use crate::{
+    mock::{Behavior, FIRST_REPLICA, MockGroup},
+    submitting::{assert_saved_once, submit_to_first_replica},
+};
 
 const FORGERIES: [Behavior; 3] =
     [Behavior::OmitFirstMessage, Behavior::OmitLastMessageOfBlock, Behavior::AlterPayload];
@@ -107,4 +110,16 @@ async fn subscription_reports_an_outage_until_a_replica_answers() {
     group.lock_log().behaviors[2] = Behavior::Honest;
     assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected[0]);
     assert_eq!(subscription.get_outage(), None);
+}
+
+#[tokio::test]
+async fn certificate_of_retired_keys_needs_confirmation_by_current_members() {
+    let (group, expected) = start_with_history(&[Behavior::ForgeFirstBlock; 4]);
+    group.lock_log().replace_keys();
+    let client = group.create_client(ClientConfig::default());
+    client.refresh_epochs().await.unwrap();
+    assert!(matches!(client.read_messages(0, 1).await, Err(ClientError::Unavailable(_))));
+    group.lock_log().behaviors[1..].fill(Behavior::Honest);
+    assert_eq!(client.read_messages(0, 1).await.unwrap()[0].message, expected[0]);
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
 }

@@ -17,6 +17,7 @@ import grpc
 from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
+from .calls import CallSet
 from .codec import SUMMARY_BYTES, Summary
 from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError
 from .failures import (
@@ -309,6 +310,9 @@ class Connections:
                 detail = f"the replica did not prove epoch {certificate.epoch}: {convert_error(error)}"
                 raise ReplicaError("invalid_proof", detail) from error
         key, position = (certificate.epoch, certificate.summary), LogPosition(certificate.epoch, summaries[-1])
+        if self.group.rests_on_retired_keys(certificate) and key not in self._certificates:
+            self.group.verify_certificate(certificate)
+            self._confirm_summary(summaries[-1])
         # Threads that receive one block together wait for the first one's check.
         with self._certificate_lock:
             if self.is_abandoned(position):
@@ -323,6 +327,28 @@ class Connections:
             if (newest := self.newest_summary) is None or newest.height < certificate.height:
                 self._newest_position = position
         return summaries, block_proof, certificate.epoch
+
+    def _confirm_summary(self, summary: Summary) -> None:
+        """Raise ReplicaError unless f + 1 members of the newest epoch return `summary` for its height."""
+        epoch, timeout_s = self.group.get_newest_epoch(), self.options.stall_timeout_s
+
+        def fetch_summary(replica: int) -> Summary:
+            request = pb.BlockRequest(height=summary.height)
+            response = self.call_method(replica, "GetBlock", request, pb.BlockResponse, timeout_s)
+            return decode_block_proof(response.block_proof)[0][0]
+
+        calls, deadline, confirmation_count = CallSet(fetch_summary), time.monotonic() + timeout_s, 0
+        for member in epoch.members:
+            calls.start_call(member.replica)
+        while calls.open_count and (received := calls.receive_result(deadline - time.monotonic())):
+            confirmation_count += received[1] == summary
+            if confirmation_count > epoch.get_max_faulty():
+                return
+        raise ReplicaError(
+            "invalid_proof",
+            f"the certificate of height {summary.height} rests on retired keys, "
+            f"and only {confirmation_count} members of epoch {epoch.number} confirm its block",
+        )
 
     def verify_receipt(self, replica: int, encoding: bytes, message: Message) -> Receipt:
         group_id = self.group.group_id

@@ -150,6 +150,16 @@ class Group:
         digests = {header.height: header.digest, header.height - 1: header.parent}
         return height > header.height or digests.get(height, block) != block
 
+    def rests_on_retired_keys(self, certificate: Certificate) -> bool:
+        """Return whether retired keys and the hostile members alone could have attested the certificate's summary."""
+        newest = self.get_newest_epoch()
+        if certificate.epoch >= newest.number:
+            return False
+        epoch, current_keys = self._epochs[certificate.epoch][0], {member.public_key for member in newest.members}
+        current = {member.replica for member in epoch.members if member.public_key in current_keys}
+        attesters = {signer for signer, attests_summary, _ in certificate.votes if attests_summary}
+        return len(attesters & current) <= epoch.get_max_faulty()
+
     def verify_block_proof(self, block_proof: bytes) -> list[Summary]:
         """Verify an encoded BlockProof, and return its summaries in order of height. There is at least one."""
         summaries, certificate = decode_block_proof(block_proof)

@@ -1,0 +1,63 @@
+"""A hostile member that has obtained the keys which two others rotated away."""
+
+import json
+import struct
+from hashlib import sha256
+
+from nacl.signing import SigningKey
+
+from stockade_client import Client, Group, verify_receipt
+from stockade_client import stockade_pb2 as pb
+from stockade_client.codec import SUMMARY_LAYOUT
+from stockade_client.hashing import COMMIT_DOMAIN, SUMMARY_DOMAIN
+
+
+def read_key(group, replica):
+    text = (group.directory / f"replica-{replica}/replica.key").read_text()
+    return SigningKey(bytes.fromhex(text.strip()[-64:]))
+
+
+def rotate_key(group, replica):
+    key_path, config_path = group.directory / "new.key", group.get_config_path(replica)
+    public_key = group.run_command("keygen", "--output-file", key_path).strip()
+    proposer, *approvers = (group.get_config_path(other) for other in range(4) if other != replica)
+    options = ["--json", "--force", "--config", proposer, "--rekey", f"{replica},{public_key}"]
+    proposal_id = json.loads(group.run_command("member", "propose", *options))["id"]
+    for approver in approvers:
+        group.run_command("member", "approve", "--force", "--config", approver, proposal_id)
+    group.kill_replica(replica)
+    group.run_command("group", "update", "--group", group.group_file)
+    key_path.replace(config_path.parent / "replica.key")
+    group.run_command("replica", "adopt-key", "--config", config_path)
+    group.start_replicas([replica])
+    group.wait_until_ready()
+
+
+def forge_receipt(group_id, keys, message_id):
+    """Prove `message_id` as the only message of a block at height 1."""
+    block = bytes(32)
+    summary = struct.pack(SUMMARY_LAYOUT, group_id, 1, block, 0, 0, 1, message_id)
+    summary_digest = sha256(SUMMARY_DOMAIN + summary).digest()
+    statement = COMMIT_DOMAIN + struct.pack("<H32s3Q32sB32s", 1, group_id, 0, 0, 1, block, 1, summary_digest)
+    votes = b"".join(bytes([signer, 1]) + key.sign(statement).signature for signer, key in keys.items())
+    certificate = struct.pack("<3Q32s32sI", 0, 0, 1, block, summary_digest, len(keys)) + votes
+    return struct.pack("<H32sQII", 1, message_id, 0, 0, 1) + summary + certificate
+
+
+def test_certificate_of_retired_keys_needs_confirmation_by_current_members(create_mocked_client, create_group):
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        saved, unsaved = client.create_message(b"genuine"), client.create_message(b"forged")
+        client.submit_message(saved)
+    keys = {replica: read_key(group, replica) for replica in (0, 2, 3)}
+    for replica in (3, 2):
+        rotate_key(group, replica)
+    epochs = Group.read_file(group.group_file)
+    forged = forge_receipt(epochs.group_id, keys, unsaved.compute_id(epochs.group_id))
+    assert verify_receipt(epochs, forged, unsaved).index == 0
+
+    handlers = {"Lookup": lambda *_: pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=forged)}
+    client = create_mocked_client(handlers, group=group)
+    assert client.lookup_message(unsaved) is None
+    assert [message.payload for message in client.read_messages(0)] == [b"genuine"]
