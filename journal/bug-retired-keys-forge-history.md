@@ -5,7 +5,8 @@ with the newest group file accepted forged receipts. One retired key made eviden
 
 **Cause.** A certificate of a closed epoch counted like a current one. The fault budget covers only current keys.
 
-**Fix.** A replica fetches a closed epoch's headers downward from the closing header first, keeps one digest per range, and accepts only that hash chain. A block
+**Fix.** A replica fetches a closed epoch's headers downward from the closing header first, keeps one digest per range, and accepts only that hash chain.
+It drops a certificate of such a block that states another summary, which had aborted it. A block
 repair trusts such a certificate only with `f + 1` current members. Both clients have `f + 1` current members confirm a block unless more than `f` current keys
 attest it. `stockade verify` refuses evidence that rests on a retired key against a current member.
 
@@ -16,5 +17,6 @@ signers named. A client that sees more than `f` current keys knows that a correc
 of a block that a view change then dropped.
 
 **Tests.** `blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block`,
+`closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary`,
 `certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`, and
 `certificate_of_retired_keys_needs_confirmation_by_current_members` in both clients.

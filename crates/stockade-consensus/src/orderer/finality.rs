@@ -24,16 +24,21 @@ impl Orderer {
     }
 
     /// Delivers the verified child of the final block, which was fetched from history.
+    ///
+    /// If `is_epoch_closed`, a hash chain to the closing header proves the block. Retired keys may then have made
+    /// `certificate`, so its view is ignored, and it is kept only if it has the computed summary.
     pub fn finalize_synced_block(
         &mut self,
         context: &Context,
         header: &BlockHeader,
         certificate: Option<Arc<Certificate>>,
         batches: &[Arc<Batch>],
+        is_epoch_closed: bool,
     ) -> Option<DeliveredBlock> {
         self.events.extend(batches.iter().map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone()))));
-        if let Some(certificate) =
-            certificate.as_ref().filter(|certificate| certificate.block.epoch == self.voter.get_state().epoch)
+        if let Some(certificate) = certificate
+            .as_ref()
+            .filter(|certificate| !is_epoch_closed && certificate.block.epoch == self.voter.get_state().epoch)
         {
             self.enter_view(context, certificate.block.view);
             self.observe_commit_certificate(certificate.block);
@@ -50,6 +55,11 @@ impl Orderer {
             self.ledger.undo_above(self.get_final_height());
             self.ledger.execute_block(header, digest, batches, context.membership);
         }
+        // The certificate of the closing block is that of the epoch's proof, so a wrong result still stops the replica there.
+        let summary = self.ledger.get_executed_summary(header.height);
+        let certificate = certificate.filter(|certificate| {
+            !is_epoch_closed || header.next_epoch.is_some() || Some(certificate.summary) == summary
+        });
         let delivered = self.finalize_executed_block(context, certificate, header);
         if self.pipeline.blocks.pop_front_if(|block| block.proposal.digest == digest).is_none() {
             self.pipeline = Pipeline::new(&self.ledger);

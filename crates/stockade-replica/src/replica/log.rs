@@ -166,8 +166,14 @@ impl Replica {
             };
             let (SyncedBlock { header, certificate, batches }, parent) =
                 (block, self.orderer.get_ledger().get_head());
-            let delivered =
-                self.orderer.finalize_synced_block(&self.group.to_context(), &header, certificate, &batches);
+            let is_epoch_closed = header.epoch < self.group.known_epochs.get_newest().epoch.number;
+            let delivered = self.orderer.finalize_synced_block(
+                &self.group.to_context(),
+                &header,
+                certificate,
+                &batches,
+                is_epoch_closed,
+            );
             delivered.into_iter().for_each(|delivered| self.deliver_block(delivered, parent.timestamp_ms));
             self.monitor.record_progress(self.group.now.instant);
         }

@@ -9,8 +9,8 @@ use stockade_replica::{
 };
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
-    BlockHeader, BlockRef, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest, Parameters, encode,
-    testing::TestGroup,
+    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest,
+    Parameters, encode, testing::TestGroup,
 };
 
 use crate::script::*;
@@ -270,4 +270,31 @@ fn pending_epoch_closes_after_a_restart_of_all_members_but_one() -> TestResult {
     assert!((0..3).all(|host| has_pending_epoch(&simulation, host)));
     simulation.set_frame_filter(|_| true);
     wait_for_honest_members(&mut simulation, |status| status.is_ready && status.epoch == 1)
+}
+
+#[test]
+fn closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary() -> TestResult {
+    let config = Config::new(4, 0);
+    let retired = TestGroup::with_parameters(4, config.parameters.clone());
+    let mut simulation = start_group(config)?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > 40)?;
+    change_membership(&mut simulation, MembershipChange::Replace(to_replica(3)))?;
+    simulation.verify_recovery()?;
+    let is_forged = Rc::<RefCell<bool>>::default();
+    let has_forged = is_forged.clone();
+    FrameLog::install(&mut simulation, move |_, _, frame| {
+        if let Frame::Response { body: Some(body), .. } = frame
+            && let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
+            && certificate.block.epoch == 0
+        {
+            let block = BlockRef { view: u64::MAX, ..certificate.block };
+            *body = encode(&(headers, retired.create_certificate(block, Digest::ZERO))).into();
+            is_forged.replace(true);
+        }
+        true
+    });
+    change_membership(&mut simulation, MembershipChange::Add(to_replica(4)))?;
+    simulation.verify_recovery()?;
+    assert!(has_forged.take());
+    Ok(())
 }
