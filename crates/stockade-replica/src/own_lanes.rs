@@ -15,7 +15,7 @@ use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, SealedMessage,
 use stockade_gossip::LaneSender;
 use stockade_types::{
     Batch, BatchKind, Channel, Digest, Epoch, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message,
-    Parameters, Proposal, SecretKey,
+    Parameters, Proposal, SecretKey, get_message_charge,
 };
 
 use crate::{
@@ -238,6 +238,7 @@ impl OwnLanes {
             || !writer.has_room_for_message(&message, final_tip, parameters)
             || !self.queue_delays[usize::from(is_large)].try_admit(
                 context.now.instant,
+                get_message_charge(&message),
                 writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
                 if is_large { get_unmeasured_bulk_limit(context) } else { get_unmeasured_limit(context) },
             )

@@ -4,6 +4,7 @@
 //! leader proposed other lanes. A burst that the group absorbs, slow commits and a view change therefore cause no
 //! refusal. From then on the lane may hold what was proposed during the last target delay, which keeps its share in use
 //! and the delay near the target.
+//! Load that has not risen did not cause the delay, so it may queue for [`MAX_STEADY_QUEUE`] while other lanes do.
 //! Memory: one sample per [`MIN_SAMPLE_INTERVAL`] of the target delay.
 
 use std::{collections::VecDeque, time::Duration};
@@ -21,6 +22,11 @@ const LIMIT_LINGER: Duration = Duration::from_secs(1);
 /// A lane that is starved or nearly idle may still hold one full batch, which is what an overdue chain carries.
 const MIN_LIMIT_BYTES: u64 = stockade_types::MAX_BATCH_BODY_BYTES as u64;
 
+/// The load is steady while its mean over the first duration is within the ratio of its mean over the second one.
+const RATE_DURATIONS: [Duration; 2] = [Duration::from_millis(500), Duration::from_secs(2)];
+const MAX_STEADY_RATIO: f64 = 1.25;
+const MAX_STEADY_QUEUE: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, Debug)]
 struct Sample {
     service_time: Duration,
@@ -37,6 +43,11 @@ pub(crate) struct QueueDelay {
     samples: VecDeque<Sample>,
     limit_bytes: u64,
     limited_until: Instant,
+    /// The bytes of admitted and refused messages since the last block.
+    offered_bytes: u64,
+    /// Offered bytes per second, recently and before the limit applied.
+    offered_rate: f64,
+    steady_rate: f64,
 }
 
 impl QueueDelay {
@@ -49,6 +60,7 @@ impl QueueDelay {
         block_interval: Duration,
     ) {
         let gap = now - std::mem::replace(&mut self.proposed_at, now);
+        self.update_rates(now, gap);
         self.service_time += gap.min(MAX_GAP_INTERVALS * block_interval);
         let service_time = self.service_time;
         if self.samples.back().is_none_or(|last| service_time - last.service_time >= MIN_SAMPLE_INTERVAL) {
@@ -74,10 +86,32 @@ impl QueueDelay {
         }
     }
 
-    /// Returns whether a lane in which `waiting_bytes` wait for a proposal admits another message. Before any delay is
-    /// measured, and beyond what was recently proposed, it holds at most `unmeasured_bytes`.
-    pub fn try_admit(&self, now: Instant, waiting_bytes: u64, unmeasured_bytes: u64) -> bool {
-        let is_refused = now < self.limited_until && waiting_bytes >= self.limit_bytes;
+    fn update_rates(&mut self, now: Instant, elapsed: Duration) {
+        let offered_bytes = std::mem::take(&mut self.offered_bytes) as f64;
+        let update_mean = |rate: f64, duration: Duration| {
+            // The bytes count as spread over `elapsed`, so a stall does not look like a burst.
+            let age = elapsed.div_duration_f64(duration).max(f64::EPSILON);
+            rate * (-age).exp() - (-age).exp_m1() / age * offered_bytes / duration.as_secs_f64()
+        };
+        self.offered_rate = update_mean(self.offered_rate, RATE_DURATIONS[0]);
+        if now >= self.limited_until {
+            self.steady_rate = update_mean(self.steady_rate, RATE_DURATIONS[1]);
+        }
+    }
+
+    /// Returns whether a lane in which `waiting_bytes` wait for a proposal admits a message of `size_bytes`. Before any
+    /// delay is measured, and beyond what was recently proposed, it holds at most `unmeasured_bytes`.
+    pub fn try_admit(
+        &mut self,
+        now: Instant,
+        size_bytes: u64,
+        waiting_bytes: u64,
+        unmeasured_bytes: u64,
+    ) -> bool {
+        self.offered_bytes += size_bytes;
+        let is_steady = self.offered_rate <= MAX_STEADY_RATIO * self.steady_rate
+            && (waiting_bytes as f64) < self.steady_rate * MAX_STEADY_QUEUE.as_secs_f64();
+        let is_refused = now < self.limited_until && waiting_bytes >= self.limit_bytes && !is_steady;
         !is_refused && waiting_bytes < self.limit_bytes.max(unmeasured_bytes)
     }
 }
@@ -113,7 +147,12 @@ mod tests {
                 self.now = self.now + INTERVAL;
                 let mut offset = self.get_admitted_offset();
                 for _ in 0..rate {
-                    match self.queue.try_admit(self.now, offset - self.proposed_offset, UNMEASURED_BYTES) {
+                    match self.queue.try_admit(
+                        self.now,
+                        MESSAGE_BYTES,
+                        offset - self.proposed_offset,
+                        UNMEASURED_BYTES,
+                    ) {
                         true => offset += MESSAGE_BYTES,
                         false => refused_count += 1,
                     }
@@ -138,6 +177,18 @@ mod tests {
             [(50, 50, 700), (100, 500, 700), (50, 50, 700), (100, 50, 0), (50, 50, 700)]
         {
             assert_eq!(model.run_intervals(count, rate, capacity).0, 0, "rate={rate}, capacity={capacity}");
+        }
+    }
+
+    /// Other lanes take four fifths of this lane's throughput, as at an onset of filler.
+    #[test]
+    fn steady_load_is_refused_only_if_others_delay_it_for_over_a_second() {
+        for (interval_count, is_refusal_expected) in [(20, false), (50, true)] {
+            let mut model = Model::default();
+            model.run_intervals(150, 50, 700);
+            let refused_count =
+                model.run_intervals(interval_count, 50, 10).0 + model.run_intervals(50, 50, 700).0;
+            assert_eq!(refused_count > 0, is_refusal_expected, "interval_count={interval_count}");
         }
     }
 

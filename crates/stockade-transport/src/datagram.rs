@@ -24,6 +24,9 @@ const MIN_BLACK_HOLE_PACKETS: u64 = 16;
 /// A duplicated frame has one copy fewer while at most [`MAX_RARE_LOSSES`] of this many packets are lost.
 const LOSS_WINDOW_PACKETS: u64 = 2048;
 const MAX_RARE_LOSSES: u64 = 4;
+/// A protected frame has more parity while over [`MAX_NORMAL_LOSSES`] of this many packets are lost.
+const PARITY_WINDOW_PACKETS: u64 = 512;
+const MAX_NORMAL_LOSSES: u64 = 12;
 
 /// What a packet contained.
 pub(crate) enum Content {
@@ -50,6 +53,9 @@ pub(crate) struct DatagramPath {
     copy_count: usize,
     /// The totals of sent and of lost packets when `copy_count` was last set.
     loss_window_start: (u64, u64),
+    is_lossy: bool,
+    /// The same for `is_lossy`.
+    parity_window_start: (u64, u64),
 }
 
 impl DatagramPath {
@@ -67,6 +73,8 @@ impl DatagramPath {
             checked_lost_packets: 0,
             copy_count: MAX_COPY_COUNT,
             loss_window_start: (0, 0),
+            is_lossy: false,
+            parity_window_start: (0, 0),
         }
     }
 
@@ -89,15 +97,12 @@ impl DatagramPath {
         match channel {
             Channel::Duplicated => self.queue.push_duplicated(frame),
             Channel::Protected => {
-                let shards = encoder.encode_frame(peer, frame);
-                for (index, shard) in shards.data.iter().enumerate() {
+                let [data, parity] = encoder.encode_frame(peer, frame, self.is_lossy);
+                for (index, shard) in data.iter().enumerate() {
                     let role = if index == 0 { Role::FirstShard } else { Role::DataShard };
                     self.queue.push_record(role, shard.clone());
                 }
-                shards
-                    .parity
-                    .iter()
-                    .for_each(|shard| self.queue.push_record(Role::ParityShard, shard.clone()));
+                parity.iter().for_each(|shard| self.queue.push_record(Role::ParityShard, shard.clone()));
             }
             _ => self.queue.push_record(Role::Plain, frame),
         }
@@ -117,7 +122,7 @@ impl DatagramPath {
     ) -> usize {
         let feedback = feedback_time.map(|time| self.feedback.encode_record(time));
         self.feedback_sent_at = feedback_time.unwrap_or(self.feedback_sent_at);
-        self.update_copy_count();
+        self.update_redundancy();
         let format = SendFormat {
             max_packet_bytes: path_payload_bytes.min(MAX_PACKET_BYTES),
             copy_count: self.copy_count,
@@ -138,16 +143,23 @@ impl DatagramPath {
     }
 
     /// Two copies at 0.2% loss fail about as rarely as three at 1.6%.
-    fn update_copy_count(&mut self) {
+    fn update_redundancy(&mut self) {
         let Feedback { sent_packets, lost_packets, .. } = self.feedback;
-        if lost_packets - self.loss_window_start.1 > MAX_RARE_LOSSES {
-            self.copy_count = MAX_COPY_COUNT;
-        } else if sent_packets - self.loss_window_start.0 >= LOSS_WINDOW_PACKETS {
-            self.copy_count = MAX_COPY_COUNT - 1;
-        } else {
-            return;
+        // A window ends early once its losses exceed `max_losses`.
+        let close_window = |start: &mut (u64, u64), packet_count: u64, max_losses: u64| {
+            let is_exceeded = lost_packets - start.1 > max_losses;
+            (is_exceeded || sent_packets - start.0 >= packet_count).then(|| {
+                *start = (sent_packets, lost_packets);
+                is_exceeded
+            })
+        };
+        if let Some(is_exceeded) =
+            close_window(&mut self.loss_window_start, LOSS_WINDOW_PACKETS, MAX_RARE_LOSSES)
+        {
+            self.copy_count = MAX_COPY_COUNT - usize::from(!is_exceeded);
         }
-        self.loss_window_start = (sent_packets, lost_packets);
+        self.is_lossy = close_window(&mut self.parity_window_start, PARITY_WINDOW_PACKETS, MAX_NORMAL_LOSSES)
+            .unwrap_or(self.is_lossy);
     }
 
     /// Returns whether, since the last check, half as many packets were lost as exceeded the minimum MTU.

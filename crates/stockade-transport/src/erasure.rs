@@ -4,7 +4,7 @@
 //! Cost: `m` passes over the data to encode, and one pass per missing shard to decode.
 //! Rationale and alternatives: `journal/transport-parity.md`.
 
-pub(crate) const MAX_PARITY_SHARDS: usize = 6;
+pub(crate) const MAX_PARITY_SHARDS: usize = 12;
 pub(crate) const MAX_DATA_SHARDS: usize = 64;
 
 /// Multiplies modulo x^8 + x^4 + x^3 + x^2 + 1, without branches or tables so that loops vectorize.
@@ -57,6 +57,11 @@ pub(crate) fn get_parity_count(data_count: usize) -> usize {
         26..=44 => 5,
         _ => 6,
     }
+}
+
+/// Returns the parity shards on a link that loses more. Twice as many keep the loss of frames below 0.1% at 6%.
+pub(crate) fn get_max_parity_count(data_count: usize) -> usize {
+    get_parity_count(data_count) * data_count.min(2)
 }
 
 /// Adds parity shard `parity_index` of `data` to `parity`. A short last shard counts as padded with zeros.

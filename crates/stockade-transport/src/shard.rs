@@ -43,17 +43,23 @@ pub(crate) struct ShardEncoder {
 }
 
 impl ShardEncoder {
-    /// Splits `frame` evenly.
-    pub fn encode_frame(&mut self, peer: ReplicaId, frame: Bytes) -> &Shards {
+    /// Splits `frame` evenly, and returns its data and its parity shards.
+    pub fn encode_frame(&mut self, peer: ReplicaId, frame: Bytes, is_lossy: bool) -> [&[Bytes]; 2] {
+        let get_parity_count =
+            if is_lossy { erasure::get_max_parity_count } else { erasure::get_parity_count };
+        let parity_count = get_parity_count(get_data_count(frame.len()));
         let is_cached = self.sequence > 0 && is_same_buffer(&frame, &self.protected_frame);
         if !is_cached || self.recipients.contains(peer) {
             self.sequence += 1;
-            self.shards = split_frame(self.sequence, &frame);
+            self.shards = Shards::default();
             self.protected_frame = frame;
             self.recipients = MemberSet::EMPTY;
         }
+        if self.shards.parity.len() < parity_count {
+            self.shards = split_frame(self.sequence, &self.protected_frame, parity_count);
+        }
         self.recipients.insert(peer);
-        &self.shards
+        [&self.shards.data, &self.shards.parity[..parity_count]]
     }
 }
 
@@ -62,7 +68,7 @@ fn is_same_buffer(left: &Bytes, right: &Bytes) -> bool {
     std::ptr::eq::<[u8]>(&**left, &**right)
 }
 
-fn split_frame(sequence: u64, frame: &[u8]) -> Shards {
+fn split_frame(sequence: u64, frame: &[u8], parity_count: usize) -> Shards {
     let data_count = get_data_count(frame.len());
     let shard_bytes = frame.len().div_ceil(data_count);
     let create_shard = |shard_index: usize| {
@@ -77,7 +83,7 @@ fn split_frame(sequence: u64, frame: &[u8]) -> Shards {
     };
     let data: Vec<Bytes> = (0..data_count).map(|index| create_shard(index).freeze()).collect();
     if data_count == 1 {
-        return Shards { parity: vec![data[0].clone(); erasure::get_parity_count(1)], data };
+        return Shards { parity: vec![data[0].clone(); parity_count], data };
     }
     let create_parity = |parity_index| {
         let mut record = create_shard(data_count + parity_index);
@@ -86,7 +92,7 @@ fn split_frame(sequence: u64, frame: &[u8]) -> Shards {
         erasure::add_parity(parity, parity_index, frame);
         record.freeze()
     };
-    Shards { data, parity: (0..erasure::get_parity_count(data_count)).map(create_parity).collect() }
+    Shards { data, parity: (0..parity_count).map(create_parity).collect() }
 }
 
 struct PartialFrame {
@@ -122,7 +128,7 @@ impl ShardDecoder {
         let is_valid = sequence > self.evicted_sequence
             && frame_bytes <= MAX_PROTECTED_FRAME_BYTES
             && data_count == get_data_count(frame_bytes)
-            && shard_index < data_count + erasure::get_parity_count(data_count)
+            && shard_index < data_count + erasure::get_max_parity_count(data_count)
             && shard.len() == frame_bytes.div_ceil(data_count);
         if !is_valid {
             return None;
@@ -183,6 +189,10 @@ mod tests {
 
     fn create_frame(size_bytes: usize) -> Vec<u8> {
         (0..size_bytes).map(|index| (index.wrapping_mul(2654435761) >> 11) as u8).collect()
+    }
+
+    fn split_frame(sequence: u64, frame: &[u8]) -> Shards {
+        super::split_frame(sequence, frame, erasure::get_max_parity_count(get_data_count(frame.len())))
     }
 
     fn decode_all(decoder: &mut ShardDecoder, records: impl IntoIterator<Item = Bytes>) -> Vec<Bytes> {

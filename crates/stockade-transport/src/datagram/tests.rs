@@ -158,3 +158,19 @@ fn malformed_records_of_an_authenticated_peer_yield_no_oversized_frame() {
     assert!(frame_count > 1100, "frame_count={frame_count}");
     assert_eq!((path.feedback.delivered_bytes, path.feedback.lost_packets), (0, 0), "nothing was sent");
 }
+
+#[test]
+fn protected_frame_survives_twice_the_losses_only_while_the_link_is_lossy() {
+    let (mut path, mut packer, mut encoder, now) =
+        (create_path(), Packer::default(), ShardEncoder::default(), Instant::now());
+    let mut count_frames = |new_lost_packets: u64| {
+        let (mut quota, mut packets) = (SendQuota::new(&Limits::default(), now), Vec::new());
+        path.feedback.sent_packets += PARITY_WINDOW_PACKETS;
+        path.feedback.lost_packets += new_lost_packets;
+        path.update_redundancy();
+        path.queue_frame(ReplicaId::from_index(1), Protected, create_frame(1, 17_000), &mut encoder);
+        let segment_bytes = path.write_send(&mut packer, true, None, 1472, &mut quota, &mut packets);
+        read_frames(&packets.chunks(segment_bytes).skip(8).map(<[u8]>::to_vec).collect::<Vec<_>>()).len()
+    };
+    assert_eq!([5, 30, 5].map(&mut count_frames), [0, 1, 0]);
+}
