@@ -4,7 +4,7 @@ Found by a model tester of services. After resets, `f + 1` members answered `abs
 
 **Cause.** Tables and columns were read once, at the start.
 
-**Fix.** A block that changes the schema stores all of its statements as rows of `stockade_schema`, and sums the changed tables
+**Fix.** A block that changes the schema stores the changed objects as rows of `stockade_schema`, and sums the changed tables
 again. That table is empty for a fixed schema, so those digests and snapshots equal the ones of 66b9789. Refusing the statements
 was not chosen: a client's payload would then have stopped the group. State that a snapshot cannot hold, such as a temporary
 table, is refused.

@@ -220,7 +220,9 @@ def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
     "script",
     [
         "CREATE INDEX by_value ON items (value)",
-        "DROP TRIGGER copy",
+        "CREATE TRIGGER new AFTER DELETE ON items BEGIN SELECT 1; END",
+        "ALTER TABLE items ADD COLUMN extra",
+        pytest.param("DROP TRIGGER copy", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
         "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; DROP TABLE new",
     ],
 )
@@ -231,3 +233,13 @@ def test_upgraded_and_replayed_databases_have_the_same_digest(tmp_path, script):
     replayed = State(ScriptRunner(), tmp_path / "replayed")
     replayed.restore_snapshot(0, io.BytesIO((RELEASED_DIRECTORY / "snapshot").read_bytes()))
     assert apply_statements(State(ScriptRunner(), path), 2)[1] == apply_statements(replayed, 1, script)[1]
+
+
+def test_index_that_the_schema_gained_does_not_change_the_digest(tmp_path):
+    service = ScriptRunner(StatementRunner.schema + "; CREATE INDEX by_value ON items (value)")
+    upgraded = State(service, shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state"))
+    created = State(service, tmp_path / "created")
+    created.restore_snapshot(1, io.BytesIO((RELEASED_DIRECTORY / "snapshot").read_bytes()))
+    for height, script in enumerate(["SELECT 1", "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID"], 2):
+        assert apply_statements(upgraded, height, script)[1] == apply_statements(created, height, script)[1]
+        assert encode_snapshot(upgraded) == encode_snapshot(created)

@@ -1,17 +1,22 @@
 """A service's schema: its pragmas, its checks, and its record in the state.
 
-`SCHEMA_TABLE` is empty while the schema equals the initial one. Otherwise it holds all of its statements, so
-snapshots and the digest cover the schema like other rows.
+`SCHEMA_TABLE` has a row for each object that messages have created, changed or dropped, so snapshots and the digest
+cover those changes like other rows. The other objects may differ between replicas, if the text of `schema` was edited.
 """
 
 import contextlib
 import re
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from .connection import PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection
 from .rows import quote_name, read_columns
 from .service import Service
+
+# The order in which objects can be created. "dropped" marks an initial object that no longer exists.
+OBJECT_TYPES = ["table", "index", "view", "trigger", "dropped"]
+# The type and the statement of each object by its name, in the order of creation.
+Objects = dict[str, tuple[str, str]]
 
 
 def read_pragmas(service: Service) -> dict[str, str]:
@@ -44,7 +49,7 @@ def apply_pragmas(database: Connection, pragmas: dict[str, str]) -> None:
 def initialize_database(database: Connection, service: Service) -> None:
     """The caller has begun a transaction."""
     with database.restrict_to_service(ignores_pragmas=True):
-        database.executescript(service.schema)
+        database.executescript(f"{service.schema}\n;")
     with database.restrict_to_service():
         service.initialize_state(database)
 
@@ -58,26 +63,45 @@ def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connec
     return database
 
 
-def list_objects(database: Connection) -> list[tuple[str, str, str]]:
-    """Return the type, name and statement of the service's objects, in an order in which they can be created."""
+def list_objects(database: Connection) -> Objects:
     query = """
-        SELECT type, name, sql FROM main.sqlite_schema WHERE name NOT IN (?, ?) AND name NOT GLOB 'sqlite_*'
-        ORDER BY instr('table index view trigger', type), rowid
+        SELECT name, type, sql FROM main.sqlite_schema WHERE name NOT IN (?, ?) AND name NOT GLOB 'sqlite_*'
+        ORDER BY rowid
     """
-    return database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE).fetchall()
+    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE)
+    return sort_objects({name: (kind, statement) for name, kind, statement in rows})
 
 
-def record_schema(database: Connection, initial_objects: list[tuple[str, str, str]]) -> None:
+def sort_objects(objects: Objects) -> Objects:
+    return dict(sorted(objects.items(), key=lambda item: OBJECT_TYPES.index(item[1][0])))
+
+
+def list_differences(first: Objects, second: Objects) -> set[str]:
+    return {name for name, _ in first.items() ^ second.items()}
+
+
+def record_changes(database: Connection, initial: Objects, changed_names: Iterable[str]) -> None:
+    """Update `SCHEMA_TABLE` after the objects in `changed_names` have changed."""
+    objects = list_objects(database)
+    names = {name for (name,) in database.run_statement(f"SELECT name FROM {SCHEMA_TABLE}")}.union(changed_names)
+    names &= list_differences(objects, initial)
+    # The order of all triggers decides the order in which they fire.
+    if any(objects.get(name, ("", ""))[0] == "trigger" for name in names):
+        names.update(name for name, (kind, _) in objects.items() if kind == "trigger")
+    changes = {name: objects[name] for name in objects if name in names}
+    changes |= dict.fromkeys(sorted(names - objects.keys()), ("dropped", ""))
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
-    if (objects := list_objects(database)) == initial_objects:
-        return
-    # The first row distinguishes a schema without objects from an unchanged one.
-    for position, (kind, _, statement) in enumerate([("", "", ""), *objects]):
-        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?)", position, kind, statement)
+    for position, (name, (kind, statement)) in enumerate(changes.items()):
+        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, name, kind, statement)
+
+
+def apply_changes(initial: Objects, changes: Objects) -> Objects:
+    objects = {name: definition for name, definition in initial.items() if name not in changes} | changes
+    return sort_objects({name: definition for name, definition in objects.items() if definition[0] != "dropped"})
 
 
 def replace_schema(database: Connection, statements: Sequence[str]) -> None:
-    for kind, name, _ in reversed(list_objects(database)):
+    for name, (kind, _) in reversed(list_objects(database).items()):
         database.run_statement(f"DROP {kind} main.{quote_name(name)}")
     for statement in statements:
         database.run_statement(statement)
@@ -86,7 +110,7 @@ def replace_schema(database: Connection, statements: Sequence[str]) -> None:
 def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
     """Refuse a schema with which a valid message could fail its block."""
     objects = list_objects(database)
-    for kind, name, statement in objects:
+    for name, (kind, statement) in objects.items():
         is_deferred = re.search(r"(?<!NOT )\bDEFERRABLE\s+INITIALLY\s+DEFERRED\b", statement, re.IGNORECASE)
         if is_deferred and database.read_pragma("foreign_keys"):
             raise ValueError(f"{kind} {name!r} has a deferred foreign key, whose violation would fail a whole block")
@@ -98,7 +122,7 @@ def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
             )
 
 
-def is_recursive(database: Connection, objects: list[tuple[str, str, str]], trigger: str) -> bool:
+def is_recursive(database: Connection, objects: Objects, trigger: str) -> bool:
     """Return whether the trigger's own statements fire it."""
     (table,) = database.run_statement("SELECT tbl_name FROM main.sqlite_schema WHERE name = ?", trigger).fetchone()
     if not (columns := {name.lower(): names for name, names in read_columns(database).items()}.get(table.lower())):
@@ -107,7 +131,7 @@ def is_recursive(database: Connection, objects: list[tuple[str, str, str]], trig
     writes = [f"INSERT INTO {table} DEFAULT VALUES", f"UPDATE {table} SET {assignments}", f"DELETE FROM {table}"]
     # A statement that does not compile here, such as one with the service's own function, shows nothing.
     with contextlib.closing(sqlite3.connect(":memory:")) as copy, contextlib.suppress(sqlite3.OperationalError):
-        for kind, name, statement in objects:
+        for name, (kind, statement) in objects.items():
             if kind != "trigger" or name == trigger:
                 copy.execute(statement)
         # The opcode `Program` calls a trigger, so a second one is inside the only trigger.

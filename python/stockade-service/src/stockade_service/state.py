@@ -36,6 +36,8 @@ class State:
     def __init__(self, service: Service, path: Path) -> None:
         self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
         self._lock = threading.Lock()
+        # The objects at a committed `PRAGMA schema_version`.
+        self._listed_objects: tuple[object, schema.Objects] = None, {}
         self._database = database = self._open_connection(is_read_only=False)
         install_digest(database)
         with database:
@@ -66,20 +68,20 @@ class State:
                 f"{self._path} was written by a version that ignored PRAGMA foreign_keys. Remove the pragma from "
                 "`schema` on every replica, because it would change the results of the stored messages"
             )
-        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (position PRIMARY KEY, type, statement) WITHOUT ROWID")
+        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, name, type, sql) WITHOUT ROWID")
         if is_new:
             return
-        # Messages may have changed the schema of an earlier release's database. Statements are not compared, since
-        # the text of `schema` may have been edited since.
+        # Messages may have changed the schema of an earlier release's database. An edit of `schema` better explains
+        # another text, or a missing index, view or trigger.
         with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-            names = [{name for _, name, _ in schema.list_objects(source)} for source in (database, initial)]
-            columns = read_columns(database)
-            del columns[SCHEMA_TABLE]
-            if names[0] != names[1] or columns != read_columns(initial):
-                schema.record_schema(database, schema.list_objects(initial))
+            initial_objects, initial_columns = schema.list_objects(initial), read_columns(initial)
+        columns = read_columns(database)
+        changed_names = {table for table in initial_columns if columns.get(table) != initial_columns[table]}
+        new_names = schema.list_objects(database).keys() - initial_objects.keys()
+        schema.record_changes(database, initial_objects, changed_names | new_names)
 
     @functools.cached_property
-    def _initial_objects(self) -> list[tuple[str, str, str]]:
+    def _initial_objects(self) -> schema.Objects:
         with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
             return schema.list_objects(initial)
 
@@ -123,6 +125,8 @@ class State:
             if not database.run_statement(statement, height, height - 1).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
             schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
+            if schema_version != self._listed_objects[0]:
+                self._listed_objects = schema_version, schema.list_objects(database)
             results = []
             for position, message in enumerate(messages):
                 result = rejections.get(position) or self._apply_message(message)
@@ -135,7 +139,8 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 refresh_digest(database)
-                schema.record_schema(database, self._initial_objects)
+                changed_names = schema.list_differences(self._listed_objects[1], schema.list_objects(database))
+                schema.record_changes(database, self._initial_objects, changed_names)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
             reported = (position for position, error in rejections.items() if isinstance(error, InadmissibleError))
@@ -223,15 +228,14 @@ class State:
             leading_rows.append((table, values))
             if table != SCHEMA_TABLE:
                 break
-        objects = [(str(values[1]), str(values[2])) for table, values in leading_rows if table == SCHEMA_TABLE]
-        if not objects:
-            is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
-            initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
-            objects = [(kind, statement) for kind, _, statement in initial_objects]
+        changes = {str(row[1]): (str(row[2]), str(row[3])) for table, row in leading_rows if table == SCHEMA_TABLE}
+        is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
+        initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
+        objects = schema.apply_changes(initial_objects, changes).values()
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
-        schema.replace_schema(database, [statement for kind, statement in objects if kind not in ("", "trigger")])
+        schema.replace_schema(database, [statement for kind, statement in objects if kind != "trigger"])
         for table, values in itertools.chain(leading_rows, rows):
             insert_row(database, table, values)
         for kind, statement in objects:
