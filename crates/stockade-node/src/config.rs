@@ -20,8 +20,9 @@ use stockade_types::{
 
 use crate::{ApiConfig, ServeError, ServiceConfig, ServiceSetupError, SnapshotConfig};
 
-/// Divided among the links by default, within one to two times the transport's own default for each.
-const GROUP_WINDOW_BYTES: usize = 12 << 20;
+/// By default the links share one second of the capacity as their windows, and at least this much.
+const MIN_GROUP_WINDOW_BYTES: u64 = 12 << 20;
+const MAX_DEFAULT_WINDOW_BYTES: u64 = 8 << 20;
 
 /// Below it, the log cannot hold its preallocated segments and its reserve.
 const MIN_DISK_BYTES: u64 = if cfg!(feature = "testing") { 16 << 20 } else { 512 << 20 };
@@ -288,9 +289,11 @@ impl NodeConfig {
 
     pub fn to_transport_limits(&self, parameters: &Parameters, member_count: usize) -> Limits {
         let (overrides, default) = (&self.transport, Limits::default());
-        // A state sync moves one window per holder and round trip, so a small group needs larger windows.
-        let window_bytes = (GROUP_WINDOW_BYTES / member_count.saturating_sub(1).max(1))
-            .clamp(default.window_bytes, 2 * default.window_bytes);
+        // A member that catches up must receive history faster than the capacity. On a lossy path, a holder sends
+        // about 0.4 windows per round trip, so two thirds of the links suffice up to a round trip of 250 ms.
+        let group_window_bytes = parameters.capacity_bytes_per_s.max(MIN_GROUP_WINDOW_BYTES);
+        let window_bytes = (group_window_bytes / member_count.saturating_sub(1).max(1) as u64)
+            .clamp(default.window_bytes as u64, MAX_DEFAULT_WINDOW_BYTES) as usize;
         Limits {
             peer_bytes_per_s: self.peer_bytes_per_s,
             uplink_bytes_per_s: self.uplink_bytes_per_s,
@@ -356,6 +359,19 @@ mod tests {
             // A stream gets three quarters of the window, and uses about four fifths of that.
             let bytes_per_s = 10 * holder_count * limits.window_bytes * 3 / 5;
             assert!(bytes_per_s as u64 >= limits.sync_bytes_per_s, "member_count is {member_count}");
+        }
+    }
+
+    #[test]
+    fn windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_200_ms() {
+        let (config, parameters) =
+            (NodeConfig::from_toml(&create_text()).unwrap(), Parameters::for_new_group());
+        for member_count in 4..=MAX_MEMBERS {
+            let limits = config.to_transport_limits(&parameters, member_count);
+            let holder_count = member_count - 1 - (member_count - 1) / 3;
+            // A stream has three quarters of the window, which a lost packet holds for a second round trip.
+            let bytes_per_s = 5 * holder_count * limits.window_bytes * 2 / 5;
+            assert!(bytes_per_s as u64 >= parameters.capacity_bytes_per_s, "member_count is {member_count}");
         }
     }
 

@@ -17,9 +17,13 @@ pub struct Network {
     /// Round-trip time between any two replicas, unless `rtt_matrix_ms` is given.
     pub rtt_ms: f64,
     pub rtt_matrix_ms: Vec<Vec<f64>>,
-    /// Each packet is delayed by a uniform random time up to this.
+    /// Each packet is delayed by a uniform random time up to this, but not so that it overtakes another.
     pub jitter_ms: f64,
+    /// Each packet is delayed by a further uniform random time up to this, and may then overtake others.
+    pub reordering_ms: f64,
     pub loss_percent: f64,
+    /// Extra copies of each packet that is not lost. They use the downlink, and are reordered independently.
+    pub duplicate_count: u8,
     /// Of each replica's uplink, and of its downlink.
     pub bandwidth_mbit_per_s: f64,
     /// A packet that would wait longer than this for an uplink or a downlink is dropped.
@@ -34,7 +38,9 @@ impl Default for Network {
             rtt_ms: 0.0,
             rtt_matrix_ms: Vec::new(),
             jitter_ms: 0.0,
+            reordering_ms: 0.0,
             loss_percent: 0.0,
+            duplicate_count: 0,
             bandwidth_mbit_per_s: 1000.0,
             queue_ms: 50.0,
         }
@@ -59,6 +65,8 @@ impl Network {
         let ranges = [
             ("rtt_ms", self.rtt_ms, 0.0, 60_000.0),
             ("jitter_ms", self.jitter_ms, 0.0, 60_000.0),
+            ("reordering_ms", self.reordering_ms, 0.0, 60_000.0),
+            ("duplicate_count", self.duplicate_count.into(), 0.0, 10.0),
             ("loss_percent", self.loss_percent, 0.0, 100.0),
             ("bandwidth_mbit_per_s", self.bandwidth_mbit_per_s, 0.1, 1e6),
             ("queue_ms", self.queue_ms, 1.0, 10_000.0),
@@ -73,6 +81,10 @@ impl Network {
         ensure!(
             self.emulated || (matrix.is_empty() && self.rtt_ms + self.jitter_ms + self.loss_percent == 0.0),
             "network.emulated is false, but the network has delay, jitter or loss"
+        );
+        ensure!(
+            self.emulated || (self.reordering_ms == 0.0 && self.duplicate_count == 0),
+            "network.emulated is false, but the network has reordering_ms or duplicate_count"
         );
         Ok(())
     }

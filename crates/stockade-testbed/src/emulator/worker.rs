@@ -41,7 +41,7 @@ struct Link {
     delay_ns: u64,
     is_blocked: bool,
     last_arrival_ns: u64,
-    /// Packets in flight, with their strictly increasing arrival times.
+    /// Packets in flight, with their arrival times, in ascending order.
     packets: VecDeque<(u64, Bytes)>,
     /// Payload bytes and packets, indexed by the parity of the second in which the kernel received them.
     traffic: [(u64, u64); 2],
@@ -68,7 +68,8 @@ pub(super) struct Worker<'a> {
     shared: &'a SharedState,
     destinations: Vec<Destination>,
     applied_rules: Arc<Vec<LinkRule>>,
-    /// The arrival time, destination and source of the first packet of each link that has one.
+    /// The arrival time, destination and source of the first packet of each link that has one. An entry is stale
+    /// if its link's first packet has another time.
     arrivals: BinaryHeap<Reverse<(u64, u32, u32)>>,
     random: SmallRng,
     statistics: EmulatorSecond,
@@ -214,22 +215,30 @@ impl<'a> Worker<'a> {
         }
         let jitter_ns = self.random.random_range(0..=convert_ms_to_ns(network.jitter_ms));
         link.last_arrival_ns = (departure_ns + link.delay_ns + jitter_ns).max(link.last_arrival_ns + 1);
-        if link.packets.is_empty() {
-            self.arrivals.push(Reverse((link.last_arrival_ns, destination as u32, source as u32)));
+        for payload in std::iter::repeat_n(payload, 1 + usize::from(network.duplicate_count)) {
+            let mut arrival_ns = link.last_arrival_ns;
+            let mut index = link.packets.len();
+            if network.reordering_ms > 0.0 {
+                arrival_ns += self.random.random_range(0..=convert_ms_to_ns(network.reordering_ms));
+                index = link.packets.partition_point(|packet| packet.0 <= arrival_ns);
+            }
+            if index == 0 {
+                self.arrivals.push(Reverse((arrival_ns, destination as u32, source as u32)));
+            }
+            link.packets.insert(index, (arrival_ns, payload));
         }
-        link.packets.push_back((link.last_arrival_ns, payload));
     }
 
     /// Moves the packets that have crossed their link into their destination's downlink queue.
     fn queue_arrived_packets(&mut self, now_ns: u64) {
-        while let Some(&Reverse((_, destination, source))) =
+        while let Some(&Reverse((arrival_ns, destination, source))) =
             self.arrivals.peek().filter(|first| first.0.0 <= now_ns)
         {
             self.arrivals.pop();
             let Destination { links, downlink_idle_at_ns, downlink_queue, .. } =
                 &mut self.destinations[destination as usize];
             let packets = &mut links[source as usize].packets;
-            let (arrival_ns, payload) = packets.pop_front().expect("a link in the heap has a packet");
+            let Some((_, payload)) = packets.pop_front_if(|packet| packet.0 == arrival_ns) else { continue };
             self.arrivals.extend(packets.front().map(|next| Reverse((next.0, destination, source))));
             match self.shared.config.network.get_departure_ns(*downlink_idle_at_ns, arrival_ns, payload.len())
             {

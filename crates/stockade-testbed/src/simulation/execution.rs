@@ -133,7 +133,7 @@ impl Group<'_> {
         config.parameters = scenario.parameters.clone();
         config.load.messages_per_s = 0.0;
         config.network = NetworkConfig {
-            jitter: Duration::from_secs_f64(network.jitter_ms / 1e3),
+            jitter: Duration::from_secs_f64((network.jitter_ms + network.reordering_ms) / 1e3),
             loss_probability: (network.loss_percent / 100.0).min(0.99),
             uplink_bytes_per_s: Some((network.bandwidth_mbit_per_s * 125_000.0) as u64),
             ..config.network

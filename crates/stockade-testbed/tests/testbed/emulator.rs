@@ -90,6 +90,17 @@ fn delays_by_region_keeps_order_and_drops_datagrams_above_the_mtu() {
 }
 
 #[test]
+fn reorders_and_duplicates_packets_without_losing_any() {
+    let network = Network { reordering_ms: 200.0, duplicate_count: 1, ..Network::default() };
+    let hosts = EmulatedHosts::start(2, 1, network);
+    (0..50).for_each(|index| hosts.send_packet(0, 1, &[index]));
+    let mut indexes: Vec<u8> = (0..100).map(|_| hosts.receive_packet(1).1[0]).collect();
+    assert!(!indexes.is_sorted());
+    indexes.sort_unstable();
+    assert_eq!(indexes, (0..100).map(|index| index / 2).collect::<Vec<u8>>());
+}
+
+#[test]
 fn counts_and_forwards_each_packet_of_a_segmented_send() {
     let mut hosts = EmulatedHosts::start(2, 1, Network { rtt_ms: 10.0, ..Network::default() });
     setsockopt(&hosts.sockets[0], sockopt::UdpGsoSegment, &1000).unwrap();
