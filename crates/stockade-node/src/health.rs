@@ -199,6 +199,16 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
             list_members(limited.iter())
         ));
     }
+    // One such member can still dial all others, as from behind a NAT.
+    let list_unreachable =
+        || snapshot.links.iter().filter(|(_, link)| link.is_address_unreachable).map(|(peer, _)| *peer);
+    if list_unreachable().count() > 1 {
+        warnings.push(format!(
+            "{} do not answer at their advertised peer addresses, so they cannot link with each other after a restart; \
+             check their peer_listen_address",
+            list_members(list_unreachable())
+        ));
+    }
     if let Some(height) = snapshot.service.disputed_snapshot_height {
         warnings.push(format!(
             "other members' services have another state at height {height}, so nothing is pruned"

@@ -39,6 +39,8 @@ pub struct PeerStats {
     /// The wire version that a dial in the member's name last offered, if it differs from the local one and no link
     /// has started since. Such a dial is not authenticated, so this is for operators only.
     pub incompatible_wire_version: Option<u32>,
+    /// The member has not answered at its advertised address, although it had a link from or to another one.
+    pub is_address_unreachable: bool,
     /// Links started.
     pub link_count: u64,
     /// UDP payload, retransmissions included.

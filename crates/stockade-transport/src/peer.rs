@@ -4,6 +4,9 @@
 //! decides: it adopts each connection whose handshake completes, and grants stream credit on it. The other side
 //! adopts the connection on which that credit arrives. Adoption closes every other connection.
 //!
+//! A link that does not use the member's advertised address says nothing about that address. It is then probed with
+//! a dial that is closed once the member has proved its key, and so never completes at the member.
+//!
 //! Invariant: only a completed handshake replaces a link. Memory: one link and one handshake per [`Origin`].
 
 use std::{
@@ -38,6 +41,9 @@ const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT_FACTOR: u32 = 4;
 /// Bounds quinn's packet records. A handshake needs about ten packets.
 const MAX_HANDSHAKE_PACKETS: u64 = 128;
+/// After this many failed probes, an address is reported as unreachable and probed once per [`SLOW_PROBE_INTERVAL`].
+const MAX_FAST_PROBE_COUNT: u32 = 2;
+const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(10);
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Each origin has its own slot, so an unauthenticated stranger cannot displace the member's handshake.
@@ -79,6 +85,8 @@ pub(crate) struct Peer {
     handshake_quota: TokenBucket,
     next_dial_at: Instant,
     dial_timeout_factor: u32,
+    /// The probes since the link started or the address changed. `None` once the member has answered at the address.
+    probe_count: Option<u32>,
     /// When a QUIC packet in the member's name last arrived, whether or not it belonged to a connection.
     last_packet_at: Option<Instant>,
     next_log_at: Instant,
@@ -104,25 +112,34 @@ impl Peer {
             handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
             next_dial_at: now,
             dial_timeout_factor: 1,
+            probe_count: Some(0),
             last_packet_at: None,
             next_log_at: now,
         }
     }
 
     /// Returns whether `config` describes this member, and if so takes its address for the next dial.
-    pub fn update_config(&mut self, config: &PeerConfig) -> bool {
+    pub fn update_config(&mut self, config: &PeerConfig, now: Instant) -> bool {
         let is_same_member = (config.id, config.public_key) == (self.account.id, self.public_key);
         if is_same_member && config.address != self.resolver.get_address() {
             self.resolver = Resolver::new(config.address.clone());
+            self.probe_count = Some(0);
+            self.next_dial_at = self.next_dial_at.min(now + MIN_DIAL_INTERVAL);
         }
         is_same_member
     }
 
     fn needs_dial(&self) -> bool {
-        self.link.is_none() && self.handshakes[Origin::Dialed as usize].is_none()
+        (self.link.is_none() || self.probe_count.is_some())
+            && self.handshakes[Origin::Dialed as usize].is_none()
     }
 
-    /// Returns the address to dial, if a dial is due.
+    fn confirm_address(&mut self) {
+        self.probe_count = None;
+        self.account.stats.is_address_unreachable = false;
+    }
+
+    /// Returns the address to dial, if a dial or a probe is due.
     pub fn poll_dial_address(&mut self, local_address: SocketAddr, now: Instant) -> Option<SocketAddr> {
         if !self.needs_dial() || now < self.next_dial_at {
             return None;
@@ -130,6 +147,27 @@ impl Peer {
         let selection = self.resolver.select_address(local_address);
         self.next_dial_at =
             now + if matches!(selection, Ok(None)) { LOOKUP_POLL_INTERVAL } else { MIN_DIAL_INTERVAL };
+        if let (Some(link), Some(probe_count)) = (&self.link, self.probe_count) {
+            match selection {
+                Ok(None) => {}
+                Ok(Some(address)) if address == link.get_route().remote => {
+                    self.confirm_address();
+                    return None;
+                }
+                _ if probe_count < MAX_FAST_PROBE_COUNT => self.probe_count = Some(probe_count + 1),
+                _ => {
+                    self.next_dial_at = now + SLOW_PROBE_INTERVAL;
+                    if !std::mem::replace(&mut self.account.stats.is_address_unreachable, true) {
+                        tracing::warn!(
+                            peer = %self.account.id,
+                            address = ?self.resolver.get_address(),
+                            link_address = %link.get_route().remote,
+                            "the member is linked, but does not answer at its advertised address"
+                        );
+                    }
+                }
+            }
+        }
         selection.inspect_err(|error| self.log_failure("cannot resolve the address", error, now)).ok()?
     }
 
@@ -173,9 +211,16 @@ impl Peer {
 
     fn start_handshake(&mut self, origin: Origin, session: Session, context: &mut Context, now: Instant) {
         self.close_handshake(origin as usize, context, now);
-        // An accepted handshake delays nothing, since the dialer's next attempt replaces it.
-        let timeout_factor =
-            if matches!(origin, Origin::Dialed) { self.dial_timeout_factor } else { MAX_TIMEOUT_FACTOR };
+        let timeout_factor = match origin {
+            // A probe allows for the round trip that the link has measured.
+            Origin::Dialed if self.link.is_some() => {
+                let rtt_factor = self.account.stats.rtt.div_duration_f64(DIAL_RESPONSE_TIMEOUT / 2);
+                (rtt_factor.ceil() as u32).clamp(1, MAX_TIMEOUT_FACTOR)
+            }
+            Origin::Dialed => self.dial_timeout_factor,
+            // An accepted handshake delays nothing, since the dialer's next attempt replaces it.
+            _ => MAX_TIMEOUT_FACTOR,
+        };
         let handshake = Handshake { session, started_at: now, timeout_factor };
         self.handshakes[origin as usize] = Some(Box::new(handshake));
     }
@@ -272,6 +317,10 @@ impl Peer {
         let mut is_adopted = false;
         while let Some(event) = handshake.session.connection.poll() {
             match event {
+                quinn_proto::Event::Connected if slot == Origin::Dialed as usize && self.link.is_some() => {
+                    self.confirm_address();
+                    return self.close_handshake(slot, context, now);
+                }
                 quinn_proto::Event::Connected => is_adopted |= is_decider,
                 quinn_proto::Event::Stream(StreamEvent::Available { .. }) => is_adopted |= !is_decider,
                 quinn_proto::Event::ConnectionLost { reason } => {
@@ -293,6 +342,7 @@ impl Peer {
             // The peer drops datagram packets that arrive before the stream credit.
             let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
             self.dial_timeout_factor = 1;
+            self.probe_count = Some(0);
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;
             self.account.stats.link_count += 1;
@@ -348,7 +398,7 @@ impl Peer {
         let handshake = self.handshakes[slot].as_mut()?;
         let expiry = handshake.get_expiry();
         if now >= expiry || handshake.session.connection.stats().path.sent_packets > MAX_HANDSHAKE_PACKETS {
-            if slot == Origin::Dialed as usize {
+            if slot == Origin::Dialed as usize && self.link.is_none() {
                 let has_received = self.last_packet_at.is_some_and(|time| time >= handshake.started_at);
                 self.dial_timeout_factor =
                     if has_received { (2 * self.dial_timeout_factor).min(MAX_TIMEOUT_FACTOR) } else { 1 };
@@ -380,6 +430,7 @@ impl Peer {
         let Some(link) = self.link.take() else { return };
         self.close_session(link.session, context, now);
         self.account.stats.is_connected = false;
+        self.next_dial_at = self.next_dial_at.min(now + MIN_DIAL_INTERVAL);
         context.events.push_back(Event::Disconnected { peer: self.account.id });
         if !matches!(cause, LinkError::Removed) {
             self.log_failure("link ended", cause, now);

@@ -140,7 +140,8 @@ impl Transport {
 
     /// Replaces the membership. An entry for the local replica, or a second entry for one id, is ignored.
     ///
-    /// A member whose key is unchanged keeps its link, quotas and counters; a new address applies to its next dial.
+    /// A member whose key is unchanged keeps its link, quotas and counters; a new address is probed, and applies
+    /// to its next dial.
     pub fn set_peers(&mut self, configs: &[PeerConfig]) {
         let now = Instant::now();
         let mut previous_peers = std::mem::take(&mut self.peers);
@@ -151,10 +152,12 @@ impl Transport {
                 continue;
             }
             *peer_index = Some(self.peers.len() as u8);
-            self.peers.push(match previous_peers.iter_mut().position(|peer| peer.update_config(config)) {
-                Some(index) => previous_peers.swap_remove(index),
-                None => Peer::new(config, &self.identity, &self.context, now),
-            });
+            self.peers.push(
+                match previous_peers.iter_mut().position(|peer| peer.update_config(config, now)) {
+                    Some(index) => previous_peers.swap_remove(index),
+                    None => Peer::new(config, &self.identity, &self.context, now),
+                },
+            );
         }
         for mut peer in previous_peers {
             peer.close_connections(&LinkError::Removed, &mut self.context, now);
@@ -362,10 +365,13 @@ impl Transport {
     fn start_dials(&mut self, now: Instant) {
         for index in 0..self.peers.len() {
             if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
-                // A socket keeps its first source address, and the host's addresses may have changed since.
-                self.close_socket(index);
                 let route = Route { local_ip: None, remote: address };
-                self.connect_socket(index, route, false, now);
+                // A probe uses the listen socket, so that the link keeps its own.
+                if self.peers[index].link.is_none() {
+                    // A socket keeps its first source address, and the host's addresses may have changed since.
+                    self.close_socket(index);
+                    self.connect_socket(index, route, false, now);
+                }
                 self.peers[index].dial_peer(route, &mut self.context, now);
             }
         }

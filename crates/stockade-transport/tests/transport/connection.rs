@@ -168,6 +168,31 @@ fn link_to_an_old_key_ends_with_the_key_change_and_does_not_return() {
     group.exchange_frames(0, 1);
 }
 
+#[test]
+fn changed_address_is_reported_until_the_member_answers_there_and_the_link_stays() {
+    let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let limits = Limits { idle_timeout: Duration::from_secs(60), ..Limits::default() };
+    let mut group = Group::connect(&[&limits; 2], create_delay(5));
+    group.run_for(Duration::from_millis(700), |_| {});
+    let get_link_numbers =
+        |group: &Group| [group.replicas[0].link_numbers[1], group.replicas[1].link_numbers[0]];
+    let link_numbers = get_link_numbers(&group);
+    // The link runs through the relay, so a replica's listen address is a second one at which it answers.
+    let listen_addresses = [0, 1].map(|index| group.replicas[index].transport.get_local_address());
+    for (addresses, expected) in [([silent_socket.local_addr().unwrap(); 2], true), (listen_addresses, false)]
+    {
+        group
+            .replicas
+            .iter_mut()
+            .for_each(|replica| replica.transport.set_peers(&create_members(&addresses)));
+        group.run_until(|group| {
+            [(0, 1), (1, 0)].map(|(a, b)| group.get_stats(a, b).is_address_unreachable) == [expected; 2]
+        });
+        group.exchange_frames(0, 1);
+        assert_eq!(get_link_numbers(&group), link_numbers);
+    }
+}
+
 /// Returns two replicas without members.
 fn create_unconnected_pair() -> Group {
     let mut group =

@@ -81,3 +81,18 @@ fn operators_reinstate_rekey_add_and_remove_members() {
     assert_eq!(run_json_command(&path, "member pending --group group.toml")["proposals"], json!([]));
     group.read_common_log(3);
 }
+
+#[test]
+fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
+    let group = Group::start("");
+    let silent_sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let epochs = group.read_epochs();
+    for (member, socket) in epochs.get_newest().epoch.members[2..].iter().zip(&silent_sockets) {
+        let addresses = format!("{},{}", socket.local_addr().unwrap(), member.api_address);
+        group.adopt_changes(&format!("--address {},{addresses}", member.replica), 3);
+    }
+    let expected = "members 2, 3 do not answer at their advertised peer addresses";
+    wait_until("replica 0 warns", || group.get(0, "/v1/status").1["warnings"].to_string().contains(expected));
+    let report = run_command(group.get_path(), "doctor --group group.toml");
+    assert!(report.contains("DEGRADED") && report.contains(expected), "{report}");
+}

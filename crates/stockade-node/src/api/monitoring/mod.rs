@@ -44,6 +44,7 @@ pub(super) struct LinkStatus {
     read_pause_count: u64,
     send_count: u64,
     incompatible_wire_version: Option<u32>,
+    is_address_unreachable: bool,
 }
 
 impl LinkStatus {
@@ -57,6 +58,7 @@ impl LinkStatus {
             read_pause_count: read_pauses,
             send_count: stats.send_count,
             incompatible_wire_version: stats.incompatible_wire_version,
+            is_address_unreachable: stats.is_address_unreachable,
         }
     }
 }
