@@ -41,6 +41,7 @@ pub(crate) enum Notification {
     History(HistoryResponse),
     Damage(Vec<stockade_replica::DamagedBlock>),
     Service(ServiceNotification),
+    GroupFile(stockade_types::EpochChain),
     Drain(bool),
     Stop(Result<(), NodeError>),
 }
@@ -154,6 +155,9 @@ impl<P: Protocol> Driver<P> {
                     Notification::Damage(blocks) => {
                         self.state.damaged_block_count = blocks.len();
                         self.protocol.handle_input(now, Input::Damage(blocks));
+                    }
+                    Notification::GroupFile(epochs) => {
+                        self.protocol.handle_input(now, Input::GroupFile(epochs))
                     }
                     Notification::Drain(is_draining) => {
                         self.protocol.handle_input(now, Input::Drain(is_draining));

@@ -62,6 +62,7 @@ mod damage_monitor;
 mod descriptors;
 mod driver;
 mod event_loop_load;
+mod group_file_monitor;
 mod handle;
 mod health;
 mod history_server;

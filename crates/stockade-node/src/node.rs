@@ -26,6 +26,7 @@ use crate::{
     descriptors::limit_connections,
     driver::{Clock, Driver, DriverState, Notification, Notifier},
     generate_seed,
+    group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     history_server::HistoryServer,
     identity::{check_member_key, read_key_and_group},
@@ -167,6 +168,7 @@ pub fn run_wrapped_service<P: Protocol>(
     let service = ServiceHost::start(config, epochs.get_newest(), service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;
+    let _group_file_monitor = start_group_file_monitor(config.group_file.clone(), notifier.clone())?;
     let transport = Transport::bind(TransportConfig {
         local_id: config.replica,
         secret_key: key.to_seed(),

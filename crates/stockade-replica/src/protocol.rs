@@ -55,6 +55,8 @@ pub enum Input {
     SpaceLow(bool),
     /// Replaces the list of stored blocks that cannot be read.
     Damage(Vec<crate::DamagedBlock>),
+    /// The epochs of the group file, which has changed. They only supply peers and reject forged branches.
+    GroupFile(EpochChain),
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
     Drain(bool),
     /// Requests an [`Output::ReadBarrier`] with at least this token. Tokens ascend from 1.

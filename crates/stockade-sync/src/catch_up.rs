@@ -8,8 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{
-    Channel, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS, MemberSet,
-    RecoveryId, ReplicaId, encode,
+    Channel, EpochChain, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS,
+    MemberSet, RecoveryId, ReplicaId, encode,
 };
 
 use crate::tuning::catch_up::{
@@ -79,6 +79,16 @@ pub struct CatchUp {
     /// As last passed to the driver.
     status: SyncStatus,
     events: VecDeque<SyncEvent>,
+}
+
+/// Fails if `proof` does not extend `epochs`, or shows that a recovery abandoned the replica's log.
+fn append_epoch_proof(
+    epochs: &mut EpochChain,
+    proof: Arc<EpochProof>,
+    context: &SyncContext,
+) -> Result<(), EpochChainError> {
+    epochs.append_proof(proof)?;
+    Ok(epochs.check_log_end(context.delivered_epochs, context.position.height, context.position.digest)?)
 }
 
 impl CatchUp {
@@ -318,10 +328,7 @@ impl CatchUp {
             borsh::from_slice::<Arc<EpochProof>>(body).ok().filter(|proof| proof.epoch.number == epoch);
         // A correct peer may send an epoch of a newer format version, so a failure is not blamable.
         let Some(proof) = proof else { return Outcome::Missing };
-        let (height, digest) = (context.position.height, context.position.digest);
-        let result = (epochs.append_proof(proof.clone()))
-            .and_then(|()| Ok(epochs.check_log_end(context.delivered_epochs, height, digest)?));
-        if let Err(error) = result {
+        if let Err(error) = append_epoch_proof(&mut epochs, proof.clone(), context) {
             if !matches!(error, EpochChainError::Epoch(_)) {
                 self.recoveries.record_contradiction(peer);
             }
@@ -329,6 +336,18 @@ impl CatchUp {
         }
         self.events.extend(is_new.then_some(SyncEvent::EpochProof(proof)));
         Outcome::Delivered
+    }
+
+    /// Accepts the epochs of `other` that follow the known ones, up to the first that contradicts them or the log.
+    /// A replica whose peers have all changed their keys or addresses can learn them from no link.
+    pub fn extend_epochs(&mut self, context: &SyncContext, other: &EpochChain) {
+        let mut epochs = context.position.epochs.clone();
+        for proof in other.get_proofs().iter().skip(epochs.get_proofs().len()) {
+            if let Err(error) = append_epoch_proof(&mut epochs, proof.clone(), context) {
+                return tracing::warn!(%error, "the group file contradicts this replica's epochs or log");
+            }
+            self.events.push_back(SyncEvent::EpochProof(proof.clone()));
+        }
     }
 
     fn list_height_claims(&self, context: &SyncContext) -> Vec<(ReplicaId, u64)> {

@@ -35,6 +35,8 @@ const STREAM_BYTES_PER_FEEDBACK: usize = 16 * 1024;
 const PACKET_OVERHEAD_BYTES: usize = 64;
 /// The links from 39 members together fit a downlink of 300 Mbit/s at this rate.
 const MIN_LINK_BYTES_PER_S: f64 = 800_000.0;
+/// Random loss does not take this many full packets in a row.
+const MIN_STALLED_PACKETS: usize = 32;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum LinkError {
@@ -48,6 +50,10 @@ pub(crate) enum LinkError {
     StreamClosed(Channel),
     #[error("the peer acknowledged nothing for idle_timeout {0:?}")]
     TimedOut(Duration),
+    #[error(
+        "the peer acknowledged no packet of {MIN_UDP_PAYLOAD_BYTES} bytes for idle_timeout {0:?}; check the path's MTU"
+    )]
+    FullPacketsLost(Duration),
     #[error("a newer connection replaced it")]
     Replaced,
     #[error("the peer left the membership or changed its key, or the transport stopped")]
@@ -90,6 +96,29 @@ pub(crate) struct Link {
     /// The totals at the last check, and when `acknowledged_bytes` last grew.
     checked_totals: PathTotals,
     progressed_at: Instant,
+    full_packets: FullPacketProgress,
+}
+
+/// Detects a path that carries feedback and acknowledgements, but no stream data.
+#[derive(Default)]
+struct FullPacketProgress {
+    acknowledged_count: u64,
+    /// Sent since `acknowledged_count` last grew, without MTU probes.
+    sent_count: usize,
+    stalled_since: Option<Instant>,
+}
+
+impl FullPacketProgress {
+    /// Returns for how long [`MIN_STALLED_PACKETS`] full packets have been sent and none acknowledged.
+    fn measure_stall(&mut self, acknowledged_count: u64, now: Instant) -> Duration {
+        if acknowledged_count > self.acknowledged_count {
+            *self = Self { acknowledged_count, ..Self::default() };
+        }
+        if self.sent_count < MIN_STALLED_PACKETS {
+            return Duration::ZERO;
+        }
+        now.saturating_duration_since(*self.stalled_since.get_or_insert(now))
+    }
 }
 
 impl Link {
@@ -123,6 +152,7 @@ impl Link {
             timeout: None,
             checked_totals: PathTotals::default(),
             progressed_at: now,
+            full_packets: FullPacketProgress::default(),
             session,
         }
     }
@@ -329,6 +359,8 @@ impl Link {
             };
             for packet in context.packet_buffer.chunks_mut(transmit.segment_size.unwrap_or(usize::MAX)) {
                 self.sequencer.write_sequence(packet);
+                let is_full = (MIN_UDP_PAYLOAD_BYTES.into()..=packet_bytes).contains(&packet.len());
+                self.full_packets.sent_count += usize::from(is_full);
             }
             account.send_packets(self.route, transmit.segment_size, context);
             account.send_quota.charge_quic_send();
@@ -491,7 +523,8 @@ impl Link {
         }
     }
 
-    /// Updates `stats`, keeps the link alive, and fails if the peer has confirmed no packet for `idle_timeout`.
+    /// Updates `stats`, keeps the link alive, and fails if the peer has confirmed no packet, or no full one, for
+    /// `idle_timeout`.
     pub fn check_progress(
         &mut self,
         stats: &mut PeerStats,
@@ -515,6 +548,11 @@ impl Link {
             self.progressed_at = now;
         } else if now > self.progressed_at + limits.idle_timeout {
             return Err(LinkError::TimedOut(limits.idle_timeout));
+        }
+        if self.full_packets.measure_stall(self.session.get_acknowledged_full_count(), now)
+            > limits.idle_timeout
+        {
+            return Err(LinkError::FullPacketsLost(limits.idle_timeout));
         }
         Ok(())
     }

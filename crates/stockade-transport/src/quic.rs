@@ -86,6 +86,11 @@ impl Session {
         self.counters.acknowledged_bytes.load(Relaxed)
     }
 
+    /// Returns how many packets of at least the minimum MTU the peer acknowledged.
+    pub fn get_acknowledged_full_count(&self) -> u64 {
+        self.counters.acknowledged_full_count.load(Relaxed)
+    }
+
     /// Returns the packets sent after the highest acknowledged one. quinn keeps a record of at most three others.
     pub fn get_unacknowledged_count(&self) -> usize {
         let PacketCounters { last_sent_number, last_acknowledged_number, .. } = &*self.counters;
@@ -280,6 +285,7 @@ impl ConnectionIdGenerator for SenderIdGenerator {
 #[derive(Default)]
 struct PacketCounters {
     acknowledged_bytes: AtomicU64,
+    acknowledged_full_count: AtomicU64,
     last_sent_number: AtomicU64,
     last_acknowledged_number: AtomicU64,
 }
@@ -291,6 +297,7 @@ struct AckCounter(Arc<PacketCounters>);
 impl Controller for AckCounter {
     fn on_ack(&mut self, _now: Instant, _sent: Instant, bytes: u64, _is_idle: bool, _rtt: &RttEstimator) {
         self.0.acknowledged_bytes.fetch_add(bytes, Relaxed);
+        self.0.acknowledged_full_count.fetch_add((bytes >= MIN_UDP_PAYLOAD_BYTES.into()).into(), Relaxed);
     }
 
     fn on_sent(&mut self, _now: Instant, _bytes: u64, last_packet_number: u64) {

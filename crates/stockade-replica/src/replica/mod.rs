@@ -613,6 +613,10 @@ impl Protocol for Replica {
                 effects.into_iter().for_each(|effect| self.publish_effect(effect));
             }
             Input::Damage(blocks) => self.catch_up.set_damaged_blocks(&blocks),
+            Input::GroupFile(epochs) => {
+                self.catch_up.extend_epochs(&self.group.to_sync_context(&self.orderer), &epochs);
+                self.handle_sync_events();
+            }
             Input::Service(input) => {
                 self.catch_up.handle_input(&self.group.to_sync_context(&self.orderer), input);
                 self.handle_sync_events();

@@ -95,8 +95,8 @@ fn slices_wait_for_the_uplink_and_statuses_do_not() {
     assert!(group.replicas[1..].iter().all(|replica| replica.frames[0].2.len() == 330));
 }
 
-/// Returns the pacing rate after bulk data to a receiver that runs once every 70 ms.
-fn measure_rate_to_paused_receiver() -> u64 {
+/// Returns a pair after bulk data to a receiver that runs once every 70 ms.
+fn send_to_paused_receiver() -> Group {
     let limits = Limits { peer_bytes_per_s: 4_000_000, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 2], None);
     let frame = create_frame(0, 20_000);
@@ -108,13 +108,26 @@ fn measure_rate_to_paused_receiver() -> u64 {
         let mut iteration_count = 0;
         group.run_until(|_| std::mem::replace(&mut iteration_count, 1) == 1);
     }
-    group.get_stats(0, 1).pacing_bytes_per_s
+    group
 }
 
 #[test]
-fn pauses_of_the_receiver_do_not_lower_the_pacing_rate() {
-    // A stall of this machine between a timestamp and its send looks like a queue, so one unaffected run suffices.
-    assert!((0..5).any(|_| measure_rate_to_paused_receiver() == 4_000_000));
+fn pauses_of_the_receiver_change_neither_the_pacing_rate_nor_the_round_trip() {
+    let deadline = Instant::now() + Duration::from_secs(120);
+    loop {
+        let group = send_to_paused_receiver();
+        let stats = group.get_stats(0, 1);
+        if stats.pacing_bytes_per_s == 4_000_000 && stats.rtt < Duration::from_millis(20) {
+            return;
+        }
+        // A round-trip sample includes the time from each side's timestamp to its send, both within a flush. Only a
+        // run in which this machine stalled them for `max_queue_delay` has seen a real delay, and is repeated.
+        let stall: Duration = group.replicas.iter().map(|replica| replica.longest_flush_duration).sum();
+        assert!(
+            stall >= Limits::default().max_queue_delay && Instant::now() < deadline,
+            "stall={stall:?}, {stats:?}"
+        );
+    }
 }
 
 #[test]
@@ -133,4 +146,16 @@ fn slices_arrive_again_after_the_path_mtu_shrinks() {
         group.replicas[1].frames.len() >= 6
     });
     assert_eq!(group.replicas[0].link_numbers[1], link_number);
+}
+
+#[test]
+fn link_ends_when_the_path_carries_only_small_packets() {
+    let limits = Limits { idle_timeout: Duration::from_secs(1), ..Limits::default() };
+    let conditions = Conditions { max_payload_bytes: Some(1472), ..Conditions::default() };
+    let mut group = Group::connect(&[&limits; 2], Some(conditions));
+    group.run_for(Duration::from_millis(700), |_| {});
+    group.run_until(|group| group.is_connected());
+    group.relay.as_ref().unwrap().lock_state().conditions.max_payload_bytes = Some(1192);
+    assert!(group.send_frame(0, 1, Bulk, create_frame(0, 60_000)));
+    group.run_until(|group| group.replicas[0].link_numbers[1].is_none());
 }

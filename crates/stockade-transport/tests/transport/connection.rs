@@ -57,6 +57,23 @@ fn packets_of_an_ended_link_do_not_delay_a_dial_from_an_unadvertised_address() {
     assert!(stats.sent_packets < 35, "{stats:?}");
 }
 
+/// A known bug: all unadvertised addresses share the listen socket and its quota.
+#[test]
+#[should_panic(expected = "the flood blocked the dials")]
+fn flood_from_a_stranger_does_not_block_a_dial_from_an_unadvertised_address() {
+    let [stranger, silent_socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let mut group = create_unconnected_pair();
+    group.members[0].address = silent_socket.local_addr().unwrap().to_string();
+    let send_flood = |group: &mut Group| {
+        let address = group.replicas[1].transport.get_local_address();
+        (0..200).for_each(|_| drop(stranger.send_to(&[0; 1200], address)));
+    };
+    send_flood(&mut group);
+    group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
+    group.run_for(Duration::from_secs(3), send_flood);
+    assert!(group.is_connected(), "the flood blocked the dials");
+}
+
 #[test]
 fn port_in_use_is_an_error_even_with_member_sockets_open() {
     let group = Group::connect(&[&Limits::default(); 2], None);

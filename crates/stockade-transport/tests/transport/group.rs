@@ -46,12 +46,20 @@ pub struct Replica {
     pub link_numbers: Vec<Option<usize>>,
     link_count: usize,
     pub frames: Vec<(usize, Channel, Bytes)>,
+    pub longest_flush_duration: Duration,
 }
 
 impl Replica {
     pub fn bind(config: TransportConfig) -> Self {
         let transport = Transport::bind(config).unwrap();
-        Self { transport, is_paused: false, link_numbers: vec![None; 8], link_count: 0, frames: Vec::new() }
+        Self {
+            transport,
+            is_paused: false,
+            link_numbers: vec![None; 8],
+            link_count: 0,
+            frames: Vec::new(),
+            longest_flush_duration: Duration::ZERO,
+        }
     }
 
     /// Also checks the documented order of events.
@@ -71,7 +79,9 @@ impl Replica {
                 }
             }
         }
-        self.transport.flush(Instant::now());
+        let now = Instant::now();
+        self.transport.flush(now);
+        self.longest_flush_duration = self.longest_flush_duration.max(now.elapsed());
     }
 }
 

@@ -96,3 +96,39 @@ fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
     let report = run_command(group.get_path(), "doctor --group group.toml");
     assert!(report.contains("DEGRADED") && report.contains(expected), "{report}");
 }
+
+#[test]
+fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    group.signal_replica(3, Signal::SIGSTOP);
+    // Replica 3 reads the group file only when it runs again.
+    for replica in 0..3 {
+        let public_key = run_command(&path, "keygen --output-file new.key");
+        let changes = format!("--force --rekey {replica},{}", public_key.trim());
+        let proposal =
+            run_json_command(&path, &format!("member propose --config replica-0/config.toml {changes}"));
+        for approver in 1..3 {
+            let id = proposal["id"].as_str().unwrap();
+            run_command(
+                &path,
+                &format!("member approve --force --config replica-{approver}/config.toml {id}"),
+            );
+        }
+        wait_until("the epoch is delivered", || {
+            (0..3).all(|other| group.get(other, "/v1/status").1["epoch"] == replica + 1)
+        });
+        run_command(&path, "group update --group group.toml");
+        group.stop_replica(replica, Signal::SIGINT);
+        fs::rename(path.join("new.key"), path.join(format!("replica-{replica}/replica.key"))).unwrap();
+        run_command(&path, &format!("replica adopt-key --config replica-{replica}/config.toml"));
+        group.start_replica(replica);
+        wait_until("three replicas are ready", || (0..3).all(|other| group.get(other, "/readyz").0 == 200));
+    }
+    group.signal_replica(3, Signal::SIGCONT);
+    wait_until("replica 3 is ready in epoch 3", || {
+        let (_, status) = group.get(3, "/v1/status");
+        status["epoch"] == 3 && status["is_ready"] == true
+    });
+    group.save_message(3, &create_request(b"message"));
+}
