@@ -92,6 +92,23 @@ mod tests {
 
     use super::*;
 
+    /// A known bug: a correct member on a slow link fills its queue as a hostile one does.
+    #[test]
+    #[should_panic(expected = "omits the frames to correct members")]
+    fn transport_budget_covers_the_send_queues_of_all_links() {
+        let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        let limits = config.to_transport_limits(&membership.epoch.parameters, 40);
+        let expected_bytes = MemoryBound::get_group_receive_bytes(&limits, 40, 13)
+            + 39 * MemoryBound::from_limits(&limits).send_bytes_per_peer;
+        let transport_bytes = MemoryBudget::from_config(&config, &membership).transport_bytes;
+        assert!(
+            transport_bytes >= expected_bytes as u64,
+            "transport_bytes {transport_bytes} omits the frames to correct members, with which it is {expected_bytes}"
+        );
+    }
+
     #[test]
     fn default_configuration_of_40_members_declares_at_most_768_mib() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;

@@ -101,8 +101,8 @@ fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
 fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
     let mut group = Group::start("");
     let path = group.get_path().to_owned();
-    group.signal_replica(3, Signal::SIGSTOP);
-    // Replica 3 reads the group file only when it runs again.
+    group.stop_replica(3, Signal::SIGINT);
+    let first_group_file = fs::read(path.join("group.toml")).unwrap();
     for replica in 0..3 {
         let public_key = run_command(&path, "keygen --output-file new.key");
         let changes = format!("--force --rekey {replica},{}", public_key.trim());
@@ -125,7 +125,13 @@ fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
         group.start_replica(replica);
         wait_until("three replicas are ready", || (0..3).all(|other| group.get(other, "/readyz").0 == 200));
     }
-    group.signal_replica(3, Signal::SIGCONT);
+    let newest_group_file = fs::read(path.join("group.toml")).unwrap();
+    fs::write(path.join("group.toml"), first_group_file).unwrap();
+    group.start_replica(3);
+    wait_until("replica 3 runs without a quorum", || {
+        group.get(3, "/v1/status").1["problem"]["cause"] == "no_quorum"
+    });
+    fs::write(path.join("group.toml"), newest_group_file).unwrap();
     wait_until("replica 3 is ready in epoch 3", || {
         let (_, status) = group.get(3, "/v1/status");
         status["epoch"] == 3 && status["is_ready"] == true
