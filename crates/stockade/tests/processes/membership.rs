@@ -101,30 +101,25 @@ fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
 fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
     let mut group = Group::start("");
     let path = group.get_path().to_owned();
-    group.stop_replica(3, Signal::SIGINT);
     let first_group_file = fs::read(path.join("group.toml")).unwrap();
+    // The commands would wait for a stopped replica 3, so it takes part, and then loses its data.
     for replica in 0..3 {
         let public_key = run_command(&path, "keygen --output-file new.key");
-        let changes = format!("--force --rekey {replica},{}", public_key.trim());
-        let proposal =
-            run_json_command(&path, &format!("member propose --config replica-0/config.toml {changes}"));
-        for approver in 1..3 {
-            let id = proposal["id"].as_str().unwrap();
-            run_command(
-                &path,
-                &format!("member approve --force --config replica-{approver}/config.toml {id}"),
-            );
+        let mut arguments = ("propose", format!("--rekey {replica},{}", public_key.trim()));
+        for signer in (0..4).filter(|signer| *signer != replica) {
+            let command =
+                format!("member {} --config replica-{signer}/config.toml {}", arguments.0, arguments.1);
+            arguments = ("approve", run_json_command(&path, &command)["id"].as_str().unwrap().to_owned());
         }
-        wait_until("the epoch is delivered", || {
-            (0..3).all(|other| group.get(other, "/v1/status").1["epoch"] == replica + 1)
-        });
         run_command(&path, "group update --group group.toml");
         group.stop_replica(replica, Signal::SIGINT);
         fs::rename(path.join("new.key"), path.join(format!("replica-{replica}/replica.key"))).unwrap();
         run_command(&path, &format!("replica adopt-key --config replica-{replica}/config.toml"));
         group.start_replica(replica);
-        wait_until("three replicas are ready", || (0..3).all(|other| group.get(other, "/readyz").0 == 200));
+        group.wait_until_ready();
     }
+    group.stop_replica(3, Signal::SIGINT);
+    fs::remove_dir_all(path.join("replica-3/data")).unwrap();
     let newest_group_file = fs::read(path.join("group.toml")).unwrap();
     fs::write(path.join("group.toml"), first_group_file).unwrap();
     group.start_replica(3);
@@ -132,9 +127,6 @@ fn member_that_missed_the_key_rotation_of_all_others_follows_its_group_file() {
         group.get(3, "/v1/status").1["problem"]["cause"] == "no_quorum"
     });
     fs::write(path.join("group.toml"), newest_group_file).unwrap();
-    wait_until("replica 3 is ready in epoch 3", || {
-        let (_, status) = group.get(3, "/v1/status");
-        status["epoch"] == 3 && status["is_ready"] == true
-    });
+    group.wait_until_ready();
     group.save_message(3, &create_request(b"message"));
 }
