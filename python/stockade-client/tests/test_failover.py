@@ -111,7 +111,7 @@ def test_hedge_waits_for_upload_of_large_message(create_mocked_client):
             time.sleep(0.02)
         yield from ()
 
-    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.1, timeout_s=2)
+    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.1, timeout_s=4)
     with pytest.raises(StockadeError):
         client.submit_message(client.create_message(bytes(2 << 20)))
     assert len(start_times) == 1
@@ -218,26 +218,3 @@ def test_batch_keeps_few_chunks_on_slow_uplink(create_mocked_client):
     client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.4)
     client.submit_messages(bytes(256 << 10) for _ in range(8))
     assert max(open_counts) <= 8
-
-
-def test_uploads_alone_after_hedged_upload_times_out(create_mocked_client):
-    contexts = []
-
-    def handle_submission(forward, requests, context):
-        contexts.append(context)
-        if len(contexts) == 1:
-            while len(contexts) == 1:
-                time.sleep(0.02)
-            create_aborting_handler("busy")(forward, requests, context)
-        # The uplink carries the message in time only if no other attempt shares it.
-        deadline = time.monotonic() + 1.5
-        while len(contexts) < 3 or time.monotonic() < deadline:
-            time.sleep(0.02)
-            if not context.is_active():
-                return
-        assert [item.is_active() for item in contexts[1:]] == [False, True]
-        yield from forward(requests)
-
-    client = create_mocked_client({"SubmitStream": handle_submission}, range(4), hedge_delay_s=0.1)
-    client.submit_message(bytes(1 << 20))
-    assert len(contexts) == 3

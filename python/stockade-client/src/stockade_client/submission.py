@@ -34,8 +34,9 @@ from .receipts import ProvenBlock, Receipt
 ATTEMPT_TIMEOUT_S = 15.0
 # Added to hedge_delay_s, for the upload and the dissemination of a chunk.
 TRANSFER_S_PER_BYTE = 1e-6
-# Replaces it once a replica has given up on an upload. A message of 2 MiB then has no concurrent attempt.
-SLOW_TRANSFER_S_PER_BYTE = 6e-6
+# Replaces it for an attempt that is alone, and allows the slowest upload of 2 MiB that a replica accepts by default. The bytes
+# of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
+FIRST_TRANSFER_S_PER_BYTE = 4e-6
 MAX_RETRY_AFTER_S = 2.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.
 MAX_UNARY_PAYLOAD_BYTES = 32 * 1024
@@ -73,7 +74,6 @@ class ChunkSubmission:
         # Tags that a replica may have admitted without a final answer.
         self._uncertain: set[int] = set()
         self._hedge_time = 0.0
-        self._transfer_s_per_byte = TRANSFER_S_PER_BYTE
         self._busy_tags: set[int] = set()
         self._busy_reply_count = 0
 
@@ -160,9 +160,9 @@ class ChunkSubmission:
             return now
         stream = Stream(replica, call, self._events)
         self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
-        # Concurrent attempts share the uplink, so a hedge gets twice the time for its transfer.
+        # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
         byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
-        transfer_s = self._transfer_s_per_byte * byte_count * (2 if active else 1)
+        transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now
 
@@ -220,11 +220,6 @@ class ChunkSubmission:
                 code = "unavailable" if error.code in FINAL_ERRORS else error.code
                 self._handle_refusal(stream, set(self._attempts[stream]), code)
             self._end_attempt(stream)
-            if error.code == "busy" and not is_newest and self._transfer_s_per_byte == TRANSFER_S_PER_BYTE:
-                # The upload timed out beside its hedges, which have shared the link and would time out too.
-                self._transfer_s_per_byte, self._hedge_time = SLOW_TRANSFER_S_PER_BYTE, 0.0
-                for attempt in list(self._attempts):
-                    self._end_attempt(attempt)
         for attempt, unanswered in list(self._attempts.items()):
             if unanswered.isdisjoint(self._pending):
                 self._end_attempt(attempt)
