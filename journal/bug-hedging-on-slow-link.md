@@ -6,7 +6,7 @@ and neither client could read a page.
 **Cause.** The copies shared the link, so each one timed out. The replica called an incomplete upload `invalid`, and Python took
 that status of the stream as a claim about each message.
 
-**Fix.** Python allows four microseconds per byte before the first hedge, so a silent member delays a message of 2 MiB by 9 s. A read has at most `f + 1` unanswered calls, and is
+**Fix.** Both clients allow four microseconds per byte before the first hedge, so a silent member delays a message of 2 MiB by 9 s. A read has at most `f + 1` unanswered calls, and is
 repeated without early hedges if they all time out. An upload beyond `request_timeout_ms` gets `busy`. Python's
 `submit_messages` shrinks its window while chunks are slow.
 

@@ -8,7 +8,8 @@ without end.
 
 **Fix.** A negative answer or a service query waits for a block with an own batch that was sealed after the request. No earlier
 certificate can be above that block. Heights reported by a quorum would not do, because a hostile member can hold the only
-certificate. Such answers now take one commit, and polling makes an idle group write blocks. `is_ready` remains an estimate:
+certificate. Such answers now take one commit, and polling makes an idle group write blocks. After a stall of 5 s, readiness needs a new own
+batch. `is_ready` remains an estimate:
 without a round trip after the request, a partition looks like silence.
 
 **Test.** `ready_replica_that_is_cut_off_gives_no_negative_answer`, `read_barrier.rs`, and

@@ -1,14 +1,17 @@
 //! Read-only views of the governance state for the API and the command line.
 
-use std::collections::BTreeSet;
+use std::{cell::Cell, collections::BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use stockade_types::{
     ChangeProposal, Class, Complaint, ComplaintStatement, Digest, EpochChain, Evidence, EvidenceDocument,
-    Reason, ReplicaId, Signature, Thresholds,
+    Reason, ReplicaId, Signature, Thresholds, encode,
 };
 
 use crate::Governance;
+
+/// Every document would otherwise repeat a chain that grows with the age of the group.
+const MAX_REPORTED_PROOF_BYTES: usize = 1_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -170,8 +173,18 @@ impl Governance {
         summaries.chain(limits).collect()
     }
 
-    /// Builds the report. Each document contains the epoch proofs that it needs, taken from `epochs`.
+    /// Builds the report. Each document contains the epoch proofs that it needs, taken from `epochs`, until they reach
+    /// [`MAX_REPORTED_PROOF_BYTES`].
     pub fn build_evidence_report(&self, epochs: &EpochChain) -> EvidenceReport {
+        let remaining_bytes = Cell::new(MAX_REPORTED_PROOF_BYTES);
+        let create_document = |evidence: &Evidence| {
+            let mut document = EvidenceDocument::new(evidence.clone(), epochs);
+            match remaining_bytes.get().checked_sub(encode(&document.epochs).len()) {
+                Some(byte_count) => remaining_bytes.set(byte_count),
+                None => document.epochs = Vec::new(),
+            }
+            document
+        };
         let describe_sanction = |evidence: &Evidence, since_ms, expires_at_ms| SanctionReport {
             replica: evidence.get_accused(),
             state: self.get_member_state(evidence.get_accused()),
@@ -179,7 +192,7 @@ impl Governance {
             reason: evidence.get_reason_name().into(),
             since_ms,
             expires_at_ms,
-            document: EvidenceDocument::new(evidence.clone(), epochs),
+            document: create_document(evidence),
         };
         let convictions = (self.sanctions.convictions.values())
             .map(|conviction| describe_sanction(&conviction.evidence, conviction.since_ms, None));

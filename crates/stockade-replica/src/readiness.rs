@@ -1,7 +1,7 @@
 //! Decides whether the replica may admit messages and give negative answers.
 //!
-//! Invariant: a ready replica has delivered every block that was final anywhere when it last started, resumed or
-//! regained its quorum. The evidence is an own batch that was sealed after that moment and is final: its block extends
+//! Invariant: a ready replica has delivered every block that was final anywhere when it last started, resumed,
+//! ended a stall or regained its quorum. The evidence is an own batch that was sealed after that moment and is final: its block extends
 //! all of those. Claims of peers would not do, since they may be as stale as the replica.
 //! Rationale: a peer counts only by echoing a recent stamp of this replica, so frames that were queued during a pause
 //! prove nothing.
@@ -18,6 +18,9 @@ use crate::{
     tuning::*,
 };
 
+/// The blocks that end a longer stall may be old ones. The node reports `no_progress` after the same time.
+const MAX_DELIVERY_GAP: Duration = Duration::from_secs(5);
+
 #[derive(Debug)]
 pub(crate) struct Readiness {
     /// Until when each peer's newest echo counts; indexed by replica id.
@@ -27,6 +30,8 @@ pub(crate) struct Readiness {
     round_trip: Duration,
     /// The sequence of the own main lane that must be final. `None` while the replica lags or has no quorum.
     barrier_sequence: Option<u64>,
+    /// The final height, and when it last changed.
+    progress: (u64, Instant),
     has_caught_up: bool,
     lag: OwnLag,
 }
@@ -39,6 +44,7 @@ impl Readiness {
             quorum_until: never,
             round_trip: Duration::ZERO,
             barrier_sequence: None,
+            progress: (0, never),
             has_caught_up: false,
             lag: OwnLag::default(),
         }
@@ -62,7 +68,11 @@ impl Readiness {
         let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
         let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
         self.round_trip = group.timing.round_trip;
-        let has_lapsed = group.now.instant >= self.quorum_until;
+        let mut has_lapsed = group.now.instant >= self.quorum_until;
+        if final_height != self.progress.0 {
+            has_lapsed |= group.now.instant - self.progress.1 > MAX_DELIVERY_GAP;
+            self.progress = (final_height, group.now.instant);
+        }
         self.quorum_until =
             select_largest(expiries, group.membership.thresholds.quorum - 1).unwrap_or_default();
         self.lag.update_heights(group.now.instant, final_height, group_height);

@@ -308,3 +308,19 @@ fn complaint_about_a_demoted_member_is_redundant_until_the_last_10_s() {
     };
     assert_eq!([10_000, 10_001].map(check_complaint), [Err(RecordError::Redundant), Ok(())]);
 }
+
+#[test]
+fn report_does_not_repeat_a_long_epoch_chain_in_every_document() {
+    let mut log = Log::new(40);
+    for _ in 0..24 {
+        log.append_rejoin(39);
+        log.advance_time(3_600_000);
+    }
+    let proofs: Vec<_> = (0..13).map(|culprit| log.create_vote_proof(culprit)).collect();
+    log.append_records(&proofs);
+    let report = log.governance.build_evidence_report(&log.epochs);
+    let documents = || report.sanctions.iter().map(|sanction| &sanction.document);
+    assert!(log.epochs.get_proofs().len() >= 24 && documents().count() == 13);
+    assert!(documents().map(|document| encode(&document.epochs).len()).sum::<usize>() <= 1 << 20);
+    assert!(documents().all(|document| document.verify(&log.epochs).is_ok()));
+}

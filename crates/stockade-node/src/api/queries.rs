@@ -180,6 +180,7 @@ impl Api {
         expires_at_ms: Option<u64>,
     ) -> Result<Lookup, ApiError> {
         let is_pending = lock(&self.waiters).is_pending(&message_id);
+        let is_admitted = lock(&self.waiters).is_admitted(&message_id);
         let read = move |history: &History, evidence: Evidence| match history
             .locate_message(message_id, expires_at_ms)
         {
@@ -192,7 +193,9 @@ impl Api {
             Ok(Location::Absent) if is_pending => evidence.map(|()| Lookup::Pending),
             Ok(Location::Expired { .. }) => Ok(Lookup::Expired),
             Ok(Location::Absent) => evidence.map(|()| Lookup::Unknown),
-            Err(error) if is_pending && error.code == ErrorCode::Pruned => evidence.map(|()| Lookup::Pending),
+            Err(error) if is_admitted && error.code == ErrorCode::Pruned => {
+                evidence.map(|()| Lookup::Pending)
+            }
             Err(error) => Err(error),
         };
         self.read_history(client, read).await

@@ -78,6 +78,7 @@ impl Api {
                 expires_at_ms: message.get_expiry_ms(),
                 arrived_at: now,
                 admitted_at: None,
+                is_admitted: false,
                 caught_up_epoch,
                 serial: token + admitted.len() as u64,
                 rejection: None,

@@ -108,6 +108,7 @@ pub(super) struct Waiter {
     pub arrived_at: Instant,
     /// Set for one message of each submission, which stands for it in the stage histograms.
     pub admitted_at: Option<Instant>,
+    pub is_admitted: bool,
     /// The replica's epoch when the message arrived, unless it knew that it was behind.
     pub caught_up_epoch: Option<u64>,
     /// The submission's token plus the message's position in it.
@@ -199,6 +200,11 @@ impl Waiters {
         self.by_id.contains_key(id)
     }
 
+    /// An admitted message was neither saved nor expired at its admission, so no pruned block holds it.
+    pub fn is_admitted(&self, id: &Digest) -> bool {
+        self.by_id.get(id).is_some_and(|(first, _)| first.is_admitted)
+    }
+
     /// Returns how many clients have submitted recently, including `client`.
     pub fn mark_active(&mut self, now: Instant, client: ClientKey) -> usize {
         self.active_clients.insert(client, now);
@@ -248,6 +254,7 @@ impl Waiters {
         let mut described = (Admission::Admitted, None);
         for (position, (id, admission)) in admissions.into_iter().enumerate().rev() {
             if admission == Admission::Admitted {
+                self.by_id.entry(id).and_modify(|(first, _)| first.is_admitted = true);
                 continue;
             }
             let Some(waiter) = self.remove_waiter(id, token + position as u64) else { continue };

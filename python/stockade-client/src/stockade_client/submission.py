@@ -34,8 +34,8 @@ from .receipts import ProvenBlock, Receipt
 ATTEMPT_TIMEOUT_S = 15.0
 # Added to hedge_delay_s, for the upload and the dissemination of a chunk.
 TRANSFER_S_PER_BYTE = 1e-6
-# Replaces it for an attempt that is alone, and allows the slowest upload of 2 MiB that a replica accepts by default. The bytes
-# of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
+# Replaces it for an attempt that is alone, and allows the slowest upload of 2 MiB that a replica accepts by default.
+# The bytes of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
 FIRST_TRANSFER_S_PER_BYTE = 4e-6
 MAX_RETRY_AFTER_S = 2.0
 # A unary attempt is cancelled at hedge_delay_s, which could interrupt the upload of a larger payload.

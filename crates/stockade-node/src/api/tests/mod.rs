@@ -59,6 +59,8 @@ struct MockReplica {
     rejection: Option<String>,
     /// Whether read barriers pass, at the certified height.
     is_passing_barriers: bool,
+    /// While `false`, submissions stay in their queue.
+    is_judging: bool,
 }
 
 fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
@@ -119,7 +121,7 @@ impl MockReplica {
         if !self.is_paused {
             self.set_ready(self.is_ready);
         }
-        for submission in self.driver.take_submissions() {
+        for submission in self.is_judging.then(|| self.driver.take_submissions()).into_iter().flatten() {
             match submission {
                 Submission::Messages { token, messages } if let Some(reason) = &self.rejection => {
                     let rejections =
@@ -301,6 +303,7 @@ impl TestServer {
             is_paused: false,
             rejection: None,
             is_passing_barriers: true,
+            is_judging: true,
         }));
         let weak_replica = Arc::downgrade(&replica);
         tokio::spawn(async move {

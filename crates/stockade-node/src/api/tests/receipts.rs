@@ -75,6 +75,15 @@ async fn pruned_history_never_yields_expired_for_a_lifetime_that_it_does_not_cov
     assert_eq!(lookup("?expires_at_ms=5000").await["error"]["code"], "pruned");
     assert_eq!(lookup("?expires_at_ms=7000").await["status"], "unknown");
 
+    // A retry that the replica has not judged yet does not make the message pending.
+    server.lock_replica().is_judging = false;
+    let retry = server.send_request(1, SUBMIT, &body).await;
+    for _ in 0..5 {
+        assert_eq!(lookup("").await["error"]["code"], "pruned");
+    }
+    server.lock_replica().is_judging = true;
+    assert_eq!(read_response(retry).await.2["error"]["code"], "pruned");
+
     // A replica that is not caught up may still fetch those blocks.
     server.lock_replica().set_ready(false);
     assert_eq!(lookup("?expires_at_ms=5000").await["error"]["code"], "unavailable");
