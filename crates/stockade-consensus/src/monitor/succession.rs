@@ -161,10 +161,14 @@ impl Succession {
         context.is_member_draining(membership.get_leader(view)).then_some(())?;
         let (order_length, max_faulty) =
             (membership.epoch.leader_order.len() as u64, membership.thresholds.max_faulty as u64);
-        let candidates = self.select_candidates(context, orderer);
-        let mut views =
-            (0..order_length).map(|index| view + (2 * order_length - max_faulty - index) % order_length);
-        views.find(|&view| candidates.contains(membership.get_leader(view)))
+        let find_view = |candidates: MemberSet| {
+            let mut views =
+                (0..order_length).map(|index| view + (2 * order_length - max_faulty - index) % order_length);
+            views.find(|&view| candidates.contains(membership.get_leader(view)))
+        };
+        // A short leader order may hold only members that led recently, or are distant.
+        find_view(self.select_candidates(context, orderer))
+            .or_else(|| find_view(select_timely_members(context, orderer)))
     }
 
     fn select_candidates(&self, context: &Context, orderer: &Orderer) -> MemberSet {

@@ -89,3 +89,18 @@ fn read_barriers_cause_few_blocks_while_space_is_low() -> Result<(), Violation> 
     assert!(get_main_tip(&simulation, 2).sequence >= tip.sequence + 8, "barriers still pass");
     Ok(())
 }
+
+#[test]
+fn draining_leader_hands_over_to_its_predecessor_in_a_leader_order_of_two() -> Result<(), Violation> {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let leader_order = vec![to_replica(0), to_replica(1)];
+    submit_approvals(&mut simulation, stockade_types::Change::SetLeaderOrder { leader_order })?;
+    wait_for_honest_members(&mut simulation, |status| status.epoch > 0 && status.is_ready)?;
+    for host in [0, 1, 0] {
+        set_draining(&mut simulation, host, true)?;
+        wait_for_honest_members(&mut simulation, |status| status.leader == to_replica(1 - host))?;
+        set_draining(&mut simulation, host, false)?;
+        save_message(&mut simulation, 2)?;
+    }
+    Ok(())
+}
