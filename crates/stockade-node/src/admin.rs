@@ -19,7 +19,7 @@ use std::{
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use stockade_replica::{PeerStatus, ReplicaStatus};
-use stockade_types::{Epoch, ReplicaId};
+use stockade_types::{Epoch, MemberSet, ReplicaId};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt};
 
 use crate::{
@@ -65,7 +65,8 @@ pub struct DrainReport {
     /// Height of this replica's newest delivered block.
     #[serde(default)]
     pub height: u64,
-    /// Each counted member, with its [`Self::get_evidence_height`].
+    /// Each counted member, with its [`Self::get_evidence_height`]. That is 0 unless the member has said that it has
+    /// links to a quorum of the counted ones, and a current service.
     #[serde(default)]
     pub counted_heights: Vec<(ReplicaId, u64)>,
     /// The other members that are draining.
@@ -89,18 +90,27 @@ impl DrainReport {
         let (status, is_fresh) = (&snapshot.status, snapshot.is_fresh());
         let (counted, uncounted): (Vec<_>, Vec<_>) =
             status.peers.iter().partition(|peer| is_fresh && Self::is_counted(peer));
+        let counted_members: MemberSet = counted.iter().map(|peer| peer.replica).collect();
+        let quorum = snapshot.epochs.get_newest().thresholds.quorum;
+        // Stopping a replica whose own service is down loses no entry replica.
+        let has_own_outage = snapshot.service.is_service_current == Some(false);
+        let is_available = |peer: &PeerStatus| {
+            peer.availability.is_some_and(|claim| {
+                let reached_count = (claim.heard_members.with(peer.replica) & counted_members).len();
+                reached_count >= quorum.min(counted_members.len())
+                    && (has_own_outage || !claim.has_service_outage)
+            })
+        };
+        let get_height = |peer| if is_available(peer) { Self::get_evidence_height(status, peer) } else { 0 };
         Self {
             replica: status.replica,
             is_draining: status.is_draining,
             leader: status.leader,
             unordered_bytes: status.unordered_bytes,
-            spare_vote_count: counted.len() as i64 - snapshot.epochs.get_newest().thresholds.quorum as i64,
+            spare_vote_count: counted.len() as i64 - quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
-            counted_heights: counted
-                .iter()
-                .map(|peer| (peer.replica, Self::get_evidence_height(status, peer)))
-                .collect(),
+            counted_heights: counted.iter().map(|peer| (peer.replica, get_height(*peer))).collect(),
             draining_members: uncounted
                 .iter()
                 .filter(|peer| peer.is_draining && !peer.is_silent())

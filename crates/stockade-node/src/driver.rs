@@ -391,6 +391,8 @@ impl<P: Protocol> Driver<P> {
         for latency in self.protocol.take_proposal_latencies() {
             self.latencies.record_latency(Stage::ToLeader, latency);
         }
+        self.protocol
+            .handle_input(now, Input::ServiceOutage(snapshot.service.is_service_current == Some(false)));
         snapshot.health = self.state.health.assess_health(now, &snapshot);
         if let Some(waiting_share) = self.state.health.load_meter.get_new_waiting_share(now.instant) {
             self.protocol.handle_input(now, Input::CpuWait(waiting_share));

@@ -59,6 +59,8 @@ pub enum Input {
     GroupFile(EpochChain),
     /// While `true`, the replica votes but is not ready, admits nothing and leaves leadership to others.
     Drain(bool),
+    /// Whether the replica has a service that is not current. It passes that on to draining members.
+    ServiceOutage(bool),
     /// Requests an [`Output::ReadBarrier`] with at least this token. Tokens ascend from 1.
     ReadBarrier {
         token: u64,

@@ -83,6 +83,9 @@ pub struct PeerStatus {
     /// The peer's own claim, like `is_draining`.
     pub is_voter: bool,
     pub is_draining: bool,
+    /// Known only while this replica drains.
+    #[serde(skip)]
+    pub availability: Option<crate::wire::Availability>,
     /// The peer's own claim that it holds all blocks that the group retains.
     #[serde(default = "get_true")]
     pub has_retained_history: bool,

@@ -12,6 +12,8 @@ use stockade_types::{
     BatchStatement, Certificate, CommitStatement, Digest, PrepareStatement, ReplicaId, Signature,
 };
 
+pub use crate::availability::Availability;
+
 pub type Frame = stockade_gossip::Frame<Control, Artifact>;
 pub(crate) type Gossip = stockade_gossip::Gossip<Artifact>;
 
@@ -89,6 +91,8 @@ pub enum Control {
     Sync(SyncFrame),
     /// The certificate of the block that closed the sender's previous epoch.
     Closing(Arc<Certificate>),
+    /// Sent to a member that is draining.
+    Availability(Availability),
 }
 
 #[cfg(test)]

@@ -69,7 +69,7 @@ fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
         (spare_vote_count < min_spare_votes.into()).then(|| {
             format!(
                 "spare votes without it would be {spare_vote_count}, below --min-spare-votes {min_spare_votes} (members \
-                 that are not voting, catching up, draining or hostile: {})",
+                 that are not voting, catching up, draining or hostile, or that lack links or their service: {})",
                 format_ids(&report.uncounted_members)
             )
         }),
@@ -103,7 +103,9 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         }
         report.is_draining &= !is_yielding;
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
-        discount_stale_members(&mut report, drain_height.unwrap_or(0));
+        if let Some(drain_height) = drain_height {
+            discount_stale_members(&mut report, drain_height);
+        }
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() }) || Instant::now() >= deadline {
             break (report, obstacles);

@@ -70,6 +70,7 @@ impl Replica {
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
+            availability: Default::default(),
             skipped_members: SkippedMembers::new(),
             statements: StatementTable::new(),
             conduct: Conduct::new(),

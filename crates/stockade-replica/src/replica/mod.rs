@@ -24,6 +24,7 @@ use stockade_types::{
 
 use crate::{
     Admission, Input, Output, Protocol, RecordRejection, ReplicaStatus, Role, UnreadyCause,
+    availability::AvailabilityExchange,
     conduct::Conduct,
     durability::{Durability, Effect, Synced},
     group::Group,
@@ -67,6 +68,7 @@ pub struct Replica {
     join_sender: JoinSender,
     readiness: Readiness,
     read_barrier: ReadBarrier,
+    availability: AvailabilityExchange,
     skipped_members: SkippedMembers,
     statements: StatementTable,
     conduct: Conduct,
@@ -627,6 +629,7 @@ impl Protocol for Replica {
                     self.reporter.report_misbehavior(observed_at, member, Reason::InadmissibleMessages);
                 }
             }
+            Input::ServiceOutage(has_outage) => self.availability.has_service_outage = has_outage,
             Input::ReadBarrier { token } => self.read_barrier.record_request(token),
             Input::Drain(is_draining) => self.group.is_draining = is_draining,
             Input::SpaceLow(is_space_low) => {
@@ -688,6 +691,11 @@ impl Protocol for Replica {
             .then(|| self.own_lanes.send_batches(&self.group.to_context(), &self.orderer, &mut self.gossip))
             .flatten();
         self.send_statuses();
+        if let Some((claim, peers)) = self.availability.take_due_claim(&self.group) {
+            peers
+                .iter()
+                .for_each(|peer| self.send_control(peer, Channel::Datagram, &Control::Availability(claim)));
+        }
         self.group.request_wake_up(resend_deadline);
         self.group.request_wake_up(self.monitor.get_deadline().filter(|&deadline| deadline > now.instant));
     }

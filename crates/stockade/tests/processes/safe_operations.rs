@@ -45,6 +45,31 @@ fn one_of_simultaneous_drains_succeeds_and_the_others_end() {
     }
 }
 
+#[test]
+fn drain_is_not_safe_while_the_others_lack_a_link() {
+    // No datagram between replicas 2 and 3 arrives within the test.
+    let group =
+        Group::start_with_delay(|sender, receiver| if sender + receiver == 5 { 1_000_000 } else { 0 });
+    assert_command_fails(
+        group.get_path(),
+        "drain --config replica-1/config.toml --timeout-s 5",
+        "lack links",
+    );
+}
+
+#[test]
+fn drain_is_not_safe_while_the_others_lack_their_services() {
+    let mut group = Group::initialize("--set service.socket_path=service.sock");
+    let path = &group.get_path().to_owned();
+    let config_path = path.join("replica-1/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(config_path, config.replace("socket_path = \"service.sock\"", "")).unwrap();
+    (0..4).for_each(|replica| group.start_replica(replica));
+    wait_until("the only entry replica is ready", || group.get(1, "/readyz").0 == 200);
+    assert_command_fails(path, "drain --config replica-1/config.toml --timeout-s 5", "their service");
+    run_command(path, "drain --config replica-2/config.toml --timeout-s 60");
+}
+
 fn describe_new_member(group: &Group, replica: usize, sockets: &mut Vec<UdpSocket>) -> String {
     let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
     sockets.push(UdpSocket::bind("127.0.0.1:0").unwrap());
