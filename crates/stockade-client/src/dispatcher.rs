@@ -201,7 +201,7 @@ impl Dispatcher {
         self.was_step_overdue = std::mem::take(&mut self.is_step_overdue);
         self.hedge_budget.refill_balance(self.now, 0);
         let newest = self.group.get_membership();
-        if newest.epoch.number != self.membership.epoch.number {
+        if !Arc::ptr_eq(&newest, &self.membership) {
             self.links.enter_epoch(&self.membership, &newest);
             self.selector.set_members(newest.members);
             self.membership = newest;

@@ -6,15 +6,16 @@
 //! add to it. One correct member suffices to prove a later epoch.
 //! Bound: a client runs one check at a time, with one call per member. Concurrent callers share its result.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use stockade_types::{EpochChain, EpochProof, ReplicaId};
+use stockade_types::{Digest, EpochChain, ReplicaId};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, Failures, ReplicaFailure,
     group::{Group, Stub},
     proto,
+    recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };
 
 /// How long one check serves answers that may change anyway, such as the end of the log.
@@ -29,30 +30,28 @@ pub(crate) struct EpochCheck {
 impl Group {
     /// Appends the epochs that `replica` can prove within one `request_timeout`.
     pub async fn fetch_epochs(&self, replica: ReplicaId) -> Result<(), ReplicaFailure> {
-        self.request_epochs(replica, proto::EpochsRequest::default()).await
+        let other_id = self.request_epochs(replica, proto::EpochsRequest::default()).await?;
+        other_id.map_or(Ok(()), |_| Err(report_other_history(replica)))
     }
 
+    /// Returns the replica's signing id if its epochs do not lead from the known ones to that id.
     async fn request_epochs(
         &self,
         replica: ReplicaId,
         template: proto::EpochsRequest,
-    ) -> Result<(), ReplicaFailure> {
+    ) -> Result<Option<Digest>, ReplicaFailure> {
         let fetch_pages = async {
             loop {
                 let from_epoch = self.get_epoch_number() + 1;
                 let request = proto::EpochsRequest { from_epoch, ..template };
                 let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
                 let response = self.call_replica(replica, call).await?;
-                for encoding in &response.proofs {
-                    let proof: EpochProof = borsh::from_slice(encoding).map_err(|error| {
-                        let detail = format!("epoch proof is malformed: {error}");
-                        ReplicaFailure::from_invalid_answer(replica, detail)
-                    })?;
-                    self.append_epoch(proof)
-                        .map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))?;
-                }
-                if !(from_epoch..response.newest_epoch).contains(&self.get_epoch_number()) {
-                    return Ok(());
+                let result = append_proofs(replica, &response, |proof| self.append_epoch(proof));
+                if result.is_err() || !(from_epoch..response.newest_epoch).contains(&self.get_epoch_number())
+                {
+                    let signing_id = borsh::from_slice(&response.signing_id).ok();
+                    let other_id = signing_id.filter(|&id| !has_signing_id(&self.get_epochs(), id));
+                    return if other_id.is_some() { Ok(other_id) } else { result.map(|()| None) };
                 }
             }
         };
@@ -79,12 +78,12 @@ impl Group {
 
     /// Looks for later epochs, and fails only if no member answers.
     pub async fn refresh_epochs(self: &Arc<Self>) -> Result<(), ClientError> {
-        let known_number = self.get_epoch_number();
+        let known = self.get_membership();
         let Err(failures) = self.confirm_epoch(Duration::ZERO).await else { return Ok(()) };
         let membership = self.get_membership();
         // `unavailable` states that the replica knows no later epoch.
         let failure_count = failures.iter().len() - failures.count_refusals(ErrorCode::Unavailable);
-        if failure_count == membership.members.len() && membership.epoch.number == known_number {
+        if failure_count == membership.members.len() && self.is_newest_epoch(&known) {
             return Err(failures.to_error(&membership));
         }
         Ok(())
@@ -96,17 +95,26 @@ impl Group {
             let start_fetch = |replica| {
                 let group = self.clone();
                 let request = proto::EpochsRequest { is_confirmation_required: true, ..Default::default() };
-                async move { group.request_epochs(replica, request).await }
+                async move { (replica, group.request_epochs(replica, request).await) }
             };
             let mut fetches: JoinSet<_> = membership.members.iter().map(start_fetch).collect();
             let (mut answer_count, mut failures) = (0, Failures::default());
-            let is_current = || self.get_epoch_number() == membership.epoch.number;
+            let mut claimants: BTreeMap<Digest, Vec<ReplicaId>> = BTreeMap::new();
+            let is_current = || self.is_newest_epoch(&membership);
             while answer_count < membership.thresholds.quorum
                 && is_current()
-                && let Some(Ok(result)) = fetches.join_next().await
+                && let Some(Ok((replica, result))) = fetches.join_next().await
             {
                 match result {
-                    Ok(()) => answer_count += 1,
+                    Ok(None) => answer_count += 1,
+                    Ok(Some(signing_id)) => {
+                        failures.record_failure(report_other_history(replica));
+                        let claimants = claimants.entry(signing_id).or_default();
+                        claimants.push(replica);
+                        if claimants.len() == membership.thresholds.one_honest {
+                            self.adopt_recovered_chain(signing_id, claimants).await;
+                        }
+                    }
                     Err(failure) => failures.record_failure(failure),
                 }
             }

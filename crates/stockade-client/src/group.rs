@@ -25,7 +25,6 @@ use crate::{
     channel::{MemberChannel, create_channel},
     epochs::EpochCheck,
     linger::compute_linger_time,
-    log_position::has_recovery_since,
     proto::{self, stockade_client::StockadeClient},
 };
 
@@ -112,12 +111,26 @@ impl Group {
     pub fn append_epoch(&self, proof: EpochProof) -> Result<(), EpochChainError> {
         let mut proofs = lock(&self.proofs);
         let mut epochs = lock(&self.epochs);
-        let known_number = epochs.get_newest().epoch.number;
+        let known_recovery = epochs.get_newest().last_recovery;
         Arc::make_mut(&mut epochs).append_proof(proof.into())?;
-        if has_recovery_since(&epochs, known_number) {
+        if epochs.get_newest().last_recovery != known_recovery {
             proofs.clear();
         }
         Ok(())
+    }
+
+    /// Does nothing unless `recovered` has a later recovery than the known epochs.
+    pub fn replace_epochs(&self, recovered: EpochChain) {
+        let (mut proofs, mut epochs) = (lock(&self.proofs), lock(&self.epochs));
+        if recovered.get_newest().last_recovery > epochs.get_newest().last_recovery {
+            *epochs = recovered.into();
+            proofs.clear();
+        }
+    }
+
+    /// A recovery can reuse the number of an epoch, so that is not compared.
+    pub fn is_newest_epoch(&self, membership: &Arc<Membership>) -> bool {
+        Arc::ptr_eq(lock(&self.epochs).get_newest(), membership)
     }
 
     /// Returns the summary of the highest block that this client has verified.

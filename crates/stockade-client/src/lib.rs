@@ -36,6 +36,7 @@ mod pending;
 pub mod proto;
 mod query;
 mod reads;
+mod recovered_chain;
 mod refusals;
 mod retired_keys;
 mod service;

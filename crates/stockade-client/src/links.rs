@@ -44,6 +44,10 @@ impl Links {
 
     /// Ends the links to addresses that have left the group. They report their attempts as failed.
     pub fn enter_epoch(&mut self, previous: &Membership, newest: &Membership) {
+        // A recovery can lower the epoch's number.
+        self.members
+            .iter_mut()
+            .for_each(|link| link.address_epoch = link.address_epoch.min(newest.epoch.number));
         for member in &previous.epoch.members {
             if newest.epoch.get_member(member.replica).is_none_or(|new| new.api_address != member.api_address)
             {

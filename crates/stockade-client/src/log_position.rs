@@ -21,11 +21,6 @@ pub(crate) struct LogPosition {
     pub summary: DeliverySummary,
 }
 
-/// Returns whether a recovery has closed epoch `number` or a later one.
-pub(crate) fn has_recovery_since(epochs: &EpochChain, number: u64) -> bool {
-    epochs.get_proofs().iter().skip(number as usize).any(|proof| proof.closing_header.is_of_recovery())
-}
-
 #[derive(Clone)]
 struct SummaryQuery {
     height: u64,

@@ -183,7 +183,7 @@ pub(crate) async fn run_query<Q: Query>(
     let (started_at, mut is_link_slow) = (Instant::now(), false);
     loop {
         let membership = group.get_membership();
-        let is_epoch_unchanged = || group.get_epoch_number() == membership.epoch.number;
+        let is_epoch_unchanged = || group.is_newest_epoch(&membership);
         let is_limited = Q::HAS_LARGE_ANSWERS && !is_link_slow;
         let hedging = Hedging {
             delay: if is_link_slow { SLOW_LINK_HEDGE_DELAY } else { HEDGE_DELAY },

@@ -9,14 +9,14 @@
 
 use std::{sync::Arc, time::Duration};
 
-use stockade_types::{MemberSet, Membership, ReplicaId};
+use stockade_types::{MemberSet, Membership, RecoveryId, ReplicaId};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, Failures, LogMessage, ReplicaFailure,
     epochs::EPOCH_CHECK_LIFETIME,
     group::{Group, get_unix_ms},
-    log_position::{LogPosition, has_recovery_since},
+    log_position::LogPosition,
     proto,
     query::{find_established_refusal, shuffle_members},
     reads::verify_page,
@@ -118,10 +118,10 @@ pub struct Subscription {
     round_index: u64,
     /// A block that holds the message before `next_index`, or follows it.
     position: Option<LogPosition>,
-    /// The recoveries before this epoch are known to have kept `position`.
-    checked_epoch: u64,
-    /// Returns the newest epoch at its start, and whether the log holds `position`.
-    position_check: JoinSet<(u64, Result<bool, ClientError>)>,
+    /// The recoveries up to this one are known to have kept `position`.
+    checked_recovery: Option<RecoveryId>,
+    /// Returns the newest recovery at its start, and whether the log holds `position`.
+    position_check: JoinSet<(Option<RecoveryId>, Result<bool, ClientError>)>,
     source: Option<Source>,
     /// The epoch of this round, in which each member is tried once.
     membership: Arc<Membership>,
@@ -151,7 +151,7 @@ impl Client {
             next_index: from_index,
             round_index: from_index,
             position: None,
-            checked_epoch: membership.epoch.number,
+            checked_recovery: membership.last_recovery,
             position_check: JoinSet::new(),
             source: None,
             untried: shuffle_members(&membership),
@@ -224,7 +224,7 @@ impl Subscription {
     }
 
     fn has_unchecked_recovery(&self) -> bool {
-        has_recovery_since(&self.group.get_epochs(), self.checked_epoch)
+        self.group.get_membership().last_recovery != self.checked_recovery
     }
 
     /// After a recovery, waits until the recovered log is known to hold the subscription's position.
@@ -233,7 +233,7 @@ impl Subscription {
             // Its pages may be from the abandoned history.
             self.source = None;
             let Some(position) = self.position else {
-                self.checked_epoch = self.group.get_epoch_number();
+                self.checked_recovery = self.group.get_membership().last_recovery;
                 continue;
             };
             let error =
@@ -242,14 +242,14 @@ impl Subscription {
                 return Err(error);
             }
             if self.position_check.is_empty() {
-                let (group, epoch) = (self.group.clone(), self.group.get_epoch_number());
+                let (group, recovery) = (self.group.clone(), self.group.get_membership().last_recovery);
                 self.position_check.spawn(async move {
                     tokio::time::sleep(ROUND_DELAY).await;
-                    (epoch, position.confirm_block(group).await)
+                    (recovery, position.confirm_block(group).await)
                 });
             }
             match self.position_check.join_next().await {
-                Some(Ok((epoch, Ok(true)))) => self.checked_epoch = epoch,
+                Some(Ok((recovery, Ok(true)))) => self.checked_recovery = recovery,
                 Some(Ok((_, Ok(false)))) => return Err(error),
                 Some(Ok((_, Err(error @ ClientError::Unavailable(_))))) => self.outage = Some(error),
                 Some(Ok((_, Err(error)))) => return Err(error),
@@ -339,7 +339,7 @@ impl Subscription {
             };
         }
         let membership = self.group.get_membership();
-        if membership.epoch.number != self.membership.epoch.number {
+        if !Arc::ptr_eq(&membership, &self.membership) {
             (error, self.failures) = Default::default();
         }
         self.untried = shuffle_members(&membership);

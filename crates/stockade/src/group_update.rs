@@ -1,6 +1,7 @@
 //! `group update`: adds the group's newer epochs to a group file.
 //!
-//! Invariant: the file is replaced atomically, and only by a verified extension of its own chain.
+//! Invariant: the file is replaced atomically, and only by a verified extension of its own chain, or by the chain of a
+//! later recovery that `f + 1` of its members state.
 
 use std::{
     fs,
@@ -12,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientError, ErrorCode, ReplicaFailure};
-use stockade_types::{EpochChain, GroupFile};
+use stockade_types::{EpochChain, GroupFile, RecoveryId};
 
 use crate::{
     client::{TlsOptions, query_groups},
@@ -37,12 +38,17 @@ pub struct GroupUpdateArguments {
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(200);
 
+/// Orders the chains of a group. A recovery can abandon epochs, and so lower the number.
+fn get_chain_rank(epochs: &EpochChain) -> (Option<RecoveryId>, u64) {
+    (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number)
+}
+
 /// Another run may have stored later epochs since the file was read.
 fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     let path = fs::canonicalize(path)?;
     let directory = fs::File::open(path.parent().unwrap_or(&path))?;
     directory.lock()?;
-    if GroupFile::read_from(&path)?.epochs.get_newest().epoch.number >= epochs.get_newest().epoch.number {
+    if get_chain_rank(&GroupFile::read_from(&path)?.epochs) >= get_chain_rank(&epochs) {
         return Ok(());
     }
     replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())
@@ -50,11 +56,11 @@ fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
 
 /// `client` was created from the file at `path`. Returns the number of the file's previous newest epoch.
 pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u64> {
-    let get_newest_number = || client.get_epochs().get_newest().epoch.number;
-    let (previous_epoch, deadline) = (get_newest_number(), Instant::now() + CONFIRMATION_TIMEOUT);
+    let get_rank = || get_chain_rank(&client.get_epochs());
+    let (previous_rank @ (_, previous_epoch), deadline) = (get_rank(), Instant::now() + CONFIRMATION_TIMEOUT);
     // The members of a new epoch may need this file to start, so a new epoch is stored without their confirmation.
     while let Err(error) = client.confirm_epochs().await
-        && get_newest_number() == previous_epoch
+        && get_rank() == previous_rank
     {
         let is_unready = |failure: &ReplicaFailure| failure.get_code() == ErrorCode::Unavailable;
         let is_transient =
@@ -65,7 +71,7 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
         );
         tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
     }
-    if get_newest_number() > previous_epoch {
+    if get_rank() > previous_rank {
         store_newer_epochs(path, client.get_epochs())?;
     }
     Ok(previous_epoch)

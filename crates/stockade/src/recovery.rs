@@ -183,7 +183,7 @@ fn describe_recovery(recovery: &Recovery, report: &RecoveryReport) -> String {
     }));
     lines.extend(report.discarded_epoch.map(|epoch| {
         format!(
-            "Discarded: the epochs up to {epoch} that the backup lacks. Every client needs the new group file"
+            "Discarded: the epochs up to {epoch} that the backup lacks. Give every client the new group file"
         )
     }));
     let epoch = &recovery.get_base_membership().epoch;

@@ -1,10 +1,11 @@
 """A client that keeps running across a recovery from an old backup."""
 
+import contextlib
 import shutil
 
 import pytest
 
-from stockade_client import Client, HistoryReplacedError
+from stockade_client import Client, HistoryReplacedError, UnavailableError
 from stockade_client import stockade_pb2 as pb
 
 
@@ -63,3 +64,33 @@ def test_subscription_checks_block_far_below_closing_block(create_group, tmp_pat
                 subscription.receive_messages(timeout_s=60)
         else:
             assert next(subscription).payload == b"later"
+
+
+def test_client_that_knows_a_lost_epoch_follows_the_recovery(create_group, tmp_path):
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    with Client(group.group_file) as client:
+        group.kill_replica(3)
+        shutil.rmtree(group.get_config_path(3).parent / "data")
+        group.start_replicas([3])
+        group.wait_until_ready()
+        client.submit_message(b"lost")
+        subscription = client.subscribe()
+        assert (client.refresh_epochs(), next(subscription).payload) == (1, b"lost")
+        shutil.copy(group.group_file, lost_file := tmp_path / "lost.toml")
+        group.run_command("group", "update", "--group", lost_file)
+        recover_group(group, backup)
+        assert [client.submit_message(b"new").index for _ in range(2)] == [0, 1]
+        with pytest.raises(HistoryReplacedError):
+            subscription.receive_messages(timeout_s=60)
+
+    # One member could have obtained that chain from retired keys.
+    group.wait_until_ready()
+    for replica in range(1, 4):
+        group.kill_replica(replica)
+    with Client(lost_file) as client:
+        with contextlib.suppress(UnavailableError):
+            client.refresh_epochs()
+        assert client.group.last_recovery == (0, 0)

@@ -329,7 +329,8 @@ impl Stockade for GrpcService {
         let epochs = &self.0.node.get_snapshot().epochs;
         let (genesis, newest_epoch) =
             (encode(&epochs.get_genesis().epoch).into(), epochs.get_newest().epoch.number);
-        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch }))
+        let signing_id = proto::encode_digests(&[epochs.get_newest().signing_id]);
+        Ok(Response::new(proto::EpochsResponse { genesis, proofs, newest_epoch, signing_id }))
     }
 
     async fn get_evidence(

@@ -124,6 +124,7 @@ fn recovers_from_an_old_backup_and_reports_what_is_lost() {
     group.save_message(0, &create_request(b"lost"));
     group.adopt_changes("--parameter block_interval_ms=20", 3);
     run_command(group.get_path(), "group update --group group.toml");
+    fs::copy(group.get_path().join("group.toml"), group.get_path().join("client.toml")).unwrap();
     stop_all(&mut group);
 
     let arguments =
@@ -140,6 +141,12 @@ fn recovers_from_an_old_backup_and_reports_what_is_lost() {
     assert_eq!(group.save_message(2, &create_request(b"new"))["index"], 1);
     assert_eq!(group.read_epochs().get_newest().epoch.parameters.block_interval_ms, 5);
     check_receipt(&group, &group.read_common_log(2), &kept);
+
+    // A client that knows the discarded epoch follows the recovery.
+    assert_eq!(run_json_command(group.get_path(), "submit --group client.toml newer")["index"], 2);
+    run_command(group.get_path(), "group update --group client.toml");
+    let updated = stockade_types::GroupFile::read_from(&group.get_path().join("client.toml")).unwrap().epochs;
+    assert_eq!(updated.get_proofs()[0], group.read_epochs().get_proofs()[0]);
 }
 
 #[test]

@@ -183,8 +183,9 @@ class Client:
         check_range("index", index, 0, 2**63)
         result = self._run_query(MessageResultQuery(index)).result
         if isinstance(receipt, Receipt):
-            position = LogPosition(decode_block_proof(receipt._block.block_proof)[1].epoch, receipt._block.summary)
-            if self.group.has_recovery_since(position.epoch) and not confirm_block(
+            certificate = decode_block_proof(receipt._block.block_proof)[1]
+            position = LogPosition(certificate.epoch, receipt._block.summary)
+            if self.group.may_be_abandoned(certificate) and not confirm_block(
                 self._connections, self._checker, position
             ):
                 raise HistoryReplacedError(f"a recovery of the group may have given index {index} to another message")

@@ -84,6 +84,7 @@ class ClosingHeader(NamedTuple):
     parent: bytes
     next_epoch: bytes | None
     view: int
+    timestamp_ms: int
 
 
 class Decoder:
@@ -165,10 +166,10 @@ class Decoder:
     def read_closing_header(self) -> ClosingHeader:
         start = self._offset
         self.check_version()
-        view, height, parent = self.read_struct("<32s3Q32s2Q")[2:5]
+        view, height, parent, timestamp_ms = self.read_struct("<32s3Q32s2Q")[2:6]
         self.read_bytes(LANE_TIP_BYTES * self.read_count())
         next_epoch = self.read_optional_digest()
-        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, parent, next_epoch, view)
+        return ClosingHeader(self._compute_digest(BLOCK_DOMAIN, start), height, parent, next_epoch, view, timestamp_ms)
 
 
 def prefix_length(content: bytes) -> bytes:

@@ -19,7 +19,7 @@ from google.protobuf.message import Message as ProtobufMessage
 from . import stockade_pb2 as pb
 from .calls import CallSet
 from .codec import SUMMARY_BYTES, Summary
-from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError
+from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
     REPLICA_ERRORS,
@@ -49,6 +49,14 @@ CONGESTION_LIFETIME_S = 3.0
 RETRY_DELAY_S = 0.2
 # gRPC's texts for a plaintext connection to a TLS server.
 PLAINTEXT_FAILURE_TEXTS = ("Socket closed", "Connection reset by peer", "Failed parsing HTTP/2")
+
+
+class OtherHistoryError(ReplicaError):
+    """The replica's epochs do not lead from the known ones to the signing id that it states."""
+
+    def __init__(self, signing_id: bytes) -> None:
+        super().__init__("invalid_proof", "the replica states a recovery that contradicts the known epochs")
+        self.signing_id = signing_id
 
 
 class LogPosition(NamedTuple):
@@ -132,6 +140,8 @@ class Connections:
         self._newest_position: LogPosition | None = None
         # Verified encodings by their epoch and the digest of the summary that they attest, oldest first.
         self._certificates: dict[tuple[int, bytes], bytes] = {}
+        # The newest recovery when `_certificates` and `_newest_position` were last emptied.
+        self._cached_recovery = group.last_recovery
         self._certificate_lock = threading.Lock()
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
@@ -147,9 +157,9 @@ class Connections:
 
     @property
     def newest_summary(self) -> Summary | None:
-        """Of the highest block that this client has verified, unless a recovery has abandoned it."""
+        """Of the highest block that this client has verified, unless a recovery has followed."""
         position = self._newest_position
-        return None if position is None or self.is_abandoned(position) else position.summary
+        return position.summary if position and self._cached_recovery == self.group.last_recovery else None
 
     def is_abandoned(self, position: LogPosition) -> bool:
         return self.group.is_abandoned(position.epoch, position.summary.height, position.summary.block)
@@ -293,10 +303,33 @@ class Connections:
             known_number = self.group.get_newest_epoch().number
             request = pb.EpochsRequest(from_epoch=known_number + 1, is_confirmation_required=is_confirmation_required)
             response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic())
-            for proof in response.proofs:
-                self.group.append_epoch(proof)
+            try:
+                for proof in response.proofs:
+                    self.group.append_epoch(proof)
+            except VerificationError:
+                self._check_signing_id(response.signing_id)
+                raise
             if not known_number < self.group.get_newest_epoch().number < response.newest_epoch:
+                return self._check_signing_id(response.signing_id)
+
+    def _check_signing_id(self, signing_id: bytes) -> None:
+        if len(signing_id) == len(self.group.group_id) and not self.group.has_signing_id(signing_id):
+            raise OtherHistoryError(signing_id)
+
+    def adopt_recovered_chain(self, replica: int, signing_id: bytes, timeout_s: float) -> None:
+        """Take the replica's epochs if they lead from the genesis to `signing_id`, which f + 1 members must state.
+
+        Retired keys can certify a recovery of their own epoch, so a valid chain alone does not suffice.
+        """
+        recovered, deadline = self.group.copy_genesis(), time.monotonic() + timeout_s
+        while recovered.get_signing_id() != signing_id:
+            request = pb.EpochsRequest(from_epoch=recovered.get_newest_epoch().number + 1)
+            response = self.call_method(replica, "GetEpochs", request, pb.EpochsResponse, deadline - time.monotonic())
+            for proof in response.proofs:
+                recovered.append_epoch(proof)
+            if recovered.get_newest_epoch().number < request.from_epoch:
                 return
+        self.group.replace_epochs(recovered)
 
     def verify_block_proof(self, replica: int, block_proof: bytes) -> tuple[list[Summary], bytes, int]:
         """Return the verified summaries, a valid proof of them and its epoch. Signatures are checked only once."""
@@ -310,6 +343,9 @@ class Connections:
                 detail = f"the replica did not prove epoch {certificate.epoch}: {convert_error(error)}"
                 raise ReplicaError("invalid_proof", detail) from error
         key, position = (certificate.epoch, certificate.summary), LogPosition(certificate.epoch, summaries[-1])
+        with self._certificate_lock:
+            if self._cached_recovery != self.group.last_recovery:
+                self._certificates, self._newest_position, self._cached_recovery = {}, None, self.group.last_recovery
         if self.group.rests_on_retired_keys(certificate) and key not in self._certificates:
             self.group.verify_certificate(certificate)
             self._confirm_summary(summaries[-1])

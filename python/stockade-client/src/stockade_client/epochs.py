@@ -9,10 +9,12 @@ Bound: a client runs one check at a time, with one call per member. Concurrent c
 import math
 import threading
 import time
+from contextlib import suppress
 
 from .calls import CallSet
-from .connections import Connections
-from .failures import Failures, ReplicaError
+from .codec import Epoch
+from .connections import Connections, OtherHistoryError
+from .failures import REPLICA_ERRORS, Failures, ReplicaError
 
 # How long one check serves answers that may change anyway, such as the end of the log.
 EPOCH_CHECK_LIFETIME_S = 2.0
@@ -62,6 +64,18 @@ class EpochChecker:
         if not self._lock.locked() and time.monotonic() - self._started_at > EPOCH_CHECK_LIFETIME_S:
             CallSet(lambda _: self.confirm_epoch(EPOCH_CHECK_LIFETIME_S)).start_call(0)
 
+    def _follow_recovery(self, failures: Failures, signing_id: bytes, epoch: Epoch, timeout_s: float) -> None:
+        """Fetch the chain of `signing_id` once f + 1 members of `epoch` have stated that id."""
+        claimants = [
+            replica
+            for replica, error in failures.items()
+            if isinstance(error, OtherHistoryError) and error.signing_id == signing_id
+        ]
+        for replica in claimants if len(claimants) == epoch.get_max_faulty() + 1 else []:
+            if self._connections.group.get_newest_epoch() is epoch:
+                with suppress(*REPLICA_ERRORS):
+                    self._connections.adopt_recovered_chain(replica, signing_id, timeout_s)
+
     def _check_epoch(self) -> bool | None:
         """Return whether a quorum has answered, or None if one has proved a later epoch."""
         group, options = self._connections.group, self._connections.options
@@ -79,6 +93,8 @@ class EpochChecker:
             replica, result = received
             if isinstance(result, ReplicaError):
                 failures[replica] = result
+                if isinstance(result, OtherHistoryError):
+                    self._follow_recovery(failures, result.signing_id, epoch, timeout_s)
                 continue
             del failures[replica]
             if len(epoch.members) - len(failures) == epoch.get_quorum():

@@ -1,6 +1,6 @@
 """The verified epoch chain of a group, which is the client's only source of trust.
 
-Invariant: epochs are only appended, each with a certificate of its predecessor's members.
+Invariant: each epoch has a certificate of its predecessor's members. Only a later recovery removes epochs.
 Memory: O(epochs).
 """
 
@@ -79,6 +79,9 @@ class Group:
         self._epochs = [(genesis, 0, genesis.digest)]
         # Indexed by the number of the epoch that each one closes.
         self._closing_headers: list[ClosingHeader] = []
+        # The closing time and the first epoch of the newest recovery, which order recoveries; (0, 0) without one.
+        self.last_recovery = (0, 0)
+        self._genesis_encoding = genesis_encoding
         self._append_lock = threading.Lock()
 
     @classmethod
@@ -137,16 +140,41 @@ class Group:
                 signing_id = sha256(SIGNING_ID_DOMAIN + signing_id + header.digest).digest()
             self._closing_headers.append(header)
             self._epochs.append((epoch, header.height, signing_id))
+            if header.view >= RECOVERY_VIEW:
+                self.last_recovery = (header.timestamp_ms, epoch.number)
 
-    def has_recovery_since(self, epoch_number: int) -> bool:
-        """Return whether a recovery has closed this epoch or a later one."""
-        return any(header.view >= RECOVERY_VIEW for header in self._closing_headers[epoch_number:])
+    def get_signing_id(self) -> bytes:
+        return self._epochs[-1][2]
+
+    def has_signing_id(self, signing_id: bytes) -> bool:
+        return any(known_id == signing_id for _, _, known_id in reversed(self._epochs))
+
+    def copy_genesis(self) -> Self:
+        return type(self)(self._genesis_encoding)
+
+    def replace_epochs(self, recovered: Self) -> None:
+        """Take the epochs of `recovered` if it has a later recovery."""
+        with self._append_lock:
+            if recovered.last_recovery > self.last_recovery:
+                self._epochs, self._closing_headers = recovered._epochs, recovered._closing_headers
+                self.last_recovery = recovered.last_recovery
+
+    def may_be_abandoned(self, certificate: Certificate) -> bool:
+        """Return whether a recovery has happened since `certificate`, which was valid, was issued."""
+        if self.last_recovery == (0, 0) or certificate.epoch < self.last_recovery[1]:
+            return self.last_recovery != (0, 0)
+        try:
+            self.verify_certificate(certificate)
+        except VerificationError:
+            return True
+        return False
 
     def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
         """Return whether the closing header of `epoch_number` or its parent excludes the block."""
-        if epoch_number >= len(self._closing_headers):
+        headers = self._closing_headers
+        if epoch_number >= len(headers):
             return False
-        header = self._closing_headers[epoch_number]
+        header = headers[epoch_number]
         digests = {header.height: header.digest, header.height - 1: header.parent}
         return height > header.height or digests.get(height, block) != block
 

@@ -52,8 +52,8 @@ class Subscription:
         self._current_at = 0.0
         # A block that holds the message before `_stream_index`, or follows it.
         self._position: LogPosition | None = None
-        # The recoveries before this epoch are known to have kept `_position`.
-        self._checked_epoch_number = self._epoch.number
+        # The recoveries up to this one are known to have kept `_position`.
+        self._checked_recovery = connections.group.last_recovery
 
     @property
     def next_index(self) -> int:
@@ -122,7 +122,7 @@ class Subscription:
             return []
 
     def _has_unchecked_recovery(self) -> bool:
-        return self._connections.group.has_recovery_since(self._checked_epoch_number)
+        return self._connections.group.last_recovery != self._checked_recovery
 
     def _check_position(self) -> None:
         """Ask whether the recovered log holds the position."""
@@ -131,7 +131,7 @@ class Subscription:
             # Its pages may be from the abandoned history.
             self._stream.cancel_call()
             self._stream = None
-        epoch_number = connections.group.get_newest_epoch().number
+        recovery = connections.group.last_recovery
         try:
             if position and not confirm_block(connections, self._checker, position):
                 raise HistoryReplacedError(
@@ -141,7 +141,7 @@ class Subscription:
         except UnavailableError as error:
             self._outage = error
             return
-        self._checked_epoch_number = epoch_number
+        self._checked_recovery = recovery
 
     def _record_failure(self, replica: int, error: ReplicaError) -> None:
         connections, now = self._connections, time.monotonic()
