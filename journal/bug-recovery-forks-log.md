@@ -5,9 +5,12 @@ epoch change, members completed two plans without `--force`.
 
 **Cause.** `apply` looked only at the data directory. `sign` compared its last recovery vote only with a block of the same epoch, and `backup restore` erased that vote.
 
-**Fix.** If the group file already has the plan's epoch, only a disk that signed the plan, voted before it or comes from `replica init` gets a signing state. `sign` refuses if its last recovery vote
+**Fix.** A signer gets a signing state only on the disk on which it signed, which its rejoin nonce identifies. Another member gets none on an empty disk if its group file
+already has the plan's epoch. A first fix had only that rule, and a model tester of the operator tools defeated it with the saved group files.
+`replica adopt-key` likewise gives no vote to a restored directory. `sign` refuses if its last recovery vote
 is for any block outside the plan, and a restore keeps that vote.
 
-**Cost.** Members that share one group file, have an empty disk and did not sign must rejoin. A key whose disk and group file are both replaced by old ones cannot know what it signed.
+**Cost.** Members that share one group file, have an empty disk and did not sign must rejoin, as must a signer that changes its disk before `apply`.
+A key whose disk and group file are both replaced by old ones cannot know that it has signed, and can sign again.
 
 **Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.

@@ -74,11 +74,6 @@ pub enum RecoveryError {
     #[error("the plan has {signer_count} of {quorum} signatures in its current round; sign it first")]
     Incomplete { signer_count: usize, quorum: usize },
     #[error(
-        "data directory {directory} ends at height {height}, but the backup starts at height {first_height}; move the \
-         directory away, so that the backup replaces it"
-    )]
-    LogGap { directory: PathBuf, height: u64, first_height: u64 },
-    #[error(
         "no block at heights {heights:?} is readable both in data directory {directory} and in the backup, so the logs \
          cannot be compared; repeat the command, or move the directory away"
     )]

@@ -4,8 +4,6 @@
 //! state before it signs a closing block, so that a complete plan leaves no quorum in the old epoch. A disk gets a new
 //! signing state only together with the closing block, and only while it has no block of the new epoch.
 
-use std::sync::Arc;
-
 use stockade_storage::{Storage, StorageConfig, delete_id_runs_above};
 use stockade_types::{
     BlockRef, Digest, EpochChain, EpochProof, Member, RECOVERY_VIEW, ReplicaId, SecretKey, SigningState,
@@ -52,6 +50,32 @@ impl LocalMember {
     }
 }
 
+/// The length of the prefix that a signer's rejoin nonce shares with the digest of its closing block. Unlike its vote,
+/// the nonce survives a start that reaches the new epoch.
+const NONCE_PREFIX_BYTES: usize = 16;
+
+/// Returns whether the member's key may have voted in the recovered epoch on another disk than the one with `state`.
+fn may_have_voted(member: &LocalMember, epochs: &EpochChain, state: Option<&SigningState>) -> bool {
+    let EpochProof { certificate, epoch, .. } = &**epochs.get_proofs().last().expect("the plan is complete");
+    let signing_member = epochs
+        .get_membership(certificate.block.epoch)
+        .and_then(|closed| closed.epoch.get_member(member.replica));
+    let is_signer = certificate.signatures.iter().any(|signature| signature.signer == member.replica)
+        && signing_member.is_some_and(|entry| entry.public_key == member.key.get_public_key());
+    let is_known_disk = state.is_some_and(|state| match state.rejoin_nonce {
+        Some(nonce) if nonce.0[..NONCE_PREFIX_BYTES] == certificate.block.digest.0[..NONCE_PREFIX_BYTES] => {
+            true
+        }
+        // This plan was applied to the disk.
+        None if state.epoch == epoch.number && state.incarnation.is_none() => true,
+        // The disk comes from `replica init`, or has voted before the plan.
+        nonce => !is_signer && (nonce.is_none() || state.incarnation.is_some()),
+    });
+    let was_applied =
+        member.known_epochs.get_proofs().iter().any(|proof| proof.certificate.block == certificate.block);
+    !is_known_disk && (is_signer || was_applied)
+}
+
 /// Adds the member's signature to the current round, and returns `false` if none is missing.
 ///
 /// `nonce` is random. With `is_forced`, the member signs although it has signed another plan's closing block.
@@ -59,7 +83,7 @@ pub fn sign_plan(
     recovery: &mut Recovery,
     backup: &Backup,
     member: &LocalMember,
-    nonce: Digest,
+    mut nonce: Digest,
     is_forced: bool,
 ) -> Result<bool, RecoveryError> {
     let signer = member.replica;
@@ -109,6 +133,7 @@ pub fn sign_plan(
         if let Some(signed) = state.last_prepare.filter(is_of_other_plan).filter(|_| !is_forced) {
             return Err(RecoveryError::OtherPlanSigned(signed.epoch));
         }
+        nonce.0[..NONCE_PREFIX_BYTES].copy_from_slice(&block.digest.0[..NONCE_PREFIX_BYTES]);
         let (rejoin_nonce, last_prepare) = (Some(nonce), Some(block));
         disk.sync_state(Some(SigningState {
             incarnation: None,
@@ -126,8 +151,8 @@ pub fn sign_plan(
 pub enum ApplyOutcome {
     /// The log ends with the plan's closing block, and the disk votes in the new epoch unless its member is convicted.
     Recovered,
-    /// The log ends with that block, but the member must rejoin: its group file already has the new epoch, so its key
-    /// may have voted in that epoch on another disk.
+    /// The log ends with that block, but the member must rejoin: it signed the plan on another disk, or its group file
+    /// already has the new epoch, so its key may have voted in that epoch.
     RecoveredWithoutSigningState,
     /// The replica has already run in the new epoch.
     Unchanged,
@@ -149,18 +174,10 @@ pub fn apply_plan(
     let Storage { recovered, reader, .. } = &disk.storage;
     let (base_height, stored_height) = (backup.get_certified_height(), reader.get_stored_height());
     let digests: Vec<_> = recovery.get_blocks().iter().map(|(block, _)| block.summary.block).collect();
-    let is_closing_block = |block: BlockRef| Some(&block.digest) == digests.last();
-    let has_closing_proof =
-        |proofs: &[Arc<EpochProof>]| proofs.iter().any(|proof| is_closing_block(proof.certificate.block));
-    let is_recovered = has_closing_proof(&recovered.epoch_proofs);
+    let is_recovered =
+        recovered.epoch_proofs.iter().any(|proof| Some(&proof.certificate.block.digest) == digests.last());
     let state = recovered.signing_state.clone();
-    // Such a state stems from `replica init`, from votes or from this plan, so the key has not moved to another disk.
-    let is_known_disk = state.as_ref().is_some_and(|state| {
-        state.rejoin_nonce.is_none()
-            || state.incarnation.is_some()
-            || state.last_prepare.is_some_and(is_closing_block)
-    });
-    let may_have_voted = has_closing_proof(member.known_epochs.get_proofs()) && !is_known_disk;
+    let may_have_voted = may_have_voted(member, recovery.get_epochs(), state.as_ref());
     let has_run = stored_height > base_height + digests.len() as u64
         || state.as_ref().is_some_and(|state| state.incarnation >= Some(epoch.number));
     if is_recovered && has_run {
@@ -168,13 +185,10 @@ pub fn apply_plan(
     }
     let has_unusable_blocks = disk.check_prefix(backup, &digests, stored_height).is_err()
         && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
-    // The log cannot be extended past a block whose record is damaged in the backup.
-    let final_height = reader.get_final_height();
-    let is_damaged = |height| {
-        backup.read_block(height).is_err()
-            && (height >= backup.reader.get_first_height() || height <= stored_height)
-    };
-    let replaces_blocks = has_unusable_blocks || (final_height + 1..=base_height).any(is_damaged);
+    // The log cannot be extended past a block that is pruned in the backup, or whose record is damaged there.
+    let mut missing_heights = reader.get_final_height() + 1..=base_height;
+    let replaces_blocks =
+        has_unusable_blocks || missing_heights.any(|height| backup.read_block(height).is_err());
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
         import_backup(backup, &member.storage, state, replaces_blocks)?;
@@ -187,11 +201,6 @@ pub fn apply_plan(
     }
     let disk = LockedDisk::open(&member.storage)?;
     let height = disk.storage.reader.get_final_height();
-    let first_height = backup.reader.get_first_height();
-    if height + 1 < first_height {
-        return Err(RecoveryError::LogGap { directory: disk.directory, height, first_height });
-    }
-
     let later_blocks = recovery.get_blocks().iter().filter(|(block, _)| block.header.height > height);
     let backup_blocks = (height + 1..=base_height).map(|height| backup.read_intact_parts(height));
     for result in backup_blocks.chain(later_blocks.cloned().map(Ok)) {
@@ -218,7 +227,8 @@ pub fn adopt_key(member: &LocalMember) -> Result<bool, RecoveryError> {
     let disk = LockedDisk::open(&member.storage)?;
     // A group file that ends before the directory's incarnation may list a key that has voted since.
     let incarnation = disk.storage.recovered.signing_state.as_ref().and_then(|state| state.incarnation);
-    if incarnation < Some(entry.incarnation) {
+    // A directory without an incarnation, such as a restored one, may have replaced a disk on which that key has voted.
+    if incarnation.is_some_and(|incarnation| incarnation < entry.incarnation) {
         disk.sync_state(Some(SigningState::default()))?;
     }
     Ok(true)

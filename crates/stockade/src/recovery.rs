@@ -277,8 +277,8 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
             format!("{loss}\nReplica {replica} is ready for epoch {epoch}; start it. {service_step}")
         }
         ApplyOutcome::RecoveredWithoutSigningState => format!(
-            "Replica {replica} has the log up to epoch {epoch}, but no signing state: its group file already had that \
-             epoch, so its key may have voted on another disk. If more than f disks are lost again, make a new plan. \
+            "Replica {replica} has the log up to epoch {epoch}, but no signing state: this disk is not the one \
+             on which it signed or applied the plan, so its key may have voted since. If more than f disks are lost again, make a new plan. \
              Otherwise start it, and it rejoins. {service_step}"
         ),
         ApplyOutcome::Unchanged => {

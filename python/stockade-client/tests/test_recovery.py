@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 
@@ -75,10 +76,12 @@ def test_client_that_knows_a_lost_epoch_follows_the_recovery(create_group, tmp_p
         group.kill_replica(3)
         shutil.rmtree(group.get_config_path(3).parent / "data")
         group.start_replicas([3])
-        group.wait_until_ready()
+        deadline = time.monotonic() + 60
+        while client.refresh_epochs() == 0:
+            assert time.monotonic() < deadline, "replica 3 does not rejoin"
         client.submit_message(b"lost")
         subscription = client.subscribe()
-        assert (client.refresh_epochs(), next(subscription).payload) == (1, b"lost")
+        assert next(subscription).payload == b"lost"
         shutil.copy(group.group_file, lost_file := tmp_path / "lost.toml")
         group.run_command("group", "update", "--group", lost_file)
         recover_group(group, backup)

@@ -146,15 +146,18 @@ fn gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan() {
     let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    let member = LocalMember { known_epochs: recovery.get_epochs().clone(), ..fixture.get_member(1) };
-    for _ in 0..2 {
-        assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
-    }
-    fixture.delete_disk(1);
-    for _ in 0..2 {
-        let outcome = apply_plan(&recovery, backup, &member).unwrap();
-        assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
-        assert_eq!(outcome, ApplyOutcome::RecoveredWithoutSigningState);
+    // Member 1 has signed, and gets its old group file back. Member 3 has not, and keeps the new one.
+    for (index, known_epochs) in [(1, &fixture.group.epochs), (3, recovery.get_epochs())] {
+        let member = LocalMember { known_epochs: known_epochs.clone(), ..fixture.get_member(index) };
+        for member in [&fixture.get_member(index), &member] {
+            assert_eq!(apply_plan(&recovery, backup, member).unwrap(), ApplyOutcome::Recovered);
+        }
+        fixture.delete_disk(index);
+        for _ in 0..2 {
+            let outcome = apply_plan(&recovery, backup, &member).unwrap();
+            assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
+            assert_eq!(outcome, ApplyOutcome::RecoveredWithoutSigningState);
+        }
     }
 }
 
@@ -168,4 +171,38 @@ fn gives_a_signing_state_to_a_disk_that_was_initialized_with_the_recovered_group
     stockade_storage::initialize(&member.storage).unwrap();
     assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
     assert_eq!(fixture.read_signing_state(3), SigningState { epoch: 1, ..SigningState::default() });
+}
+
+#[test]
+fn keeps_the_vote_of_a_signer_whose_log_ends_below_a_pruned_backup() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let backups = [
+        fixture.write_pruned_disk(0, &chain, 6),
+        fixture.write_disk(1, list_records(&chain[..2], &[]), None),
+    ];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = fixture.get_member(1);
+    assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    assert!(member.storage.directory.join("replaced-log-1/log").exists());
+}
+
+#[test]
+fn adopting_a_key_gives_a_restored_directory_no_vote() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let (key, replica) = (SecretKey::from_seed([5; 32]), ReplicaId::from_index(3));
+    let (public_key, old_member) = (key.get_public_key(), fixture.get_member(3));
+    let Member { peer_address, api_address, .. } = fixture.group.membership.epoch.members[3].clone();
+    let changes = vec![Change::Replace { replica, public_key, peer_address, api_address }];
+    let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(changes);
+    let (plan, backup) = create_plan(&backups, &fixture.group.epochs, false, 0, create_changes).unwrap();
+    let mut recovery = Recovery::resume(backup, plan).unwrap();
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    restore_backup(backup, &old_member.storage).unwrap();
+    let storage = stockade_storage::StorageConfig { public_key, ..old_member.storage };
+    let member = LocalMember { key, storage, known_epochs: recovery.get_epochs().clone(), ..old_member };
+    assert!(adopt_key(&member).unwrap());
+    assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
 }

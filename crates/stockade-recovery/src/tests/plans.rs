@@ -98,7 +98,8 @@ fn ends_voting_before_it_signs_a_closing_block_and_signs_only_one() {
     assert_eq!(fixture.read_signing_state(0).incarnation, Some(0));
     fixture.sign_as(&[0], &mut first, backup).unwrap();
     let state = fixture.read_signing_state(0);
-    assert_eq!((state.incarnation, state.rejoin_nonce), (None, Some(Digest([9; 32]))));
+    assert_eq!(state.incarnation, None);
+    assert_eq!(state.rejoin_nonce.unwrap().0[16..], [9; 16]);
     let error = fixture.sign_as(&[0], &mut second, backup).unwrap_err();
     assert!(matches!(error, RecoveryError::OtherPlanSigned(0)), "{error}");
     assert!(sign_plan(&mut second, backup, &fixture.get_member(0), Digest::ZERO, true).unwrap());
