@@ -5,7 +5,7 @@ messages, and the command reported success. On a full disk `apply` never exited,
 
 **Cause.** The import wrote into the live log, stopped at the first damaged block, and took any stored block for a finished import. The writer retried without end.
 
-**Fix.** `LogImport` builds the log in a staging directory, skips only damaged blocks, and moves the files into place with the log last.
+**Fix.** `LogImport` builds the log in a staging directory, skips only damaged blocks, and moves the files into place with the log last. The next command completes an interrupted move.
 Offline commands disable the writer's retries.
 
 **Cost.** A replaced log and its successor are both on the disk until the operator deletes the former.

@@ -42,6 +42,7 @@ impl LocalMember {
     /// Binds the data directory to the member's key if `epochs` list its current key for the same member. Returns
     /// whether the key changed.
     fn rebind_directory(&self, epochs: &EpochChain) -> Result<bool, RecoveryError> {
+        stockade_storage::finish_import(&self.storage.directory)?;
         let epochs =
             epochs.get_proofs().iter().map(|proof| &proof.epoch).chain([&epochs.get_genesis().epoch]);
         let former_keys: Vec<_> =

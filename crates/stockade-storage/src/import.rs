@@ -16,7 +16,7 @@ use crate::{
     StorageConfig, StorageError,
     appender::Appender,
     block_store::BlockStore,
-    disk::{self, AttachedFile, BALLAST_FILE, Disk, IDENTITY_FILE, LOG_DIRECTORY},
+    disk::{self, AttachedFile, BALLAST_FILE, Disk, LOG_DIRECTORY},
     earlier_log::EarlierLog,
     error::IoContext,
     id_index::IdIndex,
@@ -25,6 +25,9 @@ use crate::{
 };
 
 const STAGING_DIRECTORY: &str = "importing";
+/// In the staging directory. It receives the replaced files of a log without blocks.
+const DISCARD_DIRECTORY: &str = "discarded";
+const LOCK_FILE: &str = "lock";
 
 /// An import in progress. It locks the data directory, and dropping it deletes the staged files.
 pub struct LogImport {
@@ -33,7 +36,7 @@ pub struct LogImport {
     /// The greatest height in the data directory's present log.
     pub stored_height: u64,
     directory: PathBuf,
-    lock: AttachedFile,
+    _lock: AttachedFile,
 }
 
 fn delete_path(path: &Path) -> Result<(), StorageError> {
@@ -67,7 +70,9 @@ pub fn delete_id_runs_above(directory: &Path, max_height: u64) -> Result<(), Sto
 impl Drop for LogImport {
     fn drop(&mut self) {
         // The next import deletes what remains.
-        _ = delete_path(&self.staging.directory);
+        if !is_installing(&self.directory) {
+            _ = delete_path(&self.staging.directory);
+        }
     }
 }
 
@@ -84,7 +89,7 @@ impl LogImport {
             staging: StorageConfig { directory, reserve_bytes: 0, ..config.clone() },
             stored_height: blocks.get_extent().stored_height,
             directory: config.directory.clone(),
-            lock,
+            _lock: lock,
         })
     }
 
@@ -121,29 +126,56 @@ impl LogImport {
     }
 
     /// Replaces each file of the data directory by the staged one of its name. If the present log has a block, the
-    /// replaced files are moved to the returned directory.
-    pub fn install_log(self) -> Result<Option<PathBuf>, StorageError> {
-        let (staging, directory) = (&self.staging.directory, &self.directory);
-        let mut names = disk::list_files(staging)?;
-        names.retain(|name| name != BALLAST_FILE && directory.join(name) != self.lock.path);
+    /// replaced files are moved to `replaced-log-N`.
+    pub fn install_log(self) -> Result<(), StorageError> {
+        let directory = &self.directory;
+        let archive = match self.stored_height {
+            0 => self.staging.directory.join(DISCARD_DIRECTORY),
+            _ => list_archive_paths(directory).find(|path| !path.exists()).expect("the range is unbounded"),
+        };
+        disk::create_directory(&archive)?;
+        Disk::open_read_only(directory, self.staging.group_id)?
+            .to_copy(&archive)
+            .write_identity(&self.staging)?;
         // A directory without a log has no block, so the old log leaves first and the new one arrives last.
-        names.sort_by_key(|name| name == LOG_DIRECTORY);
-        let mut paths = (1..).map(|number| directory.join(format!("replaced-log-{number}")));
-        let archive = paths.find(|path| !path.exists()).filter(|_| self.stored_height > 0);
-        if let Some(archive) = &archive {
-            disk::create_directory(archive)?;
-            Disk::open_read_only(directory, self.staging.group_id)?
-                .to_copy(archive)
-                .write_identity(&self.staging)?;
-        }
-        for name in names.iter().rev() {
-            let path = directory.join(name);
-            match archive.as_ref().filter(|_| name != IDENTITY_FILE && path.exists()) {
-                Some(archive) => rename_durably(&path, &archive.join(name))?,
-                None => delete_path(&path)?,
-            }
-        }
-        names.iter().try_for_each(|name| rename_durably(&staging.join(name), &directory.join(name)))?;
-        Ok(archive)
+        rename_durably(&directory.join(LOG_DIRECTORY), &archive.join(LOG_DIRECTORY))?;
+        move_staged_files(directory, &archive)
     }
+}
+
+fn list_archive_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
+    (1..).map(|number| directory.join(format!("replaced-log-{number}")))
+}
+
+/// Returns whether an installation has removed the old log, and not yet moved the new one.
+fn is_installing(directory: &Path) -> bool {
+    directory.join(STAGING_DIRECTORY).join(LOG_DIRECTORY).exists() && !directory.join(LOG_DIRECTORY).exists()
+}
+
+/// It can be repeated after an interruption.
+fn move_staged_files(directory: &Path, archive: &Path) -> Result<(), StorageError> {
+    let staging = directory.join(STAGING_DIRECTORY);
+    let mut names = disk::list_files(&staging)?;
+    names.retain(|name| ![BALLAST_FILE, DISCARD_DIRECTORY, LOCK_FILE].contains(&name.as_str()));
+    names.sort_by_key(|name| name == LOG_DIRECTORY);
+    for name in names {
+        let path = directory.join(&name);
+        if path.exists() {
+            rename_durably(&path, &archive.join(&name))?;
+        }
+        rename_durably(&staging.join(&name), &path)?;
+    }
+    delete_path(&staging)
+}
+
+/// Completes an interrupted [`LogImport::install_log`]. The staged log then holds the only copy of the signing state.
+pub fn finish_import(directory: &Path) -> Result<(), StorageError> {
+    let _lock = disk::lock_directory(directory)?;
+    if !is_installing(directory) {
+        return Ok(());
+    }
+    let discard_directory = directory.join(STAGING_DIRECTORY).join(DISCARD_DIRECTORY);
+    let newest_archive = list_archive_paths(directory).take_while(|path| path.exists()).last();
+    let archive = newest_archive.filter(|_| !discard_directory.exists()).unwrap_or(discard_directory);
+    move_staged_files(directory, &archive)
 }

@@ -58,7 +58,7 @@ pub use config::StorageConfig;
 pub use copy::{LogCopy, copy_log, open_copy};
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
-pub use import::{LogImport, delete_id_runs_above};
+pub use import::{LogImport, delete_id_runs_above, finish_import};
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;

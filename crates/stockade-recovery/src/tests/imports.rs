@@ -206,3 +206,20 @@ fn adopting_a_key_gives_a_restored_directory_no_vote() {
     assert!(adopt_key(&member).unwrap());
     assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
 }
+
+#[test]
+fn keeps_the_vote_of_a_signer_whose_import_was_killed_between_two_renames() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_message_chain(&[(0, "a")]);
+    let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = fixture.get_member(1);
+    restore_backup(backup, &member.storage).unwrap();
+    let directory = &member.storage.directory;
+    fs::create_dir_all(directory.join("importing/discarded")).unwrap();
+    for name in ["identity", "log"] {
+        fs::rename(directory.join(name), directory.join("importing").join(name)).unwrap();
+    }
+    fixture.check_recovery(&recovery, backup, &chain);
+}
