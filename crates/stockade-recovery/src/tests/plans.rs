@@ -252,3 +252,29 @@ fn gives_each_recovery_its_own_signing_id() {
     assert_eq!(std::collections::BTreeSet::from(signing_ids).len(), 4);
     assert!(first.last_recovery < second.last_recovery && second.last_recovery < third.last_recovery);
 }
+
+/// Open, see `journal/bug-recovery-forks-log.md`.
+#[test]
+#[should_panic(expected = "a quorum completes a second plan")]
+fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(3, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
+    let [(mut first, backup), (mut second, _)] =
+        [10_000, 20_000].map(|time_ms| fixture.plan_recovery(&backups, time_ms));
+    fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
+    (0..3).for_each(|index| fixture.delete_disk(index));
+    assert!(fixture.sign_as(&TWO_ROUNDS, &mut second, backup).is_err(), "a quorum completes a second plan");
+}
+
+/// Open, see `journal/bug-abandoned-blocks-verify.md`.
+#[test]
+#[should_panic(expected = "the certificate of a lost block verifies")]
+fn refuses_a_lost_certificate_at_the_height_of_an_uncertain_block() {
+    let fixture = Fixture::new();
+    let [kept, lost] = [(0, "b"), (1, "c")].map(|second| fixture.build_message_chain(&[(0, "a"), second]));
+    let backups = [fixture.write_disk(0, list_records(&kept[..1], &kept[1..]), kept.last())];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let result = recovery.get_epochs().verify_certificate(lost[1].block.certificate.as_ref().unwrap());
+    assert!(result.is_err(), "the certificate of a lost block verifies");
+}
