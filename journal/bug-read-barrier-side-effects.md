@@ -10,9 +10,9 @@ Model testers of the core, the clients and the operator's tools found these in t
 | A query of a changing key never ended | A barrier could exceed the clients' margin of 64 blocks | The margin follows the blocks of the last round | `query_finds_a_common_height_if_many_blocks_pass_during_a_call` |
 | Subscribers exited in an outage, or were 56 s late after it | A silent replica looked like a slow link | A replica without blocks ends the stream | `replica_without_blocks_ends_idle_subscriptions_and_denies_no_epoch` |
 | Python's `read_messages` followed a growing log | A message arrives during each barrier | It stops at an end that a quorum proves | `test_read_does_not_follow_growing_log` |
-| `invalid` under an old `max_lifetime_ms` | The verdict preceded the barrier | A new epoch makes it `unavailable` | `rejection_is_withheld_if_its_barrier_reveals_a_later_epoch` |
+| `invalid` under an old `max_lifetime_ms` or service state | The verdict preceded the barrier | The message is judged again | `rejected_message_is_judged_again_after_its_barrier` |
 | `pending` for a pruned message | A retry counted before its admission | Only an admitted message overrides `pruned` | `pruned_history_never_yields_expired_for_a_lifetime_that_it_does_not_cover` |
 | `/v1/epochs` was empty at a cut-off replica | It had no barrier | It has one if it lacks `from_epoch` | The test of idle subscriptions |
 
 **Cost.** A query of a key that changes in every block takes about four commits. A caller that reads until a page is empty can follow a
-busy log without end. A service's admission check still judges the state of its own replica.
+busy log without end. A service judges each rejected message twice.

@@ -27,6 +27,16 @@ impl Api {
         self.wait_for_barrier(|snapshot| snapshot.get_complete_height().is_some()).await
     }
 
+    /// Like [`Self::wait_for_complete_log`], and also waits until the service has applied that height.
+    pub async fn wait_for_current_state(&self) -> Result<u64, ApiError> {
+        let height = self.wait_for_complete_log().await?;
+        let gateway = self.node.get_snapshot().service.gateway.clone();
+        if let Some(gateway) = gateway {
+            gateway.wait_for_height(height).await?;
+        }
+        Ok(height)
+    }
+
     /// Succeeds once the snapshot has epoch `number`, or every epoch that had started before this call. Unlike other
     /// negative answers, this needs no old history, and works during a drain.
     pub async fn wait_for_epoch_if_started(&self, number: u64) -> Result<(), ApiError> {

@@ -1,8 +1,8 @@
 //! Takes submissions from sessions to the replica, and the replica's events back to the waiters.
 //!
 //! Invariant: `expired` comes only from stored history, so a retry of a saved message gets its receipt however
-//! late it is. `invalid` for a reason that depends on state comes only from a replica that was caught up when the
-//! message arrived, and whose log lacks it after a read barrier. Messages are hashed before they get here, on the API's threads.
+//! late it is. `invalid` for a reason that depends on state comes only from a second verdict, after the replica and its
+//! service have passed a read barrier. Messages are hashed before they get here, on the API's threads.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -39,10 +39,12 @@ const MAX_HISTORY_JOB_WAITERS: usize = 256;
 impl Api {
     /// Submits messages with their tags. Each gets one reply on `session`.
     pub fn submit_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>) {
+        self.queue_messages(session, messages, false);
+    }
+
+    fn queue_messages(&self, session: &Arc<Session>, messages: Vec<(u64, Message)>, is_after_barrier: bool) {
         let (client, now, mut refusals) = (&session.client, Instant::now(), Refusals::default());
         let snapshot = self.node.get_snapshot();
-        let caught_up_epoch =
-            snapshot.get_complete_height().map(|_| snapshot.epochs.get_newest().epoch.number);
         let parameters = &snapshot.epochs.get_newest().epoch.parameters;
         let window_bytes = parameters.lane_window_bytes as usize;
         // The lock is held across the submission, so the events find the waiters registered.
@@ -79,7 +81,7 @@ impl Api {
                 arrived_at: now,
                 admitted_at: None,
                 is_admitted: false,
-                caught_up_epoch,
+                message: (!is_after_barrier).then(|| message.clone()),
                 serial: token + admitted.len() as u64,
                 rejection: None,
                 _charges: [
@@ -229,23 +231,34 @@ impl Api {
     fn answer_from_history(self: &Arc<Self>, mut history_waiters: Vec<HistoryWaiter>) {
         while let Some((last, _)) = history_waiters.last() {
             let session = last.session.clone();
-            let job: Vec<_> = std::iter::from_fn(|| {
+            let mut job: Vec<_> = std::iter::from_fn(|| {
                 history_waiters.pop_if(|(waiter, _)| Arc::ptr_eq(&waiter.session, &session))
             })
             .take(MAX_HISTORY_JOB_WAITERS)
             .collect();
             let (api, height) = (self.clone(), self.get_delivered_height());
-            // The message's block may be delivered and still lack a certificate, and a rejection needs evidence.
-            let has_rejection = job.iter().any(|(waiter, _)| waiter.rejection.is_some());
             tokio::spawn(async move {
-                let complete_height =
-                    if has_rejection { api.wait_for_complete_log().await } else { api.get_complete_height() };
+                let needs_barrier =
+                    |(waiter, _): &HistoryWaiter| waiter.rejection.is_some() && waiter.message.is_some();
+                let complete_height = if job.iter().any(needs_barrier) {
+                    api.wait_for_current_state().await
+                } else {
+                    api.get_complete_height().map(|_| height)
+                };
+                if complete_height.is_ok() {
+                    let rejected = job.extract_if(.., |waiter| needs_barrier(waiter));
+                    let messages =
+                        rejected.filter_map(|(waiter, _)| Some((waiter.tag, waiter.message?))).collect();
+                    api.queue_messages(&session, messages, true);
+                }
+                if job.is_empty() {
+                    return;
+                }
+                // The message's block may be delivered and still lack a certificate.
                 api.wait_for_head(height).await;
-                // A rejection under the parameters of an earlier epoch may be wrong.
-                let epoch = api.node.get_snapshot().epochs.get_newest().epoch.number;
                 let tags = job.iter().map(|(waiter, _)| waiter.tag).collect();
                 let read = move |history: &History, evidence| {
-                    answer_waiters(history, &evidence, epoch, &job);
+                    answer_waiters(history, &evidence, &job);
                     Ok(())
                 };
                 if let Err(error) = api.read_once(&session.client, complete_height, read).await {
@@ -271,7 +284,7 @@ fn describe_history_failure(error: ApiError) -> ApiError {
 }
 
 /// Replies to waiters of one session.
-fn answer_waiters(history: &History, evidence: &Evidence, epoch: u64, job: &[HistoryWaiter]) {
+fn answer_waiters(history: &History, evidence: &Evidence, job: &[HistoryWaiter]) {
     let Some(session) = job.first().map(|(waiter, _)| &waiter.session) else { return };
     let (mut refusals, mut leaves_by_height) = (Refusals::default(), BTreeMap::<u64, Vec<(u64, u64)>>::new());
     for (waiter, index) in job {
@@ -291,14 +304,9 @@ fn answer_waiters(history: &History, evidence: &Evidence, epoch: u64, job: &[His
                 );
                 ApiError::new(ErrorCode::Expired, message)
             }
-            Ok(Location::Absent) if let Some(rejection) = &waiter.rejection => match evidence {
-                Ok(()) if waiter.caught_up_epoch == Some(epoch) => ApiError::invalid(rejection),
-                Ok(()) => ApiError::new(
-                    ErrorCode::Unavailable,
-                    "the replica was catching up when it judged the message",
-                ),
-                Err(error) => error.clone(),
-            },
+            Ok(Location::Absent) if let Some(rejection) = &waiter.rejection => {
+                evidence.clone().err().unwrap_or_else(|| ApiError::invalid(rejection))
+            }
             Ok(Location::Absent) => {
                 ApiError::new(ErrorCode::OutcomeUnknown, "stored history has not reached the expiry")
             }

@@ -13,7 +13,7 @@ use foldhash::HashMap;
 use stockade_client::proto::ErrorCode;
 use stockade_consensus::LIMITED_BYTES_PER_S;
 use stockade_replica::{Admission, DropCause};
-use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, encode};
+use stockade_types::{BlockProof, DeliveredBlock, DeliverySummary, Digest, MerkleTree, Message, encode};
 use tokio::{sync::mpsc, time::Instant};
 
 use super::{
@@ -109,8 +109,8 @@ pub(super) struct Waiter {
     /// Set for one message of each submission, which stands for it in the stage histograms.
     pub admitted_at: Option<Instant>,
     pub is_admitted: bool,
-    /// The replica's epoch when the message arrived, unless it knew that it was behind.
-    pub caught_up_epoch: Option<u64>,
+    /// Kept so that a rejection can be judged again after a read barrier. `None` if this is that second attempt.
+    pub message: Option<Message>,
     /// The submission's token plus the message's position in it.
     pub serial: u64,
     /// Why the message is invalid, unless it was saved earlier.

@@ -12,6 +12,7 @@ use super::{
 };
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+const HEIGHT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub(crate) enum ServiceCallError {
@@ -49,6 +50,18 @@ impl ServiceGateway {
         let (height, timeout_s) = (self.0.get_applied_height(), CALL_TIMEOUT.as_secs());
         let message = format!("the service, at height {height}, has not {subject} within {timeout_s} s");
         ServiceCallError::Unavailable(message)
+    }
+
+    pub async fn wait_for_height(&self, height: u64) -> Result<(), ServiceCallError> {
+        let wait = async {
+            while self.0.get_applied_height() < height {
+                self.check_state(|_| false)?;
+                tokio::time::sleep(HEIGHT_POLL_INTERVAL).await;
+            }
+            Ok(())
+        };
+        let create_error = |_| self.create_timeout_error(format!("applied height {height}"));
+        tokio::time::timeout(CALL_TIMEOUT, wait).await.map_err(create_error)?
     }
 
     pub async fn wait_for_result(&self, index: u64) -> Result<ServiceAnswer, ServiceCallError> {

@@ -1,7 +1,6 @@
 //! Negative answers need fresh evidence from a replica that has caught up.
 
 use stockade_client::proto;
-use stockade_types::{Epoch, EpochProof};
 use tonic_health::pb::{HealthCheckRequest, health_client::HealthClient};
 
 use super::*;
@@ -122,39 +121,24 @@ async fn replica_without_blocks_ends_idle_subscriptions_and_denies_no_epoch() {
     assert_eq!(server.call_json("GET /v1/epochs", "").await.0, 200);
 }
 
+/// The barrier can reveal a later epoch, or a block that changes the service's verdict.
 #[tokio::test]
-async fn rejection_is_withheld_if_its_barrier_reveals_a_later_epoch() {
+async fn rejected_message_is_judged_again_after_its_barrier() {
     let server = TestServer::start(ApiConfig::default());
-    server.lock_replica().refusal = Some(Admission::ExpiryTooFar { max_ahead: Duration::from_secs(1) });
     server.lock_replica().is_passing_barriers = false;
-    let request = server.send_request(1, SUBMIT, &create_body(b"", 1, LATE_EXPIRY_MS)).await;
-    let mut token = None;
-    wait_until(|| {
-        token = server.lock_replica().driver.take_barrier_request();
-        token.is_some()
-    })
-    .await;
-    {
-        let mut replica = server.lock_replica();
-        let old = replica.group.membership.clone();
-        let epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
-        let closing_header = BlockHeader {
-            format_version: FORMAT_VERSION,
-            group_id: old.group_id,
-            epoch: 0,
-            view: 0,
-            height: 1,
-            parent: old.group_id,
-            timestamp_ms: 0,
-            backlog_bytes: 0,
-            cut: Vec::new(),
-            next_epoch: Some(epoch.compute_digest()),
-        };
-        let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
-        let certificate = replica.group.create_certificate(block, Digest::ZERO);
-        replica.group.epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
-        replica.set_ready(true);
-        replica.driver.push_event(NodeEvent::ReadBarrier { token: token.unwrap(), height: 0 });
+    for (nonce, rejection) in [(1, None), (2, Some("no funds".to_owned()))] {
+        server.lock_replica().refusal = Some(Admission::ExpiryTooFar { max_ahead: Duration::from_secs(1) });
+        server.lock_replica().rejection = rejection;
+        let request = server.send_request(1, SUBMIT, &create_body(b"", nonce, LATE_EXPIRY_MS)).await;
+        let mut token = None;
+        wait_until(|| {
+            token = server.lock_replica().driver.take_barrier_request();
+            token.is_some()
+        })
+        .await;
+        server.lock_replica().refusal = None;
+        server.lock_replica().rejection = None;
+        server.lock_replica().driver.push_event(NodeEvent::ReadBarrier { token: token.unwrap(), height: 0 });
+        assert_eq!(read_response(request).await.0, 200);
     }
-    assert_eq!(read_response(request).await.0, 503);
 }
