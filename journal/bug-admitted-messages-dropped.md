@@ -10,6 +10,8 @@ what admission does. Admission also checks a pending epoch, and the leader delay
 blocks. A message that is still skipped, or whose replica stops voting, gets `outcome_unknown` with the cause at once. It is not
 `busy`, because other members hold the message and can save it later.
 
+A full share is reported for 5 s. It releases a few entries each second, so the status had flapped, and a test failed on a loaded machine.
+
 **Remaining.** Hostile lanes can fill the pool while an admitted message waits. A rule that reads only counts cannot prevent that,
 unless every share is fixed: what one member may add alone, all may add concurrently.
 

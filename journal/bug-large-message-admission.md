@@ -4,13 +4,15 @@ Found by model testers of stress and of the core. After a burst of large message
 again. A replica without a link to the leader admitted messages above 32 KiB, and saved none.
 
 **Cause.** Each replica admitted 18 MiB of large messages whatever their delay, sealed them even after their expiry, and did not
-check its link to the leader.
+check its link to the leader. The Rust client's hedge budget counted messages, so it doubled a load of 11 large ones per second.
 
 **Fix.** The bulk lane has the main lane's delay limit, with 2 s more. Before a delay is measured it holds its share of 5 s of the
 capacity. Expired messages are not sealed. A replica that has not heard the leader for 1 s answers large messages with `unavailable`.
+Hedges of large messages get a third of the submitted bytes and 256 KiB/s; without that, one of two runs took 80 s to recover.
 
 **Cost.** A burst of large messages at one replica gets `busy` earlier: from 12 MB with 13 members and 4 MB with 40, by default.
 
 **Open.** A large message that is admitted before the cut is noticed waits for the link or the next leader.
 
-**Tests.** `burst_of_large_messages_leaves_a_queue_of_a_few_seconds` and `refuses_large_messages_without_a_link_to_the_leader`.
+**Tests.** `burst_of_large_messages_leaves_a_queue_of_a_few_seconds`, `refuses_large_messages_without_a_link_to_the_leader` and
+`sustained_hedges_of_large_messages_are_about_half_of_their_load`.

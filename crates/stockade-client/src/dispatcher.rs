@@ -241,7 +241,7 @@ impl Dispatcher {
 
     fn admit_submission(&mut self, submission: Submission, is_shed: bool) {
         self.pending_bytes += get_pending_charge(&submission.message);
-        self.hedge_budget.record_submission();
+        self.hedge_budget.record_submission(submission.message.get_encoding().len());
         let options = submission.options;
         let mut pending = Pending {
             submission,
@@ -453,7 +453,8 @@ impl Dispatcher {
             if is_overtaken && is_small && self.selector.record_suspicion(self.now, replica) {
                 self.update_candidates();
             }
-            if !self.hedge_budget.try_consume(!is_overtaken) {
+            if !self.hedge_budget.try_consume(pending.submission.message.get_encoding().len(), !is_overtaken)
+            {
                 return self.wait_for_timer(pending, ((self.now - sent_at) / 2).min(2 * hedge_delay));
             }
             if pending.outstanding.len() >= self.membership.thresholds.one_honest {

@@ -101,11 +101,18 @@ impl PendingTable {
 /// them all would add load exactly when the group has none to spare.
 ///
 /// The budget follows the client's own load, so that many small clients together hedge no more than a large one.
+/// Large messages also have a budget in bytes, since ten of them per second can be the group's whole capacity.
 pub(crate) struct HedgeBudget {
     balance: f64,
+    large_balance_bytes: f64,
     /// A moving average.
     submissions_per_s: f64,
     refilled_at: Instant,
+}
+
+/// Returns `size_bytes` for a large message, and 0 for a small one.
+fn get_large_bytes(size_bytes: usize) -> f64 {
+    if size_bytes > MAX_INLINE_MESSAGE_BYTES { size_bytes as f64 } else { 0.0 }
 }
 
 impl HedgeBudget {
@@ -118,34 +125,51 @@ impl HedgeBudget {
     /// Blind hedges leave the refill of this time for the others.
     const RESERVE_S: f64 = 2.5;
     const AVERAGING_S: f64 = 2.0;
+    const MAX_LARGE_BALANCE_BYTES: f64 = (8 << 20) as f64;
+    const LARGE_REFILL_BYTES_PER_S: f64 = (256 << 10) as f64;
+    /// Hostile entry replicas get up to this share of the submitted bytes.
+    const LARGE_SHARE: f64 = 1.0 / 3.0;
 
     pub fn new(now: Instant) -> Self {
-        Self { balance: Self::INITIAL_BALANCE, submissions_per_s: 0.0, refilled_at: now }
+        Self {
+            balance: Self::INITIAL_BALANCE,
+            large_balance_bytes: Self::MAX_LARGE_BALANCE_BYTES,
+            submissions_per_s: 0.0,
+            refilled_at: now,
+        }
     }
 
     fn get_refill_per_s(&self) -> f64 {
         (self.submissions_per_s / 10.0).clamp(10.0, 400.0)
     }
 
-    pub fn record_submission(&mut self) {
+    fn add_large_balance(&mut self, size_bytes: f64) {
+        self.large_balance_bytes = (self.large_balance_bytes + size_bytes).min(Self::MAX_LARGE_BALANCE_BYTES);
+    }
+
+    pub fn record_submission(&mut self, size_bytes: usize) {
+        self.add_large_balance(Self::LARGE_SHARE * get_large_bytes(size_bytes));
         self.submissions_per_s += 1.0 / Self::AVERAGING_S;
     }
 
     pub fn refill_balance(&mut self, now: Instant, receipt_count: usize) {
         let elapsed: Duration = now - std::mem::replace(&mut self.refilled_at, now);
         self.submissions_per_s *= (-elapsed.as_secs_f64() / Self::AVERAGING_S).exp();
+        self.add_large_balance(elapsed.as_secs_f64() * Self::LARGE_REFILL_BYTES_PER_S);
         let refill_per_s = self.get_refill_per_s();
         let earned = elapsed.as_secs_f64() * refill_per_s + receipt_count as f64 * Self::PER_RECEIPT;
         // A balance above the capacity stays, because the messages of an earlier burst may still need it.
         self.balance = (self.balance + earned).min(self.balance.max(refill_per_s * Self::CAPACITY_S));
     }
 
-    pub fn try_consume(&mut self, is_blind: bool) -> bool {
+    pub fn try_consume(&mut self, size_bytes: usize, is_blind: bool) -> bool {
         let (cost, reserve) =
             if is_blind { (Self::BLIND_COST, self.get_refill_per_s() * Self::RESERVE_S) } else { (1.0, 0.0) };
-        let is_available = self.balance >= cost + reserve;
+        let is_available =
+            self.balance >= cost + reserve && self.large_balance_bytes >= get_large_bytes(size_bytes);
         if is_available {
             self.balance -= cost;
+            self.large_balance_bytes -= get_large_bytes(size_bytes);
         }
         is_available
     }
@@ -156,20 +180,26 @@ mod tests {
     use super::*;
 
     /// Returns the hedges of one minute in which every message is overdue.
-    fn count_hedges(submissions_per_s: u64) -> usize {
+    fn count_hedges(submissions_per_s: u64, size_bytes: usize) -> usize {
         let start = Instant::now();
         let mut budget = HedgeBudget::new(start);
         let try_hedge = |index: &u64| {
             budget.refill_balance(start + Duration::from_micros(index * 1_000_000 / submissions_per_s), 0);
-            budget.record_submission();
-            budget.try_consume(false)
+            budget.record_submission(size_bytes);
+            budget.try_consume(size_bytes, false)
         };
         (0..60 * submissions_per_s).filter(try_hedge).count()
     }
 
     #[test]
     fn sustained_hedges_are_a_tenth_of_the_load_of_small_and_large_clients() {
-        assert!((1_500..1_700).contains(&count_hedges(100)));
-        assert!((23_000..25_100).contains(&count_hedges(4_000)));
+        assert!((1_500..1_700).contains(&count_hedges(100, 512)));
+        assert!((23_000..25_100).contains(&count_hedges(4_000, 512)));
+    }
+
+    #[test]
+    fn sustained_hedges_of_large_messages_are_about_half_of_their_load() {
+        let hedge_count = count_hedges(11, 200_000);
+        assert!((220..350).contains(&hedge_count), "hedge_count={hedge_count} of 660");
     }
 }

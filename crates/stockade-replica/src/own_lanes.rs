@@ -42,6 +42,8 @@ pub(crate) struct OwnLanes {
     /// The own batches of the log, by digest, until the replica becomes a voter.
     recovered: BTreeMap<Digest, Arc<Batch>>,
     is_space_low: bool,
+    /// Until when the share of the deduplication table is reported as full.
+    table_full_until: Instant,
     /// The charges of the empty batches since the main lane's last message or record.
     trailing_empty_bytes: u64,
     /// Of the main lane and of the bulk lane.
@@ -202,6 +204,17 @@ impl OwnLanes {
         }
     }
 
+    fn record_table_use(&mut self, context: &Context, orderer: &Orderer) {
+        if orderer.get_ledger().count_admissible_messages(context.id, &context.membership.epoch) == 0 {
+            self.table_full_until = context.now.instant + TABLE_FULL_DURATION;
+        }
+    }
+
+    /// Returns whether the share of the deduplication table was full within [`TABLE_FULL_DURATION`].
+    pub fn is_table_full(&self, now: Instant) -> bool {
+        now < self.table_full_until
+    }
+
     pub fn admit_message(
         &mut self,
         context: &Context,
@@ -244,6 +257,7 @@ impl OwnLanes {
             )
             || !context.pending_epoch.into_iter().chain([&context.membership.epoch]).all(fits_epoch)
         {
+            self.record_table_use(context, orderer);
             return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
         }
         let is_first = !is_large && !writer.has_pending_messages();
@@ -493,6 +507,7 @@ impl OwnLanes {
             .for_each(|(sender, tip)| sender.finalize_batches(tip.sequence));
         self.unproposed.retain(|&(sequence, _)| sequence > final_tips[0].sequence);
         self.delivered_at = has_messages.then_some(now).or(self.delivered_at);
+        self.record_table_use(context, orderer);
         let (ledger, Some(writer)) = (orderer.get_ledger(), &mut self.writer) else { return };
         let block_time_ms = ledger.get_head().timestamp_ms;
         for tip in final_tips {

@@ -57,7 +57,7 @@ pub struct ReplicaStatus {
     /// What the replica suspected the previous leader of when its view ended, if anything.
     #[serde(default)]
     pub view_change_cause: Option<String>,
-    /// Whether this replica's lanes have used their share of the deduplication table.
+    /// Whether this replica's lanes had used their share of the deduplication table within the last 5 s.
     #[serde(default)]
     pub is_deduplication_full: bool,
     /// How much of that share they have used. Only the replica's own API reads it.

@@ -121,3 +121,17 @@ fn reports_admitted_messages_that_delivery_skips() -> TestResult {
     assert_eq!(simulation.get_dropped_count() as u64, admitted_count);
     Ok(())
 }
+
+#[test]
+fn reports_a_full_table_although_it_releases_a_few_entries_each_second() -> TestResult {
+    let mut simulation = start_group_with_table(4, 1_000)?;
+    let is_full = |simulation: &Simulation| simulation.get_status(1).unwrap().is_deduplication_full;
+    while !is_full(&simulation) {
+        offer_load(&mut simulation, 1..2, 30, 1)?;
+    }
+    for (duration_s, expected) in [(4, true), (4, false)] {
+        simulation.run_for(Duration::from_secs(duration_s))?;
+        assert_eq!(is_full(&simulation), expected);
+    }
+    Ok(())
+}
