@@ -338,7 +338,10 @@ impl Dispatcher {
         pending.attempt_count += 1;
         // Disseminating a large message takes up to about a microsecond per byte.
         let large_bytes = if pending.is_small() { 0 } else { message.get_encoding().len() };
-        let delay = self.selector.get_hedge_delay(replica) + Duration::from_micros(large_bytes as u64);
+        // An attempt that is alone gets the time of the slowest upload that a replica accepts by default. A hedge
+        // would share the uplink, and make both time out.
+        let transfer_us = large_bytes as u64 * if is_first { 4 } else { 1 };
+        let delay = self.selector.get_hedge_delay(replica) + Duration::from_micros(transfer_us);
         // Each unanswered hedge makes it likelier that the whole group is stalled.
         let excess_count = pending.outstanding.len().saturating_sub(2).min(4);
         Some(delay * (1 << excess_count))

@@ -169,3 +169,13 @@ async fn busy_epoch_check_does_not_fail_a_query() {
     };
     tokio::join!(client.query_service("key", None), end_overload).0.unwrap();
 }
+
+#[tokio::test]
+async fn hedge_waits_for_the_slowest_upload_of_a_large_message() {
+    let group = MockGroup::start(&[Behavior::Stall; 4]);
+    let client =
+        group.create_client(ClientConfig { submit_timeout: Duration::from_secs(5), ..Default::default() });
+    let message = client.create_message(&vec![0; 2 << 20]).unwrap();
+    client.submit_message(message, Default::default()).await.unwrap_err();
+    assert_eq!(group.lock_log().submission_counts.iter().sum::<usize>(), 1);
+}
