@@ -1,11 +1,17 @@
-"""Records how `format-1.tar.gz` was made with the binaries of release 171778e. Never regenerate it with later ones.
+"""Records how the archives in this directory were made. Each has the files of the release in its name; never regenerate one with later binaries.
 
-    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY
-    tar -czSf format-1.tar.gz --owner=0 --group=0 -C OUTPUT_DIRECTORY .
+    python3 create_fixture.py BINARY_DIRECTORY OUTPUT_DIRECTORY pruned|pending|recovered BASE_PORT
+    tar -czSf RELEASE-SCENARIO.tar.gz --owner=0 --group=0 -C OUTPUT_DIRECTORY .
 
 Debian's libfaketime sets the clock back, so that the blocks are in the past everywhere. The keys are public.
-Replica 0 has the whole history, replicas 1 and 2 have pruned, and replica 3 has restored a snapshot and rejoined.
-Epoch 2 changes a parameter. All four are killed under load, so they hold batches and proposals that are not final.
+Every scenario ends by killing all four replicas under load, so they hold batches and proposals that are not final.
+A release with the command `backup` then backs up replica 1.
+
+pruned:    Replica 0 has the whole history, replicas 1 and 2 have pruned, and replica 3 has restored a snapshot and
+           rejoined. Epoch 2 changes a parameter.
+pending:   The log has a quorum's approvals of epoch 1, but its closing block is not final. strace delays each sync.
+           Try values of KILL_DELAY_S until the kill falls into that interval, which the tests assert.
+recovered: Replicas 2 and 3 lost their disks, and `recovery` started epoch 1.
 """
 
 import base64
@@ -23,15 +29,16 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
-BASE_PORT = 8900
+SCENARIO, BASE_PORT = sys.argv[3], int(sys.argv[4])
 CLOCK_OFFSET_S = -1000 * 86_400
 os.environ["LD_PRELOAD"] = "/usr/lib/x86_64-linux-gnu/faketime/libfaketimeMT.so.1"
 os.environ |= {"FAKETIME": str(CLOCK_OFFSET_S), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
 binary_directory, output_directory = (
-    Path(argument).resolve() for argument in sys.argv[1:]
+    Path(argument).resolve() for argument in sys.argv[1:3]
 )
 processes: dict[int, subprocess.Popen[bytes]] = {}
 saved_messages: list[dict[str, Any]] = []
+threads: list[threading.Thread] = []
 key_numbers = itertools.count()
 
 
@@ -49,6 +56,9 @@ def start_replica(replica: int, has_retention: bool) -> None:
         else text
     )
     command = [str(binary_directory / "stockade-key-value"), "--config", str(path)]
+    if SCENARIO == "pending":
+        tracer = "strace -Df --seccomp-bpf -o /dev/null -e fdatasync -e inject=fdatasync:delay_exit=50000"
+        command = tracer.split() + command
     processes[replica] = subprocess.Popen(command, stdin=subprocess.PIPE)
 
 
@@ -96,12 +106,37 @@ def submit_until_failure(replica: int) -> None:
         time.sleep(0.007 * replica)
 
 
-output_directory.mkdir()
-run_command(
-    f"init --replicas 4 --output-directory . --base-port {BASE_PORT} --parameter block_interval_ms=10"
-    " --set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576"
-)
-try:
+def start_load() -> None:
+    expected_count = len(saved_messages) + 60
+    for index in range(8):
+        threads.append(threading.Thread(target=submit_until_failure, args=(index % 4,)))
+        threads[-1].start()
+    wait_until(lambda: len(saved_messages) >= expected_count)
+
+
+def kill_replicas() -> None:
+    for process in processes.values():
+        process.kill()
+    for process in processes.values():
+        process.wait()
+    for thread in threads:
+        thread.join()
+
+
+def start_group() -> None:
+    for index in range(4):
+        start_replica(index, has_retention=False)
+    for index in list(range(4)) * 4:
+        wait_until(lambda replica=index: save_message(replica, 10, 60_000))
+
+
+def create_backup(replica: int, name: str) -> None:
+    run_command(
+        f"backup create --config replica-{replica}/config.toml --output-directory {name}"
+    )
+
+
+def create_pruned_group() -> None:
     for index in range(4):
         start_replica(index, has_retention=index > 0)
     for _ in range(12):
@@ -132,19 +167,61 @@ try:
     run_command("group update --group group.toml")
     wait_until(lambda: save_message(0, 100_000, 60_000))
 
-    threads = [
-        threading.Thread(target=submit_until_failure, args=(index % 4,))
-        for index in range(8)
-    ]
-    expected_count = len(saved_messages) + 60
-    for thread in threads:
-        thread.start()
-    wait_until(lambda: len(saved_messages) >= expected_count)
+    start_load()
+
+
+def create_pending_group() -> None:
+    start_group()
+    proposal = run_command(
+        "member propose --config replica-0/config.toml --parameter block_interval_ms=5"
+    )
+    run_command(f"member approve --config replica-1/config.toml {proposal['id']}")
+    start_load()
+    arguments = f"member approve --config replica-2/config.toml {proposal['id']}"
+    processes[4] = subprocess.Popen(
+        [binary_directory / "stockade", *arguments.split()], cwd=output_directory
+    )
+    time.sleep(float(os.environ["KILL_DELAY_S"]))
+
+
+def create_recovered_group() -> None:
+    start_group()
+    start_load()
+    kill_replicas()
+    for index in (0, 1):
+        shutil.rmtree(output_directory / f"replica-{index + 2}/data")
+        create_backup(index, f"recovery-{index}")
+    options = "--plan recovery.plan --backup"
+    backup = run_command(
+        f"recovery plan --group group.toml {options} recovery-0 recovery-1"
+    )["backup"]
+    for step, index in itertools.product(("sign", "sign", "apply"), range(4)):
+        run_command(
+            f"recovery {step} --config replica-{index}/config.toml {options} {backup}"
+        )
+    for index in (0, 1):
+        shutil.rmtree(output_directory / f"recovery-{index}")
+    start_group()
+    start_load()
+
+
+output_directory.mkdir()
+run_command(
+    f"init --replicas 4 --output-directory . --base-port {BASE_PORT} --parameter block_interval_ms=10"
+    " --set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576"
+)
+try:
+    {
+        "pruned": create_pruned_group,
+        "pending": create_pending_group,
+        "recovered": create_recovered_group,
+    }[SCENARIO]()
 finally:
-    for process in processes.values():
-        process.kill()
-for thread in threads:
-    thread.join()
+    kill_replicas()
+if "backup" in subprocess.check_output(
+    [binary_directory / "stockade", "--help"], text=True
+):
+    create_backup(1, "backup")
 for path in [*output_directory.rglob("ballast"), *output_directory.rglob("*.sock")]:
     path.unlink()
 (output_directory / "receipts.json").write_text(json.dumps(saved_messages))

@@ -1,4 +1,4 @@
-//! Opens a group that release 171778e wrote and left killed under load. `create_fixture.py` describes its content.
+//! Opens groups that earlier releases wrote and left killed under load. `create_fixture.py` describes their content.
 
 use std::{
     fs,
@@ -12,13 +12,37 @@ use std::{
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use stockade_node::{NodeConfig, load_identity};
+use stockade_recovery::{Backup, restore_backup};
 use stockade_storage::IdLookup;
 use stockade_types::{Digest, GroupFile, Receipt};
 use tempfile::TempDir;
 
-/// The certified epochs fix the replicas' ports at 8900 to 8907. A listener on the next port reserves them.
-const BASE_PORT: u16 = 8900;
 const TIMEOUT: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy)]
+struct Fixture {
+    name: &'static str,
+    /// The certified epochs fix eight ports from this one. A listener on the next port reserves them.
+    base_port: u16,
+    /// The newest epoch that the files prove.
+    epoch: u64,
+}
+
+impl Fixture {
+    fn is_pruned(self) -> bool {
+        self.name.ends_with("pruned")
+    }
+
+    fn has_pending_epoch(self) -> bool {
+        self.name.ends_with("pending")
+    }
+}
+
+const FIRST_PRUNED: Fixture = Fixture { name: "171778e-pruned", base_port: 8900, epoch: 2 };
+const FIRST_PENDING: Fixture = Fixture { name: "171778e-pending", base_port: 8910, epoch: 0 };
+const SECOND_PRUNED: Fixture = Fixture { name: "66b9789-pruned", base_port: 8920, epoch: 2 };
+const SECOND_PENDING: Fixture = Fixture { name: "66b9789-pending", base_port: 8930, epoch: 0 };
+const SECOND_RECOVERED: Fixture = Fixture { name: "66b9789-recovered", base_port: 8940, epoch: 1 };
 
 struct SavedMessage {
     request: Value,
@@ -33,10 +57,10 @@ fn decode_base64(value: &Value) -> Vec<u8> {
     BASE64_STANDARD.decode(value.as_str().unwrap()).unwrap()
 }
 
-fn extract_fixture() -> (TempDir, Vec<SavedMessage>) {
+fn extract_fixture(fixture: Fixture) -> (TempDir, Vec<SavedMessage>) {
     let directory = TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/compatibility/format-1.tar.gz");
-    assert!(Command::new("tar").args(["-xzf", archive]).current_dir(&directory).status().unwrap().success());
+    let archive = format!("{}/tests/compatibility/{}.tar.gz", env!("CARGO_MANIFEST_DIR"), fixture.name);
+    assert!(Command::new("tar").args(["-xzf", &archive]).current_dir(&directory).status().unwrap().success());
     let replies: Vec<Value> =
         serde_json::from_slice(&fs::read(directory.path().join("receipts.json")).unwrap()).unwrap();
     let parse_reply = |reply: Value| SavedMessage {
@@ -68,16 +92,15 @@ fn wait_for_value<T>(description: &str, mut get_value: impl FnMut() -> Option<T>
     }
 }
 
-#[test]
-fn reads_the_group_file_receipts_and_logs() {
-    let (directory, messages) = extract_fixture();
+fn check_stored_files(fixture: Fixture) {
+    let (directory, messages) = extract_fixture(fixture);
     let epochs = GroupFile::read_from(&directory.path().join("group.toml")).unwrap().epochs;
-    assert_eq!(epochs.get_newest().epoch.number, 2);
+    assert_eq!(epochs.get_newest().epoch.number, fixture.epoch);
     for SavedMessage { receipt, message_id, index, height, .. } in &messages {
         assert_eq!(receipt.verify(&epochs).unwrap().height, *height);
         assert_eq!((receipt.inclusion.message_id, receipt.inclusion.index), (*message_id, *index));
     }
-    let mut unfinalized_batch_count = 0;
+    let (mut unfinalized_batch_count, mut has_closing_proposal) = (0, false);
     for replica in 0..4 {
         let config = NodeConfig::read_from(&get_config_path(directory.path(), replica)).unwrap();
         let storage_config = config.to_storage_config(load_identity(&config).unwrap().0.get_public_key());
@@ -86,7 +109,10 @@ fn reads_the_group_file_receipts_and_logs() {
         let expected_epochs = epochs.get_proofs().iter().map(|proof| &proof.epoch);
         assert!(recovered.epoch_proofs.iter().map(|proof| &proof.epoch).eq(expected_epochs));
         assert_eq!(storage.replay.last().unwrap().header.height, reader.get_stored_height());
-        assert_eq!(reader.get_first_height() == 1, replica == 0);
+        assert_eq!(reader.get_first_height() == 1, replica == 0 || !fixture.is_pruned());
+        has_closing_proposal |= recovered.proposals.iter().any(|proposal| {
+            proposal.header.next_epoch.is_some() && proposal.header.height > reader.get_final_height()
+        });
         assert!(recovered.checkpoint.is_some());
         let prepared = recovered.signing_state.unwrap().prepared.unwrap();
         prepared.verify(epochs.get_newest()).unwrap();
@@ -106,6 +132,15 @@ fn reads_the_group_file_receipts_and_logs() {
         }
     }
     assert!(unfinalized_batch_count > 0);
+    assert_eq!(has_closing_proposal, fixture.has_pending_epoch());
+}
+
+#[test]
+fn reads_the_group_file_receipts_and_logs() {
+    for fixture in [FIRST_PRUNED, FIRST_PENDING, SECOND_PRUNED, SECOND_PENDING, SECOND_RECOVERED] {
+        eprintln!("fixture {}", fixture.name);
+        check_stored_files(fixture);
+    }
 }
 
 struct ReplicaProcess(Child);
@@ -125,10 +160,9 @@ impl Drop for ReplicaProcess {
 
 /// Repeats the request until it succeeds. A final refusal fails the test.
 #[track_caller]
-fn send_request(replica: u16, path: &str, body: Option<&Value>) -> Value {
+fn send_request(port: u16, path: &str, body: Option<&Value>) -> Value {
     let config = ureq::Agent::config_builder().proxy(None).timeout_global(Some(TIMEOUT));
-    let (agent, url) =
-        (config.build().new_agent(), format!("http://127.0.0.1:{}{path}", BASE_PORT + replica));
+    let (agent, url) = (config.build().new_agent(), format!("http://127.0.0.1:{port}{path}"));
     wait_for_value(&url, || {
         let response = match body {
             Some(body) => agent.post(&url).content_type("application/json").send(body.to_string()),
@@ -139,10 +173,37 @@ fn send_request(replica: u16, path: &str, body: Option<&Value>) -> Value {
     })
 }
 
-#[test]
-fn continues_the_group_with_every_receipt_and_the_service_state() {
-    let (directory, messages) = extract_fixture();
-    let _reservation = wait_for_value("the ports", || TcpListener::bind(("127.0.0.1", BASE_PORT + 8)).ok());
+/// Replaces the data of replica 3 with the backup of replica 1.
+fn restore_from_backup(directory: &Path, fixture: Fixture) {
+    let epochs = GroupFile::read_from(&directory.join("group.toml")).unwrap().epochs;
+    let backup = Backup::open(&directory.join("backup"), &epochs).unwrap();
+    let report = backup.verify().unwrap();
+    assert_eq!((report.epoch, report.first_height > 1), (fixture.epoch, fixture.is_pruned()));
+    assert!(report.damaged_heights.is_empty() && report.rebuilt_heights.is_empty(), "{report:?}");
+    assert!(report.damaged_snapshot_heights.is_empty() && !report.lacks_snapshot, "{report:?}");
+    assert!(report.end_index - report.first_index >= 40 && !report.snapshot_heights.is_empty(), "{report:?}");
+    let config = NodeConfig::read_from(&get_config_path(directory, 3)).unwrap();
+    let target = config.to_storage_config(load_identity(&config).unwrap().0.get_public_key());
+    fs::remove_dir_all(&target.directory).unwrap();
+    restore_backup(&backup, &target).unwrap();
+    let reader = stockade_storage::open(&target, drop).unwrap().reader;
+    assert_eq!(
+        (reader.get_first_height(), reader.get_final_height()),
+        (report.first_height, report.certified_height)
+    );
+}
+
+/// Checks every receipt and the service's state on all replicas, after each has saved a new message.
+fn continue_group(fixture: Fixture, restores_backup: bool) {
+    let (directory, messages) = extract_fixture(fixture);
+    if restores_backup {
+        restore_from_backup(directory.path(), fixture);
+    }
+    let expected_epoch = fixture.epoch + u64::from(fixture.has_pending_epoch()) + u64::from(restores_backup);
+    let send_request =
+        |replica, path: &str, body: Option<&Value>| send_request(fixture.base_port + replica, path, body);
+    let _reservation =
+        wait_for_value("the ports", || TcpListener::bind(("127.0.0.1", fixture.base_port + 8)).ok());
     let start_replica = |replica| {
         let mut command = Command::new(env!("CARGO_BIN_EXE_stockade-key-value"));
         command.arg("--config").arg(get_config_path(directory.path(), replica));
@@ -158,12 +219,16 @@ fn continues_the_group_with_every_receipt_and_the_service_state() {
     for (replica, process) in (0..).zip(&mut processes) {
         wait_for_value("the service", || (process.query_store("get upgraded-3") == "\"yes\"").then_some(()));
         let status = send_request(replica, "/v1/status", None);
-        assert_eq!(status["epoch"], 2, "a replica rejoined");
+        assert_eq!(status["epoch"], expected_epoch, "only a restored replica may rejoin");
+        assert!(
+            status["sanctions"].as_array().unwrap().iter().all(|sanction| sanction["class"] == "statistical"),
+            "{status}"
+        );
         for message in &messages {
             // The services of replicas 1 to 3 get the pruned messages from a snapshot.
             let (key, value) = str::from_utf8(&message.payload[4..]).unwrap().split_once(' ').unwrap();
             assert!(process.query_store(&format!("get {key}")).trim_matches('"') == value, "{key}");
-            if replica == 0 || Some(message.index) >= status["first_index"].as_u64() {
+            if replica == 0 || !fixture.is_pruned() || Some(message.index) >= status["first_index"].as_u64() {
                 let page = send_request(
                     replica,
                     &format!("/v1/messages?from_index={}&limit=1", message.index),
@@ -174,5 +239,29 @@ fn continues_the_group_with_every_receipt_and_the_service_state() {
                 assert_eq!(reply["index"], message.index);
             }
         }
+    }
+}
+
+#[test]
+fn continues_the_group_with_every_receipt_and_the_service_state() {
+    continue_group(FIRST_PRUNED, false);
+    continue_group(SECOND_PRUNED, false);
+}
+
+#[test]
+fn starts_the_epoch_that_was_pending() {
+    continue_group(FIRST_PENDING, false);
+    continue_group(SECOND_PENDING, false);
+}
+
+#[test]
+fn continues_a_group_that_had_been_recovered() {
+    continue_group(SECOND_RECOVERED, false);
+}
+
+#[test]
+fn restores_a_replica_from_a_backup() {
+    for fixture in [SECOND_RECOVERED, SECOND_PENDING, SECOND_PRUNED] {
+        continue_group(fixture, true);
     }
 }
