@@ -67,6 +67,12 @@ pub enum RecoveryError {
     )]
     UncoveredBlock { directory: PathBuf, height: u64 },
     #[error(
+        "the backup cannot extend the log in data directory {directory} and lacks its blocks at heights {heights:?}, \
+         which a member without retention_s keeps; set snapshots.retention_s and repeat the command, which then moves \
+         that log to a subdirectory"
+    )]
+    OmittedHistory { directory: PathBuf, heights: RangeInclusive<u64> },
+    #[error(
         "this member has signed another closing block for epoch {0}, and two complete plans would fork the group; \
          pass --force only if the other plan is destroyed"
     )]

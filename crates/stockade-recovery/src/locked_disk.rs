@@ -19,7 +19,6 @@ pub(crate) fn list_block_records((block, batches): WholeBlock) -> impl Iterator<
 
 impl LockedDisk {
     pub fn open(config: &StorageConfig) -> Result<Self, RecoveryError> {
-        stockade_storage::finish_import(&config.directory)?;
         let (sender, events) = mpsc::channel();
         // As at the replica's start. A write would otherwise record a damaged, pruned log as starting at height 1.
         let read_snapshot = |heights: RangeInclusive<u64>| {

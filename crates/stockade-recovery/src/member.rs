@@ -4,6 +4,8 @@
 //! state before it signs a closing block, so that a complete plan leaves no quorum in the old epoch. A disk gets a new
 //! signing state only together with the closing block, and only while it has no block of the new epoch.
 
+use std::path::PathBuf;
+
 use stockade_storage::{Storage, StorageConfig, delete_id_runs_above};
 use stockade_types::{
     BlockRef, Digest, EpochChain, EpochProof, Member, RECOVERY_VIEW, ReplicaId, SecretKey, SigningState,
@@ -25,6 +27,8 @@ pub struct LocalMember {
     pub key: SecretKey,
     /// The member's data directory, which may be missing.
     pub storage: StorageConfig,
+    /// Whether the member has `retention_s`, and so permits the removal of old blocks from its log.
+    pub has_retention: bool,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
     /// The time of the member's host, in milliseconds since the Unix epoch.
@@ -32,6 +36,11 @@ pub struct LocalMember {
 }
 
 impl LocalMember {
+    /// Returns the directories to which [`apply_plan`] has moved a log of this member, oldest first.
+    pub fn list_replaced_logs(&self) -> Vec<PathBuf> {
+        stockade_storage::list_replaced_logs(&self.storage.directory)
+    }
+
     /// Returns the member's entry in the newest of `epochs`, which must have its key.
     fn require_entry<'a>(&self, epochs: &'a EpochChain) -> Result<&'a Member, RecoveryError> {
         let (epoch, replica) = (&epochs.get_newest().epoch, self.replica);
@@ -190,6 +199,11 @@ pub fn apply_plan(
     let mut missing_heights = reader.get_final_height() + 1..=base_height;
     let replaces_blocks =
         has_unusable_blocks || missing_heights.any(|height| backup.read_block(height).is_err());
+    let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
+    let omitted_heights = first_height..=stored_height.min(backup_first_height - 1);
+    if replaces_blocks && !member.has_retention && !omitted_heights.is_empty() {
+        return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });
+    }
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
         import_backup(backup, &member.storage, state, replaces_blocks)?;

@@ -77,6 +77,8 @@ pub(crate) fn replay_log(
     let (mut governance, mut newest_certificates) = (Arc::new(governance), VecDeque::new());
     for block in blocks {
         let (height, previous) = (block.header.height, ledger.get_head());
+        (known_epochs.check_block(block.header.epoch, height, block.summary.block))
+            .map_err(StartError::AbandonedLog)?;
         if height > previous.height {
             if (height, block.header.parent) != (previous.height + 1, previous.digest) {
                 return Err(StartError::LogGap { height, previous_height: previous.height });
@@ -94,6 +96,8 @@ pub(crate) fn replay_log(
     }
     let head = ledger.get_head();
     known_epochs.check_log_end(&epochs, head.height, head.digest).map_err(StartError::AbandonedLog)?;
+    (recovered.unreplayed_headers.iter().try_for_each(|header| known_epochs.check_header(header)))
+        .map_err(StartError::AbandonedLog)?;
     Ok(ReplayedLog { ledger, governance, epochs, newest_certificates })
 }
 

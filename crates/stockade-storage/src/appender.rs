@@ -143,6 +143,11 @@ impl Appender {
             return Err(StorageError::HeightGap { height, stored_height });
         }
         let earlier_copy = (height <= stored_height).then(|| self.blocks.read_block(height).ok()).flatten();
+        // A log must not mix two histories, since its checkpoints and derived files would then belong to either.
+        if earlier_copy.as_ref().is_some_and(|stored| stored.block.summary.block != block.summary.block) {
+            let directory = self.blocks.disk.directory.clone();
+            return Err(StorageError::ConflictingBlock { directory, height });
+        }
         let locate_batch = |(batch_index, tip)| {
             let earlier_location = || earlier_copy.as_ref()?.batch_locations.get(batch_index);
             self.manifest

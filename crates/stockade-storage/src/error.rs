@@ -40,6 +40,11 @@ pub enum StorageError {
     ReplayFailed { directory: PathBuf, cause: ReadError },
     #[error("final block has height {height}, but the log ends at height {stored_height}")]
     HeightGap { height: u64, stored_height: u64 },
+    #[error(
+        "data directory {directory} holds another final block at height {height} than the group, so a recovery has \
+         abandoned its log; move the directory away, and the replica rejoins"
+    )]
+    ConflictingBlock { directory: PathBuf, height: u64 },
     #[error("{kind} of {size_bytes} bytes exceeds the limit of {limit_bytes} bytes")]
     TooLarge { kind: &'static str, size_bytes: usize, limit_bytes: usize },
     #[error("cannot {operation} {path}: {source}")]

@@ -147,6 +147,11 @@ fn list_archive_paths(directory: &Path) -> impl Iterator<Item = PathBuf> {
     (1..).map(|number| directory.join(format!("replaced-log-{number}")))
 }
 
+/// Returns the subdirectories of `directory` to which imports have moved a log with blocks, oldest first.
+pub fn list_replaced_logs(directory: &Path) -> Vec<PathBuf> {
+    list_archive_paths(directory).take_while(|path| path.exists()).collect()
+}
+
 /// Returns whether an installation has removed the old log, and not yet moved the new one.
 fn is_installing(directory: &Path) -> bool {
     directory.join(STAGING_DIRECTORY).join(LOG_DIRECTORY).exists() && !directory.join(LOG_DIRECTORY).exists()
@@ -170,12 +175,18 @@ fn move_staged_files(directory: &Path, archive: &Path) -> Result<(), StorageErro
 
 /// Completes an interrupted [`LogImport::install_log`]. The staged log then holds the only copy of the signing state.
 pub fn finish_import(directory: &Path) -> Result<(), StorageError> {
-    let _lock = disk::lock_directory(directory)?;
+    lock_and_finish_import(directory).map(drop)
+}
+
+/// Like [`finish_import`], but returns the lock. A log that is created before this step would hide the staged one.
+pub(crate) fn lock_and_finish_import(directory: &Path) -> Result<AttachedFile, StorageError> {
+    let lock = disk::lock_directory(directory)?;
     if !is_installing(directory) {
-        return Ok(());
+        return Ok(lock);
     }
     let discard_directory = directory.join(STAGING_DIRECTORY).join(DISCARD_DIRECTORY);
-    let newest_archive = list_archive_paths(directory).take_while(|path| path.exists()).last();
+    let newest_archive = list_replaced_logs(directory).pop();
     let archive = newest_archive.filter(|_| !discard_directory.exists()).unwrap_or(discard_directory);
-    move_staged_files(directory, &archive)
+    move_staged_files(directory, &archive)?;
+    Ok(lock)
 }

@@ -58,7 +58,7 @@ pub use config::StorageConfig;
 pub use copy::{LogCopy, copy_log, open_copy};
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
-pub use import::{LogImport, delete_id_runs_above, finish_import};
+pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_logs};
 pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
@@ -125,7 +125,7 @@ impl Shared {
 
 /// Creates a voting disk, whose signing state is the default value. Fails if the directory already has a log.
 pub fn initialize(config: &StorageConfig) -> Result<(), StorageError> {
-    let _lock = disk::lock_directory(&config.directory)?;
+    let _lock = import::lock_and_finish_import(&config.directory)?;
     let blocks = Arc::new(BlockStore::open(Disk::open(config)?)?);
     if !blocks.segments.list_segments().is_empty() {
         return Err(StorageError::AlreadyInitialized { directory: config.directory.clone() });
@@ -165,7 +165,7 @@ pub fn open_with_snapshots(
     read_snapshot: impl FnOnce(RangeInclusive<u64>) -> io::Result<Option<Checkpoint>>,
     on_event: impl Fn(StorageEvent) + Send + Sync + 'static,
 ) -> Result<Storage, StorageError> {
-    let lock = disk::lock_directory(&config.directory)?;
+    let lock = import::lock_and_finish_import(&config.directory)?;
     SpaceMonitor::new(config).prepare_ballast();
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, appender) = recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use stockade_types::{Batch, Checkpoint, FinalBlock, RecoveredState, SigningState};
+use stockade_types::{Batch, BlockHeader, Checkpoint, FinalBlock, RecoveredState, SigningState};
 
 use crate::{
     ReadError, StorageConfig, StorageError,
@@ -122,6 +122,7 @@ pub fn recover_log_with_snapshots(
         .filter_map(|&(_, location)| blocks.segments.read_record(location, RecordKind::Proposal))
         .filter_map(|body| borsh::from_slice(&body).ok())
         .collect();
+    let unreplayed_headers = read_unreplayed_headers(blocks, &manifest, final_height);
     let batches = read_pending_batches(blocks, config, &mut manifest);
     blocks.disk.check_reads()?;
     let appender = Appender::new(
@@ -132,7 +133,20 @@ pub fn recover_log_with_snapshots(
         earlier_log,
     )?;
     let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height, error: None };
-    Ok((RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals }, replay, appender))
+    let recovered =
+        RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals, unreplayed_headers };
+    Ok((recovered, replay, appender))
+}
+
+/// See [`RecoveredState::unreplayed_headers`].
+fn read_unreplayed_headers(blocks: &BlockStore, manifest: &Manifest, final_height: u64) -> Vec<BlockHeader> {
+    let heights = (final_height + 1).max(manifest.first_height)..=manifest.stored_height;
+    let newest = heights.rev().find_map(|height| blocks.read_uncached_block(height).ok());
+    (manifest.epoch_proofs.values().map(|proof| &proof.closing_header))
+        .filter(|header| header.height > final_height)
+        .chain(newest.as_ref().map(|stored| &stored.block.header))
+        .cloned()
+        .collect()
 }
 
 /// Returns the end position of the log and the signing state.

@@ -8,8 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{
-    Channel, EpochChain, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant, MAX_MEMBERS,
-    MemberSet, RecoveryId, ReplicaId, encode,
+    BlockHeader, Channel, EpochChain, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant,
+    MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, encode,
 };
 
 use crate::tuning::catch_up::{
@@ -59,6 +59,8 @@ pub struct CatchUp {
     peers: Vec<Peer>,
     linked: MemberSet,
     recoveries: RecoveryClaims,
+    /// See [`stockade_types::RecoveredState::unreplayed_headers`].
+    unreplayed_headers: Vec<BlockHeader>,
     /// The highest height that any linked peer claims, and that `f + 1` of them claim.
     highest_claim: u64,
     vouched_claim: u64,
@@ -81,16 +83,6 @@ pub struct CatchUp {
     events: VecDeque<SyncEvent>,
 }
 
-/// Fails if `proof` does not extend `epochs`, or shows that a recovery abandoned the replica's log.
-fn append_epoch_proof(
-    epochs: &mut EpochChain,
-    proof: Arc<EpochProof>,
-    context: &SyncContext,
-) -> Result<(), EpochChainError> {
-    epochs.append_proof(proof)?;
-    Ok(epochs.check_log_end(context.delivered_epochs, context.position.height, context.position.digest)?)
-}
-
 impl CatchUp {
     pub fn new(replica: ReplicaId) -> Self {
         Self {
@@ -98,6 +90,7 @@ impl CatchUp {
             peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
             linked: MemberSet::EMPTY,
             recoveries: RecoveryClaims::new(),
+            unreplayed_headers: Vec::new(),
             highest_claim: 0,
             vouched_claim: 0,
             behind_since: None,
@@ -115,6 +108,27 @@ impl CatchUp {
             status: SyncStatus::default(),
             events: VecDeque::new(),
         }
+    }
+
+    /// Refuses every epoch proof that contradicts one of `unreplayed_headers`, as for a delivered block.
+    pub fn with_unreplayed_headers(self, unreplayed_headers: Vec<BlockHeader>) -> Self {
+        Self { unreplayed_headers, ..self }
+    }
+
+    /// Fails if `proof` does not extend `epochs`, or shows that a recovery abandoned the replica's log.
+    fn append_epoch_proof(
+        &self,
+        epochs: &mut EpochChain,
+        proof: Arc<EpochProof>,
+        context: &SyncContext,
+    ) -> Result<(), EpochChainError> {
+        epochs.append_proof(proof)?;
+        self.unreplayed_headers.iter().try_for_each(|header| epochs.check_header(header))?;
+        Ok(epochs.check_log_end(
+            context.delivered_epochs,
+            context.position.height,
+            context.position.digest,
+        )?)
     }
 
     /// Returns a height that a correct member has reached, as of the last tick.
@@ -328,7 +342,7 @@ impl CatchUp {
             borsh::from_slice::<Arc<EpochProof>>(body).ok().filter(|proof| proof.epoch.number == epoch);
         // A correct peer may send an epoch of a newer format version, so a failure is not blamable.
         let Some(proof) = proof else { return Outcome::Missing };
-        if let Err(error) = append_epoch_proof(&mut epochs, proof.clone(), context) {
+        if let Err(error) = self.append_epoch_proof(&mut epochs, proof.clone(), context) {
             if !matches!(error, EpochChainError::Epoch(_)) {
                 self.recoveries.record_contradiction(peer);
             }
@@ -343,7 +357,7 @@ impl CatchUp {
     pub fn extend_epochs(&mut self, context: &SyncContext, other: &EpochChain) {
         let mut epochs = context.position.epochs.clone();
         for proof in other.get_proofs().iter().skip(epochs.get_proofs().len()) {
-            if let Err(error) = append_epoch_proof(&mut epochs, proof.clone(), context) {
+            if let Err(error) = self.append_epoch_proof(&mut epochs, proof.clone(), context) {
                 return tracing::warn!(%error, "the group file contradicts this replica's epochs or log");
             }
             self.events.push_back(SyncEvent::EpochProof(proof.clone()));

@@ -110,6 +110,9 @@ pub struct RecoveredState {
     pub batches: Vec<Arc<Batch>>,
     /// At least every stored proposal above the final height, in the order of appending.
     pub proposals: Vec<Arc<Proposal>>,
+    /// If damage has set the start back, the headers of the closing blocks and of the newest readable block that stay
+    /// stored above the final height. A later start can replay those blocks, so they count as a part of the log.
+    pub unreplayed_headers: Vec<BlockHeader>,
 }
 
 /// A request for stored history. Storage answers it; the requester verifies the answer.

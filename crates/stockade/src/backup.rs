@@ -81,7 +81,8 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     let key = read_key_file(&config.key_file)?;
     let storage = config.to_storage_config(key.get_public_key());
     let clock_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let member = LocalMember { replica: config.replica, key, storage, known_epochs, clock_ms };
+    let has_retention = config.snapshots.retention_s.is_some();
+    let member = LocalMember { replica: config.replica, key, storage, has_retention, known_epochs, clock_ms };
     Ok((config, member))
 }
 

@@ -269,6 +269,12 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let report = recovery.build_report();
     let (mut loss, kept_height) = (describe_loss(&report), report.kept_height);
     loss.extend(damage.map(|damage| format!("\nExcept for damage in the backup: {damage}")));
+    let replaced_logs = member.list_replaced_logs();
+    let replaced_logs: Vec<_> = replaced_logs.iter().map(|path| path.to_string_lossy()).collect();
+    let replacement_notes = replaced_logs.iter().map(|path| {
+        format!("Replaced: an earlier log of this member is in {path}, and may have blocks that the backup lacks\n")
+    });
+    let replacement_notes: String = replacement_notes.collect();
     let service_step = format!(
         "If its service has applied a block above height {kept_height} from before the recovery, reset the service first"
     );
@@ -290,7 +296,8 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let mut result = json!(report);
     (result["epoch"], result["is_changed"]) = (epoch.into(), (outcome != ApplyOutcome::Unchanged).into());
     result["must_rejoin"] = (outcome == ApplyOutcome::RecoveredWithoutSigningState).into();
-    options.format.print_result(&result, text)
+    result["replaced_logs"] = json!(replaced_logs);
+    options.format.print_result(&result, replacement_notes + &text)
 }
 
 pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {

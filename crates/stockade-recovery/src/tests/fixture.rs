@@ -222,7 +222,14 @@ impl Fixture {
         let directory = self.directory.path().join(format!("data-{index}"));
         let storage = StorageConfig::new(directory, known_epochs.get_group_id(), key.get_public_key());
         let storage = StorageConfig { reserve_bytes: 0, segment_bytes: 1 << 20, ..storage };
-        LocalMember { replica: ReplicaId::from_index(index), key, storage, known_epochs, clock_ms: 20_000 }
+        LocalMember {
+            replica: ReplicaId::from_index(index),
+            key,
+            storage,
+            has_retention: true,
+            known_epochs,
+            clock_ms: 20_000,
+        }
     }
 
     pub fn get_backup_directory(&self, index: usize) -> PathBuf {

@@ -189,6 +189,33 @@ fn keeps_the_vote_of_a_signer_whose_log_ends_below_a_pruned_backup() {
 }
 
 #[test]
+fn keeps_the_log_of_a_member_without_retention_if_the_backup_lacks_its_first_blocks() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let backups = [
+        fixture.write_pruned_disk(0, &chain, 6),
+        fixture.write_disk(1, list_records(&chain[..2], &[]), None),
+    ];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let get_member = |index| LocalMember { has_retention: false, ..fixture.get_member(index) };
+    let error = apply_plan(&recovery, backup, &get_member(1)).unwrap_err();
+    assert!(
+        matches!(&error, RecoveryError::OmittedHistory { heights, .. } if *heights == (1..=2)),
+        "{error}"
+    );
+    let storage = get_member(1).storage;
+    assert_eq!(stockade_storage::open(&storage, drop).unwrap().reader.read_block(1).unwrap(), chain[0].block);
+    // An empty disk loses no block, and the refusal has left the signer's vote in place.
+    assert_eq!(apply_plan(&recovery, backup, &get_member(2)).unwrap(), ApplyOutcome::Recovered);
+    assert_eq!(apply_plan(&recovery, backup, &fixture.get_member(1)).unwrap(), ApplyOutcome::Recovered);
+    assert_eq!(
+        stockade_storage::list_replaced_logs(&storage.directory),
+        [storage.directory.join("replaced-log-1")]
+    );
+}
+
+#[test]
 fn adopting_a_key_gives_a_restored_directory_no_vote() {
     let fixture = Fixture::new();
     let backups = [fixture.write_disk(0, list_records(&fixture.build_message_chain(&[(0, "a")]), &[]), None)];
@@ -207,8 +234,8 @@ fn adopting_a_key_gives_a_restored_directory_no_vote() {
     assert_eq!(stockade_storage::open(&member.storage, drop).unwrap().recovered.signing_state, None);
 }
 
-#[test]
-fn keeps_the_vote_of_a_signer_whose_import_was_killed_between_two_renames() {
+/// With `starts_replica`, the replica opens the directory before the command is repeated.
+fn check_interrupted_import(starts_replica: bool) {
     let fixture = Fixture::new();
     let chain = fixture.build_message_chain(&[(0, "a")]);
     let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
@@ -221,5 +248,18 @@ fn keeps_the_vote_of_a_signer_whose_import_was_killed_between_two_renames() {
     for name in ["identity", "log"] {
         fs::rename(directory.join(name), directory.join("importing").join(name)).unwrap();
     }
+    if starts_replica {
+        drop(stockade_storage::open(&member.storage, drop).unwrap());
+    }
     fixture.check_recovery(&recovery, backup, &chain);
+}
+
+#[test]
+fn keeps_the_vote_of_a_signer_whose_import_was_killed_between_two_renames() {
+    check_interrupted_import(false);
+}
+
+#[test]
+fn keeps_the_vote_of_a_signer_whose_replica_starts_after_an_interrupted_import() {
+    check_interrupted_import(true);
 }

@@ -65,7 +65,7 @@ impl Replica {
             ),
             early_bodies: Default::default(),
             monitor: LeaderMonitor::new(now.instant),
-            catch_up: CatchUp::new(id),
+            catch_up: CatchUp::new(id).with_unreplayed_headers(recovered.unreplayed_headers),
             guard: SigningGuard::new(&seed, signing_state.clone()),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),

@@ -186,6 +186,30 @@ fn starts_before_a_damaged_block_and_keeps_serving_later_ones() {
 }
 
 #[test]
+fn refuses_a_block_that_differs_from_the_stored_one_above_the_final_height() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    damage_pattern(directory.path(), &encode(&history.get_block(38).block.summary));
+
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.recovered.unreplayed_headers.last(), Some(&history.get_block(43).block.header));
+    let mut conflicting = (*history.get_block(39).block).clone();
+    conflicting.header.timestamp_ms += 1;
+    conflicting.summary.block = conflicting.header.compute_digest();
+    for block in [history.get_block(38).block.clone(), conflicting.into()] {
+        fixture.writer.append(stockade_types::LogRecord::Final(block));
+    }
+    assert!(matches!(
+        fixture.sync_state(None),
+        Err(crate::StorageError::ConflictingBlock { height: 39, .. })
+    ));
+    drop(fixture);
+    let fixture = Fixture::open(&config).unwrap();
+    assert_eq!(fixture.reader.read_final_block(39), Some(history.get_block(39).block.clone()));
+}
+
+#[test]
 fn lists_damage_in_old_history_by_scrubbing_and_never_reports_its_messages_absent() {
     let (history, directory) = (History::generate(2, 43), create_directory());
     let config = StorageConfig { scrub_bytes_per_s: 8 << 20, ..create_config(directory.path(), &history) };

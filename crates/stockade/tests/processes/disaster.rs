@@ -4,8 +4,9 @@ use std::{fs, sync::Mutex};
 
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use stockade_types::Digest;
 
-use crate::harness::*;
+use crate::{harness::*, recovery::damage_pattern};
 
 const PLAN_OPTIONS: &str = "--plan recovery.plan --backup";
 
@@ -207,11 +208,14 @@ fn refuses_a_plan_that_the_members_could_not_run() {
     assert_command_fails(&path, &format_step("sign", 0, "backup"), "exceeds this replica's limits");
 }
 
-/// Replica 3 is down with an intact disk while the others recover from an older backup.
-fn check_missed_recovery(has_lost_epoch: bool) {
+/// Replica 3 is down while the others recover from an older backup. With `has_damaged_block`, damage sets its start
+/// back to a height that the recovery keeps.
+fn check_missed_recovery(has_lost_epoch: bool, has_damaged_block: bool) {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();
     let get_height = |group: &Group| group.get(0, "/v1/status").1["height"].as_u64().unwrap();
+    let kept_id =
+        has_damaged_block.then(|| group.save_message(0, &create_request(b"kept"))["message_id"].clone());
     back_up_replica(&group, 0, "old");
     if has_lost_epoch {
         group.adopt_changes("--parameter block_interval_ms=20", 3);
@@ -223,6 +227,10 @@ fn check_missed_recovery(has_lost_epoch: bool) {
     });
     fs::write(path.join("lost.json"), group.save_message(3, &create_request(b"lost")).to_string()).unwrap();
     stop_all(&mut group);
+    if let Some(kept_id) = kept_id {
+        // Only the final record contains the id.
+        assert!(damage_pattern(&group, 3, &serde_json::from_value::<Digest>(kept_id).unwrap().0) > 0);
+    }
 
     let config_path = path.join("replica-3/config.toml");
     let config = fs::read_to_string(&config_path).unwrap();
@@ -237,7 +245,11 @@ fn check_missed_recovery(has_lost_epoch: bool) {
     assert_command_fails(&path, "verify --group group.toml lost.json", "lost.json");
 
     let run_arguments = "run --config replica-3/config.toml";
-    let expected = if has_lost_epoch { "conflicts with the known epoch" } else { "abandoned the stored log" };
+    let expected = if has_lost_epoch && !has_damaged_block {
+        "conflicts with the known epoch"
+    } else {
+        "abandoned the stored log"
+    };
     assert_command_fails(&path, run_arguments, expected);
     fs::write(&config_path, config.replace("group.toml", "old.toml")).unwrap();
     for replica in [3, 0, 1, 2] {
@@ -262,15 +274,26 @@ fn check_missed_recovery(has_lost_epoch: bool) {
     group.adopt_changes("--parameter block_interval_ms=15", 3);
     let reply = group.save_message(3, &create_request(b"new"));
     run_command(&path, "group update --group group.toml");
-    check_receipt(&group, &group.read_common_log(1), &reply);
+    let message_count = reply["index"].as_u64().unwrap() as usize + 1;
+    check_receipt(&group, &group.read_common_log(message_count), &reply);
 }
 
 #[test]
 fn member_that_missed_a_recovery_stops_without_being_blamed() {
-    check_missed_recovery(false);
+    check_missed_recovery(false, false);
 }
 
 #[test]
 fn signatures_of_a_lost_epoch_are_invalid_in_the_recovered_epoch_of_that_number() {
-    check_missed_recovery(true);
+    check_missed_recovery(true, false);
+}
+
+#[test]
+fn member_that_missed_a_recovery_stops_although_damage_sets_it_back_to_a_kept_height() {
+    check_missed_recovery(false, true);
+}
+
+#[test]
+fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() {
+    check_missed_recovery(true, true);
 }

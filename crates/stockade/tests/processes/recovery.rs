@@ -22,7 +22,7 @@ fn list_segments(group: &Group, replica: usize) -> Vec<PathBuf> {
 }
 
 /// Inverts a byte in every stored copy of `pattern`, and returns the number of copies.
-fn damage_pattern(group: &Group, replica: usize, pattern: &[u8]) -> usize {
+pub fn damage_pattern(group: &Group, replica: usize, pattern: &[u8]) -> usize {
     let mut copy_count = 0;
     for path in list_segments(group, replica) {
         // The rest of the sparse file is unwritten.
