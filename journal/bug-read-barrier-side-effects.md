@@ -5,7 +5,7 @@ Model testers of the core, the clients and the operator's tools found these in t
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
 | `drain` never succeeded beside readers | Empty batches counted as unordered bytes | Those that end the lane do not count | `read_barriers_do_not_prolong_a_drain` |
-| Readers used up a full disk's reserve | Each barrier caused a block | While space is low, members seal together once a second | `read_barriers_cause_few_blocks_while_space_is_low` |
+| Readers used up a full disk's reserve | Each barrier caused a block | While their own space or that of `f + 1` members is low, members seal together once a second | `read_barriers_cause_few_blocks_while_space_is_low` |
 | 300 queries/s made submissions `busy` | A query held 256 KiB during its barrier | It is charged afterwards, within half of the client's limit | `waiting_queries_leave_room_for_submissions` |
 | A query of a changing key never ended | A barrier could exceed the clients' margin of 64 blocks | The margin follows the blocks of the last round | `query_finds_a_common_height_if_many_blocks_pass_during_a_call` |
 | Subscribers exited in an outage, or were 56 s late after it | A silent replica looked like a slow link | A replica without blocks ends the stream | `replica_without_blocks_ends_idle_subscriptions_and_denies_no_epoch` |

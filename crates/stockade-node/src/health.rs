@@ -299,6 +299,9 @@ impl HealthMonitor {
             let summary = format!("no block for {} s under leader {}", block_gap.as_secs(), status.leader);
             let details = [Some(summary), status.suspicion.clone(), describe_missing_votes(snapshot)];
             (Cause::NoProgress, details.into_iter().flatten().collect::<Vec<_>>().join("; "))
+        } else if status.is_group_space_low {
+            let message = "more than a third of the members report that their disks are nearly full, so no member admits messages";
+            (Cause::DiskFull, message.into())
         } else if status.is_deduplication_full {
             let (live_count, limit) =
                 (status.live_message_count, snapshot.epochs.get_newest().epoch.parameters.max_live_messages);

@@ -60,6 +60,9 @@ pub struct ReplicaStatus {
     /// Whether this replica's lanes had used their share of the deduplication table within the last 5 s.
     #[serde(default)]
     pub is_deduplication_full: bool,
+    /// Whether `f + 1` members state that their disk space is low, so that no member admits messages.
+    #[serde(default)]
+    pub is_group_space_low: bool,
     /// How much of that share they have used. Only the replica's own API reads it.
     #[serde(skip)]
     pub deduplication_used_percent: u64,

@@ -84,13 +84,18 @@ fn waiting_queries_leave_room_for_submissions() {
     let group = Arc::new(Group::create(4, |_| {}));
     let _nodes: Vec<_> =
         (0..4).map(|replica| group.start_node(replica, Arc::<Recorder>::default())).collect();
-    group.save_message(1, "first");
-    let start_query = |_| {
-        let group = group.clone();
-        std::thread::spawn(move || group.post_query(1, "", u64::MAX).0)
-    };
-    let queries: Vec<_> = (0..70).map(start_query).collect();
-    wait_until("a query is refused", || queries.iter().any(|query| query.is_finished()));
+    wait_until("the replica is ready", || group.get(1, "/readyz").0 == 200);
+    let (sender, replies) = std::sync::mpsc::channel();
+    for _ in 0..70 {
+        let (group, sender) = (group.clone(), sender.clone());
+        std::thread::spawn(move || {
+            // A loaded machine can make the replica unready for a moment.
+            let replies = std::iter::repeat_with(|| group.post_query(1, "", u64::MAX));
+            replies.take(20).try_for_each(|reply| sender.send(reply))
+        });
+    }
+    drop(sender);
+    assert!(replies.iter().any(|(status, _)| status == 429), "no query is refused");
     let (status, reply) = group.post_message(1, &create_request("second", 120_000));
     assert!(!reply.to_string().contains("in_flight_bytes"), "{status}: {reply}");
 }

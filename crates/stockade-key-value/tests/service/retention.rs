@@ -108,4 +108,12 @@ fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
         (2..4).all(|replica| group.get_status(replica)["is_space_low"] == true)
     });
     wait_until("the member replies busy", || (0..20).all(|_| post_message("set key value") == 429));
+    wait_until("the member names the cause", || group.get(0, "/readyz").1["error"]["cause"] == "disk_full");
+    // Each of these reads needs a barrier, which costs the members with small disks a block.
+    let (started_at, mut answer_count) = (std::time::Instant::now(), 0);
+    wait_until("six reads are answered", || {
+        answer_count += usize::from(group.get(0, "/v1/messages?from_index=1000000").0 == 200);
+        answer_count == 6
+    });
+    assert!(started_at.elapsed().as_millis() > 1_500, "barriers are not limited to one per second");
 }

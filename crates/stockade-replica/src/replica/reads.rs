@@ -14,7 +14,7 @@ impl Replica {
         self.read_barrier.discard_lost_batches(final_sequence, signed_sequence);
         let readiness_sequence = self.readiness.get_barrier_sequence()?;
         let block_interval = Duration::from_millis(self.group.membership.epoch.parameters.block_interval_ms);
-        let deadline = match self.own_lanes.is_space_low() {
+        let deadline = match self.own_lanes.is_space_low() || self.group.space_limit.is_space_low() {
             true => self.read_barrier.get_aligned_seal_deadline(self.group.now),
             false => self.read_barrier.get_seal_deadline(block_interval),
         };

@@ -68,6 +68,7 @@ fn create_snapshot(group: &TestGroup, is_ready: bool) -> NodeSnapshot {
         unready_cause: (!is_ready).then_some(stockade_replica::UnreadyCause::CatchingUp),
         view_change_cause: None,
         is_deduplication_full: false,
+        is_group_space_low: false,
         deduplication_used_percent: 0,
         clock_offset_ms: 0,
         block_interval_ms: 40,
