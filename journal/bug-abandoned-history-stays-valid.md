@@ -13,5 +13,7 @@ A status grows by 1 byte, and by 17 after a recovery. Keeping those clients woul
 
 **Limits.** A verifier with only the old group file has the same inputs as if nothing had been recovered, and so has a replica that reaches no other member.
 
+A second model tried to refute these limits, and could not: any fix needs an input that is newer than the recovery.
+
 **Test.** `member_that_missed_a_recovery_stops_without_being_blamed`, `signatures_of_a_lost_epoch_are_invalid_in_the_recovered_epoch_of_that_number` and
 `gives_each_recovery_its_own_signing_id`.

@@ -15,4 +15,7 @@ A full share is reported for 5 s. It releases a few entries each second, so the 
 **Remaining.** Hostile lanes can fill the pool while an admitted message waits. A rule that reads only counts cannot prevent that,
 unless every share is fixed: what one member may add alone, all may add concurrently.
 
+A second model tried to refute this, and could not for such rules. Reservations that the log orders before admission would be another kind of rule, and would
+add a commit to a burst.
+
 **Tests.** `deduplication_table.rs` in the simulator, and `dropped_message_is_answered_before_the_timeout_with_its_cause`.

@@ -13,5 +13,8 @@ ledger, the number of live messages and the governance state. If damage or pruni
 **Still open.** Earlier releases stored no signatures, and their backups must stay usable, so a snapshot at a height that they wrote is accepted without any.
 If no backup's state can be verified, `plan` says so and uses it.
 
+A second model tried to refute this, and could not for a single backup. Equal snapshots in the backups of `f + 1` members would replace the signatures. That was
+not built.
+
 **Test.** `refuses_a_checkpoint_that_omits_live_messages`, `uses_only_a_snapshot_that_a_correct_member_has_signed` and
 `replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute`. `refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote` is expected to fail.

@@ -15,5 +15,8 @@ by the figures in `storage-sync.md`. It was not built.
 
 **Cost.** A leader whose proposal was in a torn sync is replaced after its restart.
 
+A second model tried to refute this, and found no way to tell the two files apart after one `fdatasync`. That is no argument against the second one, so this bug
+has a known fix.
+
 **Tests.** `keeps_the_last_prepare_if_a_power_loss_erases_a_synced_sector`, and the expected failure
 `keeps_the_last_certificate_if_a_power_loss_erases_a_synced_sector`.

@@ -9,6 +9,10 @@ time. The other members then refused every later timestamp for up to 14 s. It wa
 
 **Open.** A lead of more than 15 s, which takes more than `f` wrong clocks, still stops the group; a model tester of the core
 showed 77 s for 90 s. `expired` is final, so no message that expires before block time may be saved. Accepting such blocks would
-save only messages whose lifetime exceeds the lead.
+save the messages whose expiry is after block time.
+
+A second model tried to refute that the stop is unavoidable, and succeeded. Voters could accept a timestamp that gains less than the elapsed time on the final
+one, whatever their clocks say. A message with a lifetime above the lead, as in the expected failure, or with an expiry computed from block time would then be
+saved, and the others would get `expired` at once. Only those others cannot be saved. That was not built.
 
 **Tests.** `accepts_block_time_that_continues_a_final_lead_and_no_larger_lead`; the open case is the expected failure in `block_time.rs`.

@@ -13,5 +13,9 @@ makes it rejoin.
 **Not fixed.** The view is taken from `f + 1` members, since the claims of `f` could keep every restarted member from leading. So a view that at most `f` of the
 answering members had entered is not covered. Neither is a copy from before the first start, which looks like a new member's disk, nor a hostile witness.
 
+A second model tried to refute the claim that such a start looks like a plain restart. It holds only for a rollback of the whole device. A file copy has another
+inode and birth time, which the signing state could record; moving more than `f` data directories would then need an override. A leader that never proposes in a
+view that it may have led also needs no honest witness, for one view change per restart. Neither was built.
+
 **Tests.** `leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered`. A first version of the fix barred every view of an epoch with a pending
 successor, which halted a restarted group: `pending_epoch_closes_after_a_restart_of_all_members_but_one`.

@@ -13,5 +13,8 @@ is for any block outside the plan, and a restore keeps that vote.
 **Cost.** Members that share one group file, have an empty disk and did not sign must rejoin, as must a signer that changes its disk before `apply`.
 A key whose disk and group file are both replaced by old ones cannot know that it has signed, and can sign again.
 
+A second model tried to refute that, and could not for a host that reaches no member of the first recovery. Where it reaches one, `sign` could ask for the
+newest epoch and refuse. That was not built.
+
 **Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.
 `signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file` is expected to fail.

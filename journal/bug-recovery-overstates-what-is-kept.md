@@ -8,7 +8,10 @@ Found by a model tester of backups and recovery. `Lost: no message with a receip
 
 **Still open.** With at most `n - q` intact disks, a message can be saved after `expired`. Let one member store a prepare certificate for block B and stop. In one execution the
 others make B final and issue receipts. In another they never saw the certificate, replace B and answer `expired`. Both leave the same backup once their disks are lost,
-so any plan is wrong in one of them. The plan keeps B, because the first execution is the usual one, and reports it as uncertain.
+so no plan both keeps every receipt and honors every `expired`. The plan keeps B, because the first execution is the usual one, and reports it as uncertain.
+
+A second model tried to refute this, and could not for a plan that reads only the backups. Either half alone is possible: a plan that drops B keeps `expired`
+final, and loses only receipts at or above `M`, which it already reports as possibly lost. Keeping B is thus a choice.
 
 **Test.** `counts_only_the_disks_that_are_intact_when_they_close_the_epoch`, `does_not_count_a_disk_whose_incarnation_the_tail_ends` and
 `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `omits_a_prepared_block_that_the_lost_disks_replaced` is expected to fail.

@@ -12,4 +12,7 @@ epoch. The backoff doubles up to 23 hours, and is reset after a week.
 
 **Not fixed.** Epochs are still kept for good. A lane that is forked under two start ids leaves no proof, because an honest start from an old disk produces the same pair.
 
+A second model tried to refute the second point, and could not while an honest start from an old disk must stay unpunished. The first is no impossibility: old
+epochs could be kept on disk only, and a rejoin could need an approval after some number.
+
 **Tests.** `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.

@@ -12,5 +12,8 @@ certificate. Such answers now take one commit, and polling makes an idle group w
 batch. `is_ready` remains an estimate:
 without a round trip after the request, a partition looks like silence.
 
+A second model tried to refute this, and could not for an immediate answer. A readiness probe that waits for a read barrier would be exact, and would take a
+commit.
+
 **Test.** `ready_replica_that_is_cut_off_gives_no_negative_answer`, `read_barrier.rs`, and
 `test_replica_that_has_just_lost_its_quorum_gives_no_negative_answer` on real processes.

@@ -71,6 +71,10 @@ Two small changes were tried and dropped. Recoding until queues confirm the load
 starved member's wait to two quorum round trips gave a p50 of 0.9 s in the fifth, and the same p99. A fix probably has to let
 the other members time the commit again, which replaced honest leaders on small hosts.
 
+To the others, a leader that starves `f` members looks like an honest leader with `f` lying accusers. A second model tried to refute this, and could not for a
+replacement that rests on accusations. The argument does not cover a leader that omits the large messages of all members, which a quorum can observe, nor
+designs in which the victims need no leader for a block. It is thus no proof that the 20% bound is unreachable.
+
 Also open, from one-off runs:
 
 - With 7 members, one colluder that seems 500 ms away lets the leader delay all slices by 400 ms: 683 ms. With 13 members that

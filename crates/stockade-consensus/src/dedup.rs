@@ -276,6 +276,15 @@ mod tests {
     }
 
     #[test]
+    fn used_percent_is_high_only_if_both_the_reserve_and_the_pool_are_nearly_full() {
+        let (mut table, shares) = (DedupTable::new(), create_shares(4, 8_000));
+        let [heavy, light] = [0, 1].map(ReplicaId::from_index);
+        (0..1_000 + 1_800).for_each(|_| add_entry(&mut table, heavy));
+        (0..100).for_each(|_| add_entry(&mut table, light));
+        assert_eq!([heavy, light].map(|owner| table.get_used_percent(owner, &shares)), [90, 10]);
+    }
+
+    #[test]
     fn colluders_that_fill_the_table_in_turn_leave_each_other_member_its_reserve() {
         let (mut table, shares) = (DedupTable::new(), create_shares(40, 80_000));
         for owner in (0..40).map(ReplicaId::from_index) {

@@ -202,10 +202,14 @@ mod tests {
     #[test]
     fn any_sufficient_subset_of_shards_delivers_the_frame_once() {
         let mut random_state = 1usize;
-        for size_bytes in [0, 1, 1086, 1087, 3299, 5000, 20_000, 50_001, MAX_PROTECTED_FRAME_BYTES] {
+        let sizes = [0, 1, 1086, 1087, 3299, 5000, 20_000, 50_001, MAX_PROTECTED_FRAME_BYTES];
+        let parity_rules = [erasure::get_parity_count, erasure::get_max_parity_count];
+        for (size_bytes, get_parity_count) in
+            parity_rules.into_iter().flat_map(|rule| sizes.map(|size| (size, rule)))
+        {
             let frame = create_frame(size_bytes);
             let data_count = get_data_count(size_bytes);
-            let Shards { data, parity } = split_frame(1, &frame);
+            let Shards { data, parity } = super::split_frame(1, &frame, get_parity_count(data_count));
             for iteration in 0..50 {
                 let mut shards = [&data[..], &parity].concat();
                 shards.sort_by_cached_key(|_| {

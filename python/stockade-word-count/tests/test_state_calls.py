@@ -3,6 +3,7 @@
 import threading
 import time
 
+import pytest
 from stockade_service import service_pb2 as proto
 from test_group import TIMEOUT_S, group, wait_until  # noqa: F401
 
@@ -12,6 +13,8 @@ from stockade_word_count.application import Application, start_server
 class Counter(Application):
     def __init__(self):
         self.height, self.message_count, self.block_duration_s, self.has_started = 0, 0, 0, threading.Event()
+        self.may_finish = threading.Event()
+        self.may_finish.set()
 
     def get_applied_height(self, _request, _context):
         return proto.AppliedHeightResponse(height=self.height)
@@ -22,6 +25,7 @@ class Counter(Application):
     def apply_block(self, block, _context):
         if block.messages:
             self.has_started.set()
+            self.may_finish.wait(2 * TIMEOUT_S)
             time.sleep(self.block_duration_s)
         self.height, self.message_count = block.height, self.message_count + len(block.messages)
         results = [bytes(17 << 20 if message.payload == b"large" else 3) for message in block.messages]
@@ -49,6 +53,27 @@ def test_stopping_replica_waits_for_the_block_call(group):  # noqa: F811
     process.terminate()
     process.wait(TIMEOUT_S)
     assert counter.height == group.send_request(1, "/v1/messages?from_index=0")["messages"][0]["height"]
+
+
+class DuplicateBlockError(Exception):
+    pass
+
+
+@pytest.mark.xfail(strict=True, raises=DuplicateBlockError, reason="the new process cannot see the running call")
+def test_killed_replica_does_not_repeat_the_running_block_call(group):  # noqa: F811
+    (counter, *_), _servers = start_group(group)
+    counter.may_finish.clear()
+    group.submit_text(1, "message")
+    assert counter.has_started.wait(TIMEOUT_S)
+    counter.has_started.clear()
+    process = group.processes["replica", 0]
+    process.kill()
+    process.wait(TIMEOUT_S)
+    group.start_process("replica", 0)
+    is_repeated = counter.has_started.wait(TIMEOUT_S)
+    counter.may_finish.set()
+    if is_repeated:
+        raise DuplicateBlockError("ApplyBlock was repeated while its first call was running")
 
 
 def test_oversized_response_drops_only_its_results(group):  # noqa: F811

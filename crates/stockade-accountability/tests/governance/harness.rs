@@ -24,6 +24,12 @@ pub fn to_replica(index: usize) -> ReplicaId {
 
 impl Log {
     pub fn new(member_count: usize) -> Self {
+        let mut log = Self::with_version_1_rules(member_count);
+        log.activate_current_rules();
+        log
+    }
+
+    pub fn with_version_1_rules(member_count: usize) -> Self {
         let TestGroup { keys, epochs, membership } = TestGroup::new(member_count);
         Self {
             governance: Arc::new(Governance::new(&membership)),

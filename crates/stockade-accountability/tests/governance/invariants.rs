@@ -52,14 +52,14 @@ fn create_records(log: &Log, history: &[Record], (kind, author, subject): (u8, u
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { cases: 48, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
+    #![proptest_config(ProptestConfig { cases: 120, rng_seed: RngSeed::Fixed(1), failure_persistence: None, ..ProptestConfig::default() })]
 
     #[test]
     fn honest_members_are_never_expelled_and_checkpoints_lose_nothing(
         steps in prop::collection::vec(((0..10u8, 0..MEMBER_COUNT, 0..MEMBER_COUNT), 0..6_000u64, any::<bool>()), 100),
         activation_step in 0..120usize,
     ) {
-        let (mut log, mut history) = (Log::new(MEMBER_COUNT), Vec::new());
+        let (mut log, mut history) = (Log::with_version_1_rules(MEMBER_COUNT), Vec::new());
         let genesis_chain = log.epochs.clone();
         for (step, (action, delay_ms, closes_epoch)) in steps.into_iter().enumerate() {
             if step == activation_step {

@@ -16,12 +16,6 @@ const NONCE: Option<Digest> = Some(Digest([1; 32]));
 /// A running replica that wants an incarnation: its id and its nonce.
 type Process = (usize, Option<Digest>);
 
-fn start_log(member_count: usize) -> Log {
-    let mut log = Log::new(member_count);
-    log.activate_current_rules();
-    log
-}
-
 /// Returns the request of a process that has seen the newest block.
 fn create_join(log: &Log, (index, nonce): Process) -> Record {
     let member = log.get_epoch().get_member(to_replica(index));
@@ -58,7 +52,7 @@ fn get_incarnation(log: &Log, index: usize) -> (u64, Option<Digest>) {
 
 #[test]
 fn running_processes_share_one_epoch_and_rejoin_once() {
-    let mut log = start_log(7);
+    let mut log = Log::new(7);
     run_processes(&mut log, &[(1, NONCE)], 400);
     run_processes(&mut log, &[(1, NONCE), (2, NONCE)], 300);
     assert_eq!([1, 2].map(|index| get_incarnation(&log, index)), [(1, NONCE); 2]);
@@ -68,7 +62,7 @@ fn running_processes_share_one_epoch_and_rejoin_once() {
 
 #[test]
 fn requests_that_were_signed_while_the_group_was_halted_are_never_adopted() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     let requests = [2, 3].map(|index| create_join(&log, (index, NONCE)));
     for _ in 0..200 {
         append_next_block(&mut log, &requests);
@@ -80,7 +74,7 @@ fn requests_that_were_signed_while_the_group_was_halted_are_never_adopted() {
 fn request_of_a_process_that_ended_during_the_rate_limit_is_not_adopted_and_blocks_no_other() {
     let other_nonce = Some(Digest([2; 32]));
     for successors in [vec![], vec![(3, other_nonce)]] {
-        let mut log = start_log(4);
+        let mut log = Log::new(4);
         (0..2).for_each(|index| run_processes(&mut log, &[(index, NONCE)], 1_000));
         run_processes(&mut log, &[(3, NONCE)], 26_000);
         assert_eq!(log.governance.build_proposal_report().rejoining, [to_replica(3)]);
@@ -94,7 +88,7 @@ fn request_of_a_process_that_ended_during_the_rate_limit_is_not_adopted_and_bloc
 
 #[test]
 fn operator_change_adopts_no_unconfirmed_request() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     run_processes(&mut log, &[(3, NONCE)], 100);
     log.adopt_changes(vec![Change::SetLeaderOrder { leader_order: [1, 0].map(to_replica).to_vec() }]);
     assert_eq!((log.get_epoch().number, get_incarnation(&log, 3)), (1, (0, None)));
@@ -103,7 +97,7 @@ fn operator_change_adopts_no_unconfirmed_request() {
 /// The honest member's requests take 3 s, and the colluders' 100 ms.
 #[test]
 fn colluders_that_confirm_first_neither_starve_an_honest_rejoin_nor_cause_many_epochs() {
-    let mut log = start_log(40);
+    let mut log = Log::new(40);
     let run_colluders = |log: &mut Log, duration_ms| {
         let nonce = Some(Digest::of_value("test", &log.get_epoch().number));
         run_processes(log, &[(log.get_epoch().number as usize % 13, nonce)], duration_ms);
@@ -119,7 +113,7 @@ fn colluders_that_confirm_first_neither_starve_an_honest_rejoin_nor_cause_many_e
 
 #[test]
 fn member_that_rejoins_whenever_it_may_causes_one_epoch_per_day() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     for _ in 0..7 * 24 * 2 {
         log.time_ms += 1_800_000;
         let nonce = Some(Digest::of_value("test", &log.time_ms));
@@ -132,7 +126,7 @@ fn member_that_rejoins_whenever_it_may_causes_one_epoch_per_day() {
 
 #[test]
 fn each_kind_of_request_counts_only_under_its_rules() {
-    let mut log = Log::new(4);
+    let mut log = Log::with_version_1_rules(4);
     for _ in 0..20 {
         let request = create_join(&log, (1, NONCE));
         append_next_block(&mut log, &[request]);
@@ -147,7 +141,7 @@ fn each_kind_of_request_counts_only_under_its_rules() {
 
 #[test]
 fn rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members() {
-    let mut log = start_log(7);
+    let mut log = Log::new(7);
     let proofs = [log.create_vote_proof(1), log.create_batch_proof(1)];
     let mut reporters: Vec<_> = (0..3).map(|_| Reporter::default()).collect();
     let mut file_complaints = |log: &mut Log, is_observed: bool| {
@@ -177,7 +171,7 @@ fn rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members() {
 
 #[test]
 fn learners_join_only_while_all_run_and_each_with_its_nonce() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     let proposal = log.create_proposal(0, vec![create_learner(4), create_learner(5)]);
     log.append_records(&log.create_approvals(0..3, &proposal));
     let group_id = log.epochs.get_group_id();
@@ -194,7 +188,7 @@ fn learners_join_only_while_all_run_and_each_with_its_nonce() {
 
 #[test]
 fn restored_learner_does_not_inherit_the_conviction_of_its_id() {
-    let mut log = start_log(5);
+    let mut log = Log::new(5);
     log.append_proof(4);
     log.advance_time(3_000);
     log.adopt_changes(vec![create_learner(4)]);
@@ -204,7 +198,7 @@ fn restored_learner_does_not_inherit_the_conviction_of_its_id() {
 
 #[test]
 fn newer_approved_learners_cancel_older_ones_for_good() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     let older = log.create_approvals(0..4, &log.create_proposal(0, vec![create_learner(4)]));
     log.append_records(&older);
     log.advance_time(1_000);
@@ -222,7 +216,7 @@ fn newer_approved_learners_cancel_older_ones_for_good() {
 
 #[test]
 fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_group() {
-    let mut log = start_log(5);
+    let mut log = Log::new(5);
     let changes = vec![log.create_addition(5), log.create_addition(6)];
     let approvals = log.create_approvals(0..3, &log.create_proposal(0, changes));
     log.append_records(&approvals);
@@ -240,7 +234,7 @@ fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_g
 #[test]
 #[should_panic(expected = "one member's rejoins grow the epoch chain without bound")]
 fn epoch_chain_stops_growing_while_one_member_rejoins() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     let [first_count, second_count] = [(); 2].map(|()| {
         for _ in 0..30 {
             log.time_ms += 86_400_000;
@@ -256,7 +250,7 @@ fn epoch_chain_stops_growing_while_one_member_rejoins() {
 #[test]
 #[should_panic(expected = "a lane that is forked under two start ids leaves no proof")]
 fn lane_that_is_forked_under_two_start_ids_convicts_its_owner() {
-    let mut log = start_log(4);
+    let mut log = Log::new(4);
     let [first, second] = [1, 2].map(|start_id| {
         let (lane, digest) = (LaneId::main_of(to_replica(3)), Digest([start_id as u8; 32]));
         let statement = BatchStatement { lane, incarnation: 0, start_id, sequence: 1, digest };

@@ -25,7 +25,7 @@ fn create_approval(log: &Log, index: usize, key: &SecretKey, proposal: &ChangePr
 
 #[test]
 fn adoption_needs_a_quorum_of_members_and_then_every_learner() {
-    let mut log = Log::new(4);
+    let mut log = Log::with_version_1_rules(4);
     let proposal = log.create_proposal(0, vec![create_learner(4), create_learner(5)]);
     let [first, second] = [4, 5].map(|index| create_approval(&log, index, &create_key(index), &proposal));
     log.append_records(&log.create_approvals(0..2, &proposal));
@@ -53,7 +53,7 @@ fn adoption_needs_a_quorum_of_members_and_then_every_learner() {
 
 #[test]
 fn another_adoption_withdraws_the_learners_access() {
-    let mut log = Log::new(5);
+    let mut log = Log::with_version_1_rules(5);
     log.adopt_changes(vec![create_learner(5)]);
     assert_eq!(log.governance.list_learners().len(), 1);
     log.advance_time(1_000);
@@ -63,7 +63,7 @@ fn another_adoption_withdraws_the_learners_access() {
 
 #[test]
 fn changes_that_could_cost_the_quorum_later_are_refused() {
-    let log = Log::new(7);
+    let log = Log::with_version_1_rules(7);
     let apply = |changes: &[Change]| apply_changes(&log.epochs, &log.get_membership(), changes).map(drop);
     let remove = |index| Change::Remove { replica: to_replica(index) };
     assert_eq!(apply(&[remove(0), create_learner(7)]), Ok(()));

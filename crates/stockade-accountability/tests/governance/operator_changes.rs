@@ -23,7 +23,7 @@ fn change_takes_effect_with_the_approval_that_completes_the_quorum() {
 
 #[test]
 fn approvals_survive_rejoins_and_removals_except_those_of_the_removed_member() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     let parameters = Parameters { block_interval_ms: 50, ..Parameters::default() };
     let proposal = log.create_proposal(0, vec![Change::SetParameters { parameters: parameters.clone() }]);
     let approvals = log.create_approvals(0..6, &proposal);

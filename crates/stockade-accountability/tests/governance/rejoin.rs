@@ -7,7 +7,7 @@ use crate::harness::{Log, to_replica};
 
 #[test]
 fn close_requests_share_one_epoch_that_keeps_the_leader() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     log.view = 10;
     let request = log.create_rejoin(1);
     log.append_records(std::slice::from_ref(&request));
@@ -22,7 +22,7 @@ fn close_requests_share_one_epoch_that_keeps_the_leader() {
 
 #[test]
 fn request_of_an_earlier_epoch_cannot_be_replayed() {
-    let mut log = Log::new(4);
+    let mut log = Log::with_version_1_rules(4);
     let requests = [log.create_rejoin(1), log.create_rejoin(2)];
     log.append_records(&requests[..1]);
     log.advance_time(60_000);
@@ -37,7 +37,7 @@ fn request_of_an_earlier_epoch_cannot_be_replayed() {
 
 #[test]
 fn frozen_epoch_is_unchanged_by_later_records_and_a_rejoin_lifts_no_conviction() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     log.append_rejoin(1);
     log.time_ms += 500;
     log.append_records(&[]);
@@ -54,7 +54,7 @@ fn frozen_epoch_is_unchanged_by_later_records_and_a_rejoin_lifts_no_conviction()
 
 #[test]
 fn rejoin_directly_after_a_removal_is_not_delayed() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     log.append_proof(0);
     log.advance_time(2_000);
     log.append_rejoin(3);
@@ -74,7 +74,7 @@ fn assert_one_change_per_30_s(log: &Log) {
 
 #[test]
 fn colluders_that_rejoin_in_turn_are_rate_limited_and_do_not_starve_an_honest_rejoin() {
-    let mut log = Log::new(40);
+    let mut log = Log::with_version_1_rules(40);
     for second in 0..1_200 {
         log.append_rejoin(second % 13);
         if second == 100 {
@@ -88,7 +88,7 @@ fn colluders_that_rejoin_in_turn_are_rate_limited_and_do_not_starve_an_honest_re
 
 #[test]
 fn repeated_rejoins_of_one_member_back_off() {
-    let mut log = Log::new(4);
+    let mut log = Log::with_version_1_rules(4);
     for _ in 0..1_300 {
         log.append_rejoin(0);
         log.advance_time(1_000);
@@ -100,7 +100,7 @@ fn repeated_rejoins_of_one_member_back_off() {
 
 #[test]
 fn colluders_that_equivocate_in_turn_are_removed_in_few_epochs() {
-    let mut log = Log::new(40);
+    let mut log = Log::with_version_1_rules(40);
     for culprit in 0..13 {
         log.append_proof(culprit);
         log.advance_time(3_000);
@@ -113,7 +113,7 @@ fn colluders_that_equivocate_in_turn_are_removed_in_few_epochs() {
 
 #[test]
 fn rejoin_of_a_reinstated_member_is_not_delayed_by_earlier_changes() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     for index in [1, 2] {
         log.append_rejoin(index);
         log.advance_time(500);
@@ -127,7 +127,7 @@ fn rejoin_of_a_reinstated_member_is_not_delayed_by_earlier_changes() {
 /// Release 0.1 ignored the complaints without a charge, accepted the request, and closed the epoch.
 #[test]
 fn replays_a_rejoin_of_release_0_1_after_records_that_it_could_not_decode() {
-    let mut log = Log::new(4);
+    let mut log = Log::with_version_1_rules(4);
     let mut complaint = encode(&log.create_complaint(3, 0, Reason::InadmissibleMessages, log.time_ms));
     *complaint.last_mut().unwrap() ^= 1;
     let mut records = vec![(to_replica(3), complaint.into()); 64];

@@ -56,7 +56,7 @@ fn continuous_reports_keep_13_members_demoted_with_few_records() {
 
 #[test]
 fn observation_is_not_filed_against_a_later_incarnation() {
-    let (mut log, mut reporter) = (Log::new(4), Reporter::default());
+    let (mut log, mut reporter) = (Log::with_version_1_rules(4), Reporter::default());
     [2, 3].into_iter().for_each(|accused| {
         reporter.report_misbehavior(get_now(&log), to_replica(accused), Reason::WrongDigest)
     });
@@ -73,7 +73,7 @@ fn observation_is_not_filed_against_a_later_incarnation() {
 
 #[test]
 fn flooding_sources_neither_starve_others_nor_exhaust_the_lane_budget() {
-    let (mut log, mut reporter) = (Log::new(40), Reporter::default());
+    let (mut log, mut reporter) = (Log::with_version_1_rules(40), Reporter::default());
     for (source, accused) in (1..14).flat_map(|source| (14..40).map(move |accused| (source, accused))) {
         reporter.queue_record(
             to_replica(source),

@@ -108,8 +108,10 @@ fn evidence_never_affects_a_later_incarnation_key_or_holder() {
         },
         |log| _ = log.adopt_changes(vec![Change::Reinstate { replica: to_replica(6) }]),
     ];
-    for start_incarnation in start_incarnations {
-        let mut log = Log::new(7);
+    // Under the current rules a member's own rejoin ends no liability.
+    let version_1_cases = start_incarnations.iter().map(|start| (Log::with_version_1_rules(7), start));
+    let current_cases = start_incarnations[1..].iter().map(|start| (Log::new(7), start));
+    for (mut log, start_incarnation) in version_1_cases.chain(current_cases) {
         let mut evidence = log.create_complaints(0..3, 6, Reason::WrongDigest);
         log.append_records(&evidence[..2]);
         evidence.extend([log.create_vote_proof(6), log.create_batch_proof(6)]);
@@ -141,7 +143,7 @@ fn evidence_cannot_be_replayed_after_a_reinstatement() {
 
 #[test]
 fn proof_survives_epoch_changes_of_other_members() {
-    let mut log = Log::new(7);
+    let mut log = Log::with_version_1_rules(7);
     let proof = log.create_vote_proof(1);
     log.append_rejoin(2);
     log.advance_time(500);
@@ -227,7 +229,7 @@ fn empty_blocks_and_redundant_or_malformed_records_do_not_copy_the_state() {
 
 #[test]
 fn reported_sanctions_verify_against_the_first_epoch_alone() {
-    let mut log = Log::new(13);
+    let mut log = Log::with_version_1_rules(13);
     let genesis_chain = log.epochs.clone();
     log.append_rejoin(12);
     log.advance_time(500);
@@ -255,10 +257,23 @@ fn reported_sanctions_verify_against_the_first_epoch_alone() {
 
 #[test]
 fn record_of_any_kind_with_an_invalid_signature_has_no_effect() {
-    let mut log = Log::new(4);
+    [Log::with_version_1_rules(4), Log::new(4)].into_iter().for_each(check_forged_records);
+}
+
+fn check_forged_records(mut log: Log) {
     let addition = log.create_addition(4);
     let mut records = log.create_approvals([0], &log.create_proposal(0, vec![addition]));
-    records.extend([log.create_vote_proof(1), log.create_batch_proof(1), log.create_rejoin(1)]);
+    let statement = JoinStatement {
+        epoch: 0,
+        replica: to_replica(1),
+        nonce: Some(Digest::ZERO),
+        block_time_ms: log.time_ms,
+    };
+    let rejoin = match log.governance.has_current_rules() {
+        true => Record::create_join(log.get_key(1), log.epochs.get_group_id(), statement),
+        false => log.create_rejoin(1),
+    };
+    records.extend([log.create_vote_proof(1), log.create_batch_proof(1), rejoin]);
     records.extend(log.create_complaints(0..1, 1, Reason::WrongDigest));
     let build_reports = |log: &Log| {
         (log.governance.build_evidence_report(&log.epochs), log.governance.build_proposal_report())
@@ -311,7 +326,7 @@ fn complaint_about_a_demoted_member_is_redundant_until_the_last_10_s() {
 
 #[test]
 fn report_does_not_repeat_a_long_epoch_chain_in_every_document() {
-    let mut log = Log::new(40);
+    let mut log = Log::with_version_1_rules(40);
     for _ in 0..24 {
         log.append_rejoin(39);
         log.advance_time(3_600_000);

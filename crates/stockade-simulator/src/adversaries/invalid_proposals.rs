@@ -1,6 +1,6 @@
 //! As the leader, signs occasional proposals with an invented tip or an extreme value in one field.
 
-use stockade_types::Digest;
+use stockade_types::{Digest, FORMAT_VERSION};
 
 use super::{Context, LeaderBlock, Strategy};
 
@@ -23,7 +23,10 @@ impl Strategy for InvalidProposals {
             (5, _) => header.backlog_bytes = extreme,
             (6, _) => header.height = extreme,
             (7, _) => header.parent = Digest::ZERO,
-            (8, _) => (header.next_epoch, header.cut) = (Some(Digest::ZERO), Vec::new()),
+            (8, _) => {
+                (header.format_version, header.next_epoch, header.cut) =
+                    (FORMAT_VERSION, Some(Digest::ZERO), Vec::new())
+            }
             _ => return false,
         }
         let (block, members) = (block.with_header(&context.identity.key, header), context.get_members());

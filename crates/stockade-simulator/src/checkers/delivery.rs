@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use stockade_types::{
     BatchKind, DeliveredBlock, Digest, FinalBlock, HistoryReader, LaneId, LaneTip, Membership, Message,
-    assemble_message,
+    ReplicaId, assemble_message,
 };
 
 use super::require;
@@ -13,6 +13,8 @@ use crate::{Disk, HostId, Violation};
 #[derive(Default)]
 pub(crate) struct DeliveryChecker {
     indexes: HashMap<Digest, u64>,
+    message_counts: BTreeMap<ReplicaId, u64>,
+    has_current_rules: bool,
     lane_tips: BTreeMap<LaneId, LaneTip>,
 }
 
@@ -34,16 +36,16 @@ impl DeliveryChecker {
             summary.timestamp_ms..=summary.timestamp_ms + membership.epoch.parameters.max_lifetime_ms;
         let mut expected_ids = Vec::new();
         let actual_ids: Vec<_> = block.messages.iter().map(|message| message.id).collect();
-        for message in self.collect_messages(membership.group_id, disk, block)? {
-            // A lane may exceed its share of the deduplication table only once a third of the table is full.
-            let is_beyond_share = 3 * (self.indexes.len() as u64 + 1)
-                >= membership.epoch.parameters.max_live_messages
+        self.has_current_rules |= block.header.states_current_rules();
+        for (owner, message) in self.collect_messages(membership.group_id, disk, block)? {
+            let is_beyond_share = self.may_exceed_share(membership, owner)
                 && actual_ids.get(expected_ids.len()) != Some(&message.get_id());
             if lifetimes.contains(&message.get_expiry_ms())
                 && !self.indexes.contains_key(&message.get_id())
                 && !is_beyond_share
             {
                 self.indexes.insert(message.get_id(), self.indexes.len() as u64);
+                *self.message_counts.entry(owner).or_default() += 1;
                 expected_ids.push(message.get_id());
             }
         }
@@ -61,13 +63,29 @@ impl DeliveryChecker {
         Ok(())
     }
 
-    /// Returns every message that `block` orders, after checking that its batches connect the cuts.
+    /// Returns whether the deduplication table can lack room for `owner`. The counts include expired messages, so they
+    /// are upper bounds.
+    fn may_exceed_share(&self, membership: &Membership, owner: ReplicaId) -> bool {
+        let (max_count, total_count) =
+            (membership.epoch.parameters.max_live_messages, self.indexes.len() as u64);
+        let own_count = self.message_counts.get(&owner).copied().unwrap_or(0);
+        if !self.has_current_rules {
+            return own_count + total_count >= max_count;
+        }
+        let member_count = membership.members.len() as u64;
+        let reserved_count = max_count / (2 * member_count);
+        let free_pool_count =
+            (max_count - member_count * reserved_count + reserved_count).saturating_sub(total_count);
+        total_count >= max_count || own_count >= reserved_count + 2 * free_pool_count
+    }
+
+    /// Returns every message that `block` orders with its lane's owner, after checking that its batches connect the cuts.
     fn collect_messages(
         &mut self,
         group_id: Digest,
         disk: &Disk,
         block: &FinalBlock,
-    ) -> Result<Vec<Message>, Violation> {
+    ) -> Result<Vec<(ReplicaId, Message)>, Violation> {
         let height = block.header.height;
         let (mut messages, mut fragments, mut new_tips) = (Vec::new(), Vec::new(), BTreeMap::new());
         for tip in &block.batches {
@@ -81,13 +99,15 @@ impl DeliveryChecker {
                 ExactlyOnce,
                 "height {height} orders {tip:?}, which does not extend {previous_tip:?}"
             );
+            let add_owner = |message| (tip.lane.get_owner(), message);
             match batch.header.kind {
-                BatchKind::Messages => messages.extend(batch.messages.iter().cloned()),
+                BatchKind::Messages => messages.extend(batch.messages.iter().cloned().map(add_owner)),
                 BatchKind::Record => {}
                 BatchKind::Fragment => fragments.push(batch.clone()),
                 BatchKind::LastFragment => {
                     fragments.push(batch.clone());
-                    messages.extend(assemble_message(group_id, &std::mem::take(&mut fragments)));
+                    messages
+                        .extend(assemble_message(group_id, &std::mem::take(&mut fragments)).map(add_owner));
                 }
             }
         }

@@ -15,8 +15,8 @@ use stockade_replica::{
     wire::{Artifact, BatchRange, BlockArtifact, BlockBody, Control, Frame, Position, Status},
 };
 use stockade_types::{
-    Batch, BatchContent, BlockHeader, BlockRef, Digest, HistoryRequest, LaneId, LaneTip, MemberSet, Message,
-    Proposal, ReplicaId, SecretKey, encode,
+    Batch, BatchContent, BlockHeader, BlockRef, Digest, FORMAT_VERSION, HistoryRequest, LaneId, LaneTip,
+    MemberSet, Message, Proposal, RULES_VERSION, ReplicaId, SecretKey, encode,
 };
 
 use super::{draw_near, governance::draw_record, mutate_bytes};
@@ -294,7 +294,7 @@ impl HostileMember {
             cut.iter().map(|tip| tip.offset.wrapping_sub(self.find_previous_tip(&parent, tip.lane).offset));
         let pending = self.simulation.get_protocol(self.host + 1).map(|protocol| protocol.get_governance());
         let pending = pending.and_then(|governance| governance.get_pending_epoch());
-        Ok(BlockHeader {
+        let header = BlockHeader {
             epoch: self.get_view().0,
             view: draw_near(input, self.get_view().1)?,
             height: draw_near(input, parent.height.wrapping_add(1))?,
@@ -305,7 +305,10 @@ impl HostileMember {
                 .then(|| pending.map_or(Digest::ZERO, |epoch| epoch.compute_digest())),
             cut,
             ..parent
-        })
+        };
+        // Voters would refuse another `format_version` before they check the drawn fields.
+        let format_version = if header.next_epoch.is_some() { FORMAT_VERSION } else { RULES_VERSION };
+        Ok(BlockHeader { format_version, ..header })
     }
 
     fn create_response(&self, request_id: u64, artifact: Artifact) -> Frame {

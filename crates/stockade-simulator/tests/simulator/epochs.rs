@@ -9,8 +9,8 @@ use stockade_replica::{
 };
 use stockade_simulator::{Config, Fault, MembershipChange, Simulation, adversaries::LeaderBlock};
 use stockade_types::{
-    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochChainError, EpochProof, HistoryRequest,
-    Parameters, encode, testing::TestGroup,
+    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochChainError, EpochProof, FORMAT_VERSION,
+    HistoryRequest, Parameters, encode, testing::TestGroup,
 };
 
 use crate::script::*;
@@ -70,7 +70,11 @@ fn rejects_a_branch_of_the_epoch_chain_signed_by_retired_keys() -> TestResult {
     let genesis = &retired.membership;
     let epoch = Epoch { number: 1, previous: genesis.epoch_digest, ..genesis.epoch.clone() };
     let first_header = simulation.get_blocks()[0].header.clone();
-    let closing_header = BlockHeader { next_epoch: Some(epoch.compute_digest()), ..first_header };
+    let closing_header = BlockHeader {
+        format_version: FORMAT_VERSION,
+        next_epoch: Some(epoch.compute_digest()),
+        ..first_header
+    };
     let block = BlockRef { epoch: 0, view: 0, height: 1, digest: closing_header.compute_digest() };
     let proof = Arc::new(EpochProof {
         closing_header,

@@ -14,7 +14,7 @@ use stockade_simulator::{
 };
 use stockade_types::{
     Batch, BatchContent, BlockHeader, Change, ChangeProposal, Digest, LaneId, LaneTip, MemberSet, Proposal,
-    Record, ReplicaId,
+    RULES_VERSION, Record, ReplicaId,
 };
 
 pub type TestResult = Result<(), Violation>;
@@ -187,6 +187,7 @@ pub fn get_epoch_number(simulation: &Simulation) -> u64 {
 /// comes with the bytes that it adds to its lane.
 pub fn create_child(parent: &BlockHeader, view: u64, cut: &[(LaneTip, u64)]) -> BlockHeader {
     BlockHeader {
+        format_version: RULES_VERSION,
         view,
         height: parent.height + 1,
         parent: parent.compute_digest(),

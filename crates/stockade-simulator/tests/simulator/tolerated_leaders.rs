@@ -1,5 +1,5 @@
-//! A hostile leader and its colluders raise latency without a view change. Each test asserts promise 2, and is expected to
-//! fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
+//! A hostile leader and its colluders raise latency without a view change. Each test that CI runs asserts promise 2, and is
+//! expected to fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
 
 use std::{rc::Rc, time::Duration};
 
@@ -75,12 +75,11 @@ impl Strategy for Attacker {
     }
 }
 
-/// Returns the p99 latency from 4 s after the start of `attack`.
-fn measure_attack(attack: Attack) -> Result<Duration, Violation> {
+fn start_attack(attack: Attack, messages_per_s: f64) -> Result<Simulation, Violation> {
     let mut config = Config::new(MEMBER_COUNT, 1);
     config.parameters = Parameters::for_new_group();
     config.network.round_trip = Duration::from_millis(100)..=Duration::from_millis(100);
-    config.load.messages_per_s = 50.0;
+    config.load.messages_per_s = messages_per_s;
     config.load.payload_bytes = 6_000;
     config.load.uses_hostile_entries = false;
     for host in HOSTILE_HOSTS {
@@ -95,6 +94,12 @@ fn measure_attack(attack: Attack) -> Result<Duration, Violation> {
             simulation.set_round_trip(host, colluder, Duration::from_millis(round_trip_ms));
         }
     }
+    Ok(simulation)
+}
+
+/// Returns the p99 latency from 4 s after the start of `attack`.
+fn measure_attack(attack: Attack) -> Result<Duration, Violation> {
+    let mut simulation = start_attack(attack, 50.0)?;
     simulation.run_for(Duration::from_secs(8))?;
     let entries = simulation.get_honest_members();
     measure_p99(&mut simulation, &entries, Duration::from_secs(4), |_| {})
@@ -138,4 +143,25 @@ fn replaces_a_leader_that_omits_the_large_messages_of_all_members() {
     (1..4).for_each(|entry| _ = submit_payload(&mut simulation, entry, 40_000));
     run_load(&mut simulation, &[1], 16, 500).unwrap();
     assert!(get_highest_view(&simulation) > 0, "the leader still omits the large messages after 20 s");
+}
+
+/// Runs each attack for 20 s and prints the view and the latency of the last 12 s.
+#[test]
+#[ignore = "a measurement; run it with --profile simulation --nocapture"]
+fn measure_latency_under_tolerated_leaders() -> TestResult {
+    let starving = Attack { starves_victims: true, ..Attack::default() };
+    let abstaining = Attack { withholds_commit_votes: true, ..starving };
+    let distant = Attack { colluder_round_trip_ms: Some(600), ..LOADING_ATTACK };
+    for attack in [Attack::default(), starving, abstaining, LOADING_ATTACK, distant] {
+        let mut simulation = start_attack(attack, 300.0)?;
+        simulation.run_for(Duration::from_secs(20))?;
+        let end = simulation.get_completion_count();
+        let mut latencies: Vec<_> =
+            (end - 3_600..end).filter_map(|index| Some(simulation.get_completion(index)?.latency)).collect();
+        latencies.sort();
+        let [p50, p99] = [50, 99].map(|percentile| latencies[latencies.len() * percentile / 100].as_millis());
+        let view = simulation.get_status(VICTIMS[0]).unwrap().view;
+        println!("view {view}, p50 {p50} ms, p99 {p99} ms, {} saved: {attack:?}", latencies.len());
+    }
+    Ok(())
 }
