@@ -5,7 +5,7 @@
 
 use std::{
     fs,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs},
     path::{self, Path, PathBuf},
 };
 
@@ -71,9 +71,18 @@ pub fn parse_port(advertised: &str) -> anyhow::Result<u16> {
     port.with_context(|| format!("advertised address {advertised:?} has no port"))
 }
 
+/// Returns whether `advertised` is an IPv6 address or resolves to no other, or `None` if it does not resolve.
+pub fn is_ipv6_only(advertised: &str) -> Option<bool> {
+    Some(advertised.to_socket_addrs().ok()?.all(|address| address.is_ipv6()))
+}
+
 /// Returns the port of `advertised`, with whichever of the two IP addresses has its address family.
 fn derive_listen_address(advertised: &str, ipv4: Ipv4Addr, ipv6: Ipv6Addr) -> anyhow::Result<SocketAddr> {
-    let ip = if advertised.starts_with('[') { IpAddr::from(ipv6) } else { ipv4.into() };
+    let ip = if is_ipv6_only(advertised).unwrap_or(advertised.starts_with('[')) {
+        IpAddr::from(ipv6)
+    } else {
+        ipv4.into()
+    };
     Ok(SocketAddr::new(ip, parse_port(advertised)?))
 }
 
@@ -214,4 +223,20 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
             config.group_id
         ),
     )
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A host without brackets goes through the resolver like a DNS name, but needs no name server.
+    #[test]
+    fn listens_on_ipv6_if_the_advertised_host_resolves_only_to_ipv6() {
+        for (advertised, expected) in
+            [("::1:7", "[::]:7"), ("[::1]:7", "[::]:7"), ("localhost:7", "0.0.0.0:7")]
+        {
+            let address = derive_listen_address(advertised, Ipv4Addr::UNSPECIFIED, Ipv6Addr::UNSPECIFIED);
+            assert_eq!(address.unwrap().to_string(), expected);
+        }
+    }
 }

@@ -5,6 +5,7 @@
 
 use std::{
     fs,
+    net::Ipv6Addr,
     path::{Path, PathBuf},
     process::{Command, Stdio},
 };
@@ -30,7 +31,7 @@ use crate::{
     member::find_learner,
     output::OutputFormat,
     profile::Profile,
-    replica_init::parse_port,
+    replica_init::{is_ipv6_only, parse_port},
     resources::{DiskEstimate, ExpectedLoad, check_host_limits, find_start_membership},
     setup::parse_public_key,
 };
@@ -155,9 +156,20 @@ impl Installer<'_> {
         })?;
         let ports = [parse_port(&member.peer_address)?, parse_port(&member.api_address)?];
         let mut config = self.manifest.create_config(instance, membership.group_id, member.replica, ports)?;
+        let old = NodeConfig::read_from(&config_path).ok();
+        // Only here is the host's name resolved. A failed lookup keeps the address family of the installed file.
+        let was_ipv6 = old.as_ref().is_some_and(|old| old.peer_listen_address.is_ipv6());
+        if self.manifest.get_host(instance.host_name)?.listen_ip.is_none()
+            && is_ipv6_only(&member.peer_address).unwrap_or(was_ipv6)
+        {
+            for address in [&mut config.peer_listen_address, &mut config.api_listen_address] {
+                if address.ip().is_unspecified() {
+                    address.set_ip(Ipv6Addr::UNSPECIFIED.into());
+                }
+            }
+        }
         // The flag has no effect on a member, and clearing it would call for a restart.
-        config.is_learner =
-            listed.is_none() || NodeConfig::read_from(&config_path).is_ok_and(|old| old.is_learner);
+        config.is_learner = listed.is_none() || old.is_some_and(|old| old.is_learner);
         let resolved = config.clone().resolve_paths(&config_path);
         check_host_limits(&resolved, &*find_start_membership(&resolved, &membership)?)?;
         resolved.api.check_tls_files()?;

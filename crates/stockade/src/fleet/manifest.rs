@@ -85,7 +85,7 @@ pub enum TlsMode {
 pub struct Host {
     /// The IP address or DNS name that peers and clients use.
     pub address: String,
-    listen_ip: Option<IpAddr>,
+    pub listen_ip: Option<IpAddr>,
     /// These override the group's settings.
     #[serde(default)]
     settings: toml::Table,
