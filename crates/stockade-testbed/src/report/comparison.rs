@@ -263,8 +263,9 @@ impl<'a> RunSet<'a> {
             let after_deadline = compare_interval(format!("after {label}"), deadline_s, check_end_s);
             disturbance.is_recovery_checked = !after_deadline.is_empty();
             comparisons.extend(after_deadline);
-            // The later phases of a scenario with a control window have their own limits.
-            let has_phases = scenario.windows.iter().any(|window| window.is_control);
+            // A phase with its own limit would otherwise be held to the general one.
+            let has_phases = scenario.windows.iter().any(|window| window.is_control)
+                && scenario.windows.iter().any(|window| window.max_p99_ratio.is_some());
             if check_end_s + RECOVERY_CHECK_S <= next_start_s && !has_phases {
                 comparisons.extend(compare_interval(
                     format!("long after {label}"),

@@ -222,6 +222,22 @@ fn false_reporters_keep_voting() {
     assert!(outcome.p99_ms < 1_000.0, "{outcome:?}");
 }
 
+const INFLATED_HEIGHT: &str =
+    "{ name = 'false_reports', targets = 'busiest', parameters = { inflates_height = true } }";
+
+#[test]
+fn inflated_heights_neither_delay_messages_nor_cause_an_expulsion() {
+    let outcome = simulate_attack("duration_s = 6", INFLATED_HEIGHT);
+    assert_eq!((count_expelled(&outcome), count_slow_seconds(&outcome)), (0, 0), "{outcome:?}");
+}
+
+#[test]
+fn inflated_heights_do_not_keep_a_paused_member_from_serving() {
+    let settings = "duration_s = 8\nexpect.recovery_s = 3\nfaults = [{ kind = 'pause', start_s = 1, duration_s = 2, targets = 2 }]";
+    let outcome = simulate_attack(settings, INFLATED_HEIGHT);
+    assert!(outcome.seconds[6..].iter().all(|second| second.p99_ms <= MAX_P99_MS), "{outcome:?}");
+}
+
 #[test]
 fn late_votes_arrive_after_their_delay_and_cost_nothing_beside_an_honest_quorum() {
     let strategy = "{ name = 'late_votes', parameters = { delay_ms = 100 } }";
