@@ -12,7 +12,7 @@ scrape_configs:
     # For an API with TLS, set `scheme: https` and a `tls_config` with a certificate of the role `monitor`.
     honor_timestamps: false
     follow_redirects: false
-    # A replica in a group of 128 members has about 2,400 series.
+    # A replica in a group of 128 members has about 2,200 series.
     sample_limit: 5000
     body_size_limit: 2MB
     label_limit: 12

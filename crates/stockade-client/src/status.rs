@@ -80,7 +80,7 @@ pub struct MemberStatus {
 pub enum MemberState {
     /// It has no sanction.
     Active,
-    /// It has a lower priority for a limited time.
+    /// For a limited time, it leads only if the other entries of the leader order have failed. It still votes.
     Demoted,
     /// The other members refuse its links.
     Disconnected,

@@ -37,7 +37,7 @@ pub struct SubmitArguments {
     /// Up to 32 bytes; the same payload, nonce and expiry are saved at most once [default: random]
     #[arg(long, value_name = "BASE64", requires = "expires_at_ms")]
     nonce: Option<String>,
-    /// Unix time after which the message is no longer saved [default: in 30 s]
+    /// Unix time after which the message is no longer saved [default: in 30 s, or half of max_lifetime_ms if less]
     #[arg(long, value_name = "MS")]
     expires_at_ms: Option<u64>,
     /// The entry replica to try first [default: random]
