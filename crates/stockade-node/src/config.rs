@@ -362,17 +362,31 @@ mod tests {
         }
     }
 
-    #[test]
-    fn windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_200_ms() {
+    fn check_windows_on_lossy_path(round_trip_ms: usize) {
         let (config, parameters) =
             (NodeConfig::from_toml(&create_text()).unwrap(), Parameters::for_new_group());
         for member_count in 4..=MAX_MEMBERS {
             let limits = config.to_transport_limits(&parameters, member_count);
             let holder_count = member_count - 1 - (member_count - 1) / 3;
             // A stream has three quarters of the window, which a lost packet holds for a second round trip.
-            let bytes_per_s = 5 * holder_count * limits.window_bytes * 2 / 5;
-            assert!(bytes_per_s as u64 >= parameters.capacity_bytes_per_s, "member_count is {member_count}");
+            let bytes_per_s = 1_000 * holder_count * limits.window_bytes * 2 / 5 / round_trip_ms;
+            assert!(
+                bytes_per_s as u64 >= parameters.capacity_bytes_per_s,
+                "the windows carry less than the capacity: member_count is {member_count}"
+            );
         }
+    }
+
+    #[test]
+    fn windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_200_ms() {
+        check_windows_on_lossy_path(200);
+    }
+
+    /// The default windows do not depend on the measured round trip.
+    #[test]
+    #[should_panic(expected = "the windows carry less than the capacity")]
+    fn windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_400_ms() {
+        check_windows_on_lossy_path(400);
     }
 
     #[test]

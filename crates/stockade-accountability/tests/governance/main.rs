@@ -9,3 +9,4 @@ mod operator_changes;
 mod rejoin;
 mod reporter;
 mod sanctions;
+mod stale_approvals;

@@ -129,6 +129,13 @@ impl Log {
         self.start_epoch(ReplicaId::from_index(3), 0);
     }
 
+    /// Closes the epoch; only `replica` has a new key in the next one.
+    pub fn replace_key(&mut self, replica: usize) {
+        let mut keys = self.signers.keys.clone();
+        keys[replica] = SecretKey::from_seed([0; 32]);
+        self.start_epoch_with_keys(ReplicaId::from_index(3), 0, keys);
+    }
+
     /// Abandons the blocks above `height`, as a recovery does that keeps other blocks in their place.
     pub fn truncate_log(&mut self, height: usize) {
         self.blocks.truncate(height);
@@ -146,8 +153,12 @@ impl Log {
     }
 
     fn start_epoch(&mut self, last_member: ReplicaId, view: u64) {
+        let keys = (0..4).map(|index| SecretKey::from_seed([index; 32])).collect();
+        self.start_epoch_with_keys(last_member, view, keys);
+    }
+
+    fn start_epoch_with_keys(&mut self, last_member: ReplicaId, view: u64, keys: Vec<SecretKey>) {
         let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
-        let keys: Vec<_> = (0..4).map(|index| SecretKey::from_seed([index; 32])).collect();
         let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
         epoch
             .members

@@ -123,3 +123,24 @@ async fn certificate_of_retired_keys_needs_confirmation_by_current_members() {
     assert_eq!(client.read_messages(0, 1).await.unwrap()[0].message, expected[0]);
     assert_saved_once(&group, &submit_to_first_replica(&client).await);
 }
+
+/// The certificate has the vote of hostile member 0, the commit vote of member 1 for a block that a view change
+/// dropped, and a later signature with the retired key of member 2.
+#[tokio::test]
+#[should_panic(expected = "the client returned a message of a dropped block")]
+async fn refuses_a_dropped_block_whose_certificate_one_retired_key_completes() {
+    let (group, expected) = start_with_history(&[
+        Behavior::ForgeFirstBlock,
+        Behavior::Honest,
+        Behavior::Honest,
+        Behavior::Honest,
+    ]);
+    group.lock_log().replace_key(2);
+    // Each client starts at a random member.
+    for _ in 0..100 {
+        let client = group.create_client(ClientConfig::default());
+        client.refresh_epochs().await.unwrap();
+        let page = client.read_messages(0, 1).await.unwrap();
+        assert!(page[0].message == expected[0], "the client returned a message of a dropped block");
+    }
+}

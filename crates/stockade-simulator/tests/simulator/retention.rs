@@ -105,3 +105,11 @@ fn leader_that_orders_filler_while_f_plus_one_members_have_low_space_is_replaced
     assert_eq!(get_highest_view(&simulation), 1);
     Ok(())
 }
+
+/// The remaining rate of each lane lets governance records through, and the leader cannot tell them from filler.
+#[test]
+#[should_panic(expected = "filler uses the reserves")]
+fn filler_uses_no_space_while_f_plus_one_members_have_low_space() {
+    let (_, ordered_bytes) = measure_filler_at_low_space(3).unwrap();
+    assert!(ordered_bytes < 10_000, "filler uses the reserves: ordered_bytes={ordered_bytes}");
+}

@@ -142,3 +142,15 @@ fn frees_space_although_segment_bytes_exceeds_the_available_space() {
         wait_until("the oldest blocks are pruned", || fixture.reader.get_first_height() == 280);
     }
 }
+
+/// Without a checkpoint, nothing states the lanes and the live messages from which a replay could start.
+#[test]
+#[should_panic(expected = "the log starts from height 0")]
+fn continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_snapshot() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let config = create_config(directory.path(), &history);
+    Fixture::create_filled(&config, &history).writer.prune_below(112);
+    damage_pattern(directory.path(), &stockade_types::encode(&history.get_block(118).block.summary));
+    let reader = crate::open(&config, drop).unwrap().reader;
+    assert!(reader.get_final_height() >= 117, "the log starts from height 0");
+}

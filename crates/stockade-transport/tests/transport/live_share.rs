@@ -26,3 +26,26 @@ fn history_takes_the_bandwidth_of_omitted_slices_and_no_more() {
     assert!(slice_bytes >= HISTORY_BYTES / 2, "slice_bytes is {slice_bytes}");
     assert!(group.get_frames(1, Channel::Sync).is_empty());
 }
+
+/// Without the bandwidth of the omitted slices, a member could fall behind a load above `sync_bytes_per_s` for good.
+#[test]
+#[should_panic(expected = "catch-up data exceeds sync_bytes_per_s")]
+fn catch_up_data_stays_within_its_cap_while_slices_are_omitted() {
+    let (limits, start) = (Limits { sync_bytes_per_s: 10_000, ..Limits::default() }, Instant::now());
+    let mut group = Group::connect(&[&limits; 7], None);
+    let (symbol, history) = (create_frame(0, 1_000), create_frame(1, 10_000));
+    group.run_until(|group| {
+        group.send_frame(0, 5, Channel::Sync, history.clone());
+        for member in (1..=4).cycle().take(40) {
+            group.send_frame(0, member, Channel::Datagram, symbol.clone());
+        }
+        group.replicas[0].transport.flush(Instant::now());
+        let history_bytes = group.get_frames(5, Channel::Sync).len() * history.len();
+        let allowed_bytes = 100_000.0 + limits.sync_bytes_per_s as f64 * start.elapsed().as_secs_f64();
+        assert!(
+            history_bytes as f64 <= allowed_bytes,
+            "catch-up data exceeds sync_bytes_per_s: {history_bytes} bytes"
+        );
+        history_bytes >= 200_000 && start.elapsed().as_secs() >= 20
+    });
+}

@@ -17,6 +17,8 @@ pub struct Conditions {
     /// Further copies of each packet.
     pub duplicate_count: usize,
     pub loss_probability: f64,
+    /// The packets of a segmented send arrive as one, which fails authentication.
+    pub corrupts_segmented_sends: bool,
     /// Larger packets are dropped.
     pub max_payload_bytes: Option<usize>,
     /// Rate of each replica's uplink, which has a queue of 300 ms.
@@ -90,6 +92,10 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
             sockets[source_index].send_to(&packet, addresses[destination_index]).unwrap();
         }
         for (destination_index, socket) in sockets.iter().enumerate() {
+            if conditions.corrupts_segmented_sends {
+                nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::UdpGroSegment, &true)
+                    .unwrap();
+            }
             for _ in 0..64 {
                 let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) else { break };
                 let Some(source_index) = addresses.iter().position(|address| *address == source) else {

@@ -1,4 +1,4 @@
-//! Paths that reorder or duplicate packets, and lose none.
+//! Paths that reorder, duplicate or corrupt packets.
 
 use std::time::Duration;
 
@@ -91,4 +91,33 @@ fn further_duplicates_count_toward_the_packet_quota() {
     });
     let stats = group.get_stats(1, 0);
     assert!(stats.received_packets < 10_000, "{stats:?}");
+}
+
+/// The receiver cannot tell the network's duplicates from those of a hostile sender.
+#[test]
+#[should_panic(expected = "the network's duplicates throttled an honest sender")]
+fn fifty_duplicates_of_each_packet_do_not_throttle_the_sender() {
+    let mut group = connect_over_duplicating_path(50);
+    group.run_until(|group| {
+        group.send_frame(0, 1, Duplicated, create_frame(0, 100));
+        assert_eq!(
+            group.get_stats(1, 0).read_pauses,
+            0,
+            "the network's duplicates throttled an honest sender"
+        );
+        group.get_stats(1, 0).received_packets > 100_000
+    });
+}
+
+/// Some devices give segmented sends bad checksums, which the sender's kernel does not report. Votes are such sends.
+#[test]
+#[should_panic(expected = "no duplicated frame arrived")]
+fn votes_arrive_on_a_path_that_corrupts_segmented_sends() {
+    let mut group = connect_over_duplicating_path(0);
+    group.relay.as_ref().unwrap().lock_state().conditions.corrupts_segmented_sends = true;
+    group.run_for(Duration::from_millis(500), |_| {});
+    group.run_for(Duration::from_secs(3), |group| {
+        _ = group.send_frame(0, 1, Duplicated, create_frame(0, 100))
+    });
+    assert!(!group.get_frames(1, Duplicated).is_empty(), "no duplicated frame arrived");
 }

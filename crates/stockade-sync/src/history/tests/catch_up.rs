@@ -261,3 +261,14 @@ fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
         assert_eq!(fixture.catch_up.is_group_space_low(), expected, "peer={peer}");
     }
 }
+
+/// Two of seven members are down, two have pruned the block, and two serve it. Its record needs three equal digests.
+#[test]
+#[should_panic(expected = "the replica is not ready although a quorum runs")]
+fn becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 0, 0, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[2, 2, 1, 1]);
+    fixture.run_steps(100, |_, _, body| body);
+    assert!(fixture.catch_up.has_retained_history(), "the replica is not ready although a quorum runs");
+}

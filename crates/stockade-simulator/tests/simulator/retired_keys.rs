@@ -1,0 +1,37 @@
+//! What a holder with a quorum of a closed epoch's keys can still do to a replica that syncs.
+
+use stockade_replica::wire::Frame;
+use stockade_simulator::{Config, Fault, MembershipChange};
+use stockade_types::{BlockHeader, BlockRef, Certificate, Digest, HistoryReader, encode, testing::TestGroup};
+
+use crate::script::*;
+
+/// The replica drops a certificate that states another summary, and asks no other holder for the true one.
+#[test]
+#[should_panic(expected = "the replica stores no certificate of the closed epoch")]
+fn syncing_replica_gets_the_certificates_that_one_holder_has_replaced() {
+    let config = Config::new(4, 0);
+    let retired = TestGroup::with_parameters(4, config.parameters.clone());
+    let mut simulation = start_group(config).unwrap();
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() > 40).unwrap();
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Replace(to_replica(3)))).unwrap();
+    simulation.verify_recovery().unwrap();
+    let mut forger = None;
+    FrameLog::install(&mut simulation, move |sender, _, frame| {
+        if let Frame::Response { body: Some(body), .. } = frame
+            && let Ok((headers, certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
+            && certificate.block.epoch == 0
+            && headers[0].height == 1
+            && *forger.get_or_insert(sender) == sender
+        {
+            let block = BlockRef { view: u64::MAX, ..certificate.block };
+            *body = encode(&(headers, retired.create_certificate(block, Digest::ZERO))).into();
+        }
+        true
+    });
+    simulation.apply_fault(Fault::ChangeMembership(MembershipChange::Add(to_replica(4)))).unwrap();
+    simulation.verify_recovery().unwrap();
+    let disk = simulation.get_disk(*simulation.get_honest_members().last().unwrap());
+    let has_certificate = |height| disk.read_final_block(height).unwrap().certificate.is_some();
+    assert!((1..=32).any(has_certificate), "the replica stores no certificate of the closed epoch");
+}
