@@ -4,8 +4,9 @@ Found by a model tester of the operator's tools, before the release.
 
 - A database in which a message had created an index under 66b9789 got another digest than a replayed one, because the migration compared
   only columns. Recording the whole schema after any difference failed twice: the old release stored the last statement with a newline, and
-  an index that `schema` had gained stopped every service. Now only the changed objects are recorded. An index, view or trigger that a
-  message dropped under 66b9789 cannot be told from such an edit, and is taken for one.
+  an index that `schema` had gained stopped every service. Now only the changed objects are recorded. An index that `schema` had lost
+  then stopped them too. So the indexes of an initial table, and a missing view or trigger, are taken for edits of `schema`: a wrong guess
+  there affects only a service that replays the log, and the other guess stops all of them.
   Tests: `test_upgraded_and_replayed_databases_have_the_same_digest` and `test_index_that_the_schema_gained_does_not_change_the_digest`.
 - A transfer of version 2 was reported as rejected by outdated ledgers, and executed by a later replay. The command now submits nothing
   unless `f + 1` ledgers know that version, and reports an outdated ledger's result as an unknown outcome.

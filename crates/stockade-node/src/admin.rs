@@ -69,6 +69,9 @@ pub struct DrainReport {
     /// links to a quorum of the counted ones, and a current service.
     #[serde(default)]
     pub counted_heights: Vec<(ReplicaId, u64)>,
+    /// How many counted members have said that they lack links or their service.
+    #[serde(default)]
+    pub unavailable_count: i64,
     /// The other members that are draining.
     #[serde(default)]
     pub draining_members: Vec<ReplicaId>,
@@ -101,7 +104,13 @@ impl DrainReport {
                     && (has_own_outage || !claim.has_service_outage)
             })
         };
-        let get_height = |peer| if is_available(peer) { Self::get_evidence_height(status, peer) } else { 0 };
+        // A learner gets neither votes nor claims, and the members do not depend on it.
+        let is_member = snapshot.epochs.get_newest().members.contains(status.replica);
+        let get_height = |peer: &PeerStatus| match (is_member, is_available(peer)) {
+            (false, _) => peer.height,
+            (true, true) => Self::get_evidence_height(status, peer),
+            (true, false) => 0,
+        };
         Self {
             replica: status.replica,
             is_draining: status.is_draining,
@@ -110,7 +119,11 @@ impl DrainReport {
             spare_vote_count: counted.len() as i64 - quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
-            counted_heights: counted.iter().map(|peer| (peer.replica, get_height(*peer))).collect(),
+            counted_heights: counted.iter().map(|peer| (peer.replica, get_height(peer))).collect(),
+            unavailable_count: counted
+                .iter()
+                .filter(|peer| peer.availability.is_some() && !is_available(peer))
+                .count() as i64,
             draining_members: uncounted
                 .iter()
                 .filter(|peer| peer.is_draining && !peer.is_silent())

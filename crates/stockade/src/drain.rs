@@ -94,7 +94,7 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         let mut report = call_replica(AdminRequest::GetDrainReport)?;
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
-            && report.spare_vote_count < min_spare_votes.into()
+            && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
             && report.draining_members.iter().any(|&member| member < report.replica);
         // A new drain begins only after the previous one was seen to end, or it could take that one's height.
         if must_yield != is_yielding && must_yield == report.is_draining {

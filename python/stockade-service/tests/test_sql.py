@@ -102,8 +102,6 @@ def test_schema_change_of_a_message_is_part_of_the_state(tmp_path, script, query
         ("ROLLBACK", "ROLLBACK instead of RejectionError"),
         ("RELEASE stockade_message", "changing stockade_message"),
         ("UPDATE stockade_progress SET height = 9", "changing stockade_progress"),
-        ("CREATE TEMP TABLE new (key)", "CREATE TEMP TABLE"),
-        ("CREATE TABLE temp.new (key)", "creating temp.new"),
         ("ATTACH ':memory:' AS other", "ATTACH"),
         ("PRAGMA user_version = 3", "PRAGMA user_version"),
         ("CREATE TABLE new (key)", "'new' must be WITHOUT ROWID"),
@@ -219,7 +217,8 @@ def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
 @pytest.mark.parametrize(
     "script",
     [
-        "CREATE INDEX by_value ON items (value)",
+        "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; CREATE INDEX by_key ON new (key)",
+        pytest.param("CREATE INDEX new ON items (value)", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
         "CREATE TRIGGER new AFTER DELETE ON items BEGIN SELECT 1; END",
         "ALTER TABLE items ADD COLUMN extra",
         pytest.param("DROP TRIGGER copy", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
@@ -243,3 +242,65 @@ def test_index_that_the_schema_gained_does_not_change_the_digest(tmp_path):
     for height, script in enumerate(["SELECT 1", "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID"], 2):
         assert apply_statements(upgraded, height, script)[1] == apply_statements(created, height, script)[1]
         assert encode_snapshot(upgraded) == encode_snapshot(created)
+
+
+def test_index_that_the_schema_lost_does_not_change_the_digest(tmp_path):
+    path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.execute("CREATE INDEX by_value ON items (value)")
+    assert apply_statements(State(ScriptRunner(), path), 2)[1].hex() == (RELEASED_DIRECTORY / "digest").read_text()
+
+
+@pytest.mark.parametrize("name", ["TEMP TABLE scratch", "TABLE temp.scratch"])
+def test_temporary_table_lasts_for_one_message(tmp_path, name):
+    state = State(ScriptRunner(), tmp_path / "state")
+    script = f"CREATE {name} AS SELECT 1, 2; REPLACE INTO items SELECT * FROM scratch"
+    assert apply_statements(state, 1, script, script).results == [b"done"] * 2
+    check_copies(tmp_path, ScriptRunner(), state, 1)
+
+
+class CursorKeeper(ScriptRunner):
+    def apply_message(self, database, message):
+        with database:
+            database.execute("INSERT INTO items VALUES (random(), 0), (random(), 0)")
+        with contextlib.suppress(KeyError), database:
+            database.execute("DELETE FROM items")
+            raise KeyError
+        rows = database.execute("UPDATE items SET value = value + 1 RETURNING value")
+        if next(rows) and message.payload == b"reject":
+            raise RejectionError("as requested")
+        return b"done"
+
+    def answer_query(self, database, query):
+        self.rows = database.execute("SELECT (SELECT count(*) FROM items) FROM items")
+        return b"%d" % next(self.rows)
+
+
+def test_unfinished_cursor_neither_fails_a_block_nor_keeps_an_old_state(tmp_path):
+    state = State(CursorKeeper(), tmp_path / "state")
+    for height in (1, 2):
+        assert apply_statements(state, height, "reject", "accept").results == [b"rejected: as requested", b"done"]
+        assert state.answer_query(b"") == b"%d" % (2 * height)
+
+
+def test_restored_and_original_state_agree_after_another_schema_change(tmp_path):
+    service = ScriptRunner(StatementRunner.schema.replace("TRIGGER copy", "TRIGGER items"))
+    state = State(service, tmp_path / "state")
+    apply_statements(
+        state, 1, """ALTER TABLE "odd ""name'" RENAME COLUMN value TO other; INSERT INTO items VALUES (1, 2)"""
+    )
+    copy, script = check_copies(tmp_path, service, state, 1), "ALTER TABLE items ADD COLUMN extra"
+    assert apply_statements(copy, 3, script)[1] == apply_statements(state, 4, script)[1]
+
+
+def test_snapshot_writes_nothing_to_the_database(tmp_path):
+    state = State(ScriptRunner("PRAGMA user_version = 1;" + StatementRunner.schema), tmp_path / "state")
+    with contextlib.closing(sqlite3.connect(tmp_path / "state")) as database:
+        expected = database.execute("PRAGMA data_version").fetchone()
+        encode_snapshot(state)
+        assert database.execute("PRAGMA data_version").fetchone() == expected
+
+
+def test_database_in_memory_is_refused():
+    with pytest.raises(ValueError, match="must be a file"):
+        State(ScriptRunner(), Path(":memory:"))

@@ -111,7 +111,7 @@ fn update_denied_keys(manifest: &Manifest) -> anyhow::Result<()> {
     }
     for (block, is_denied) in blocks {
         match (is_denied, text.contains(&block)) {
-            (true, false) => text += &block,
+            (true, false) => text.insert_str(0, &block),
             (false, true) => text = text.replace(&block, ""),
             _ => {}
         }

@@ -3,7 +3,7 @@
 //! Invariant: an existing key is never replaced, and an instance keeps its port, so the command can be repeated. A
 //! published key gives way only to a member's key or on request, because `fleet approve` would then remove its member.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, path::PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
@@ -42,13 +42,14 @@ fn has_current_key(
     if !key_path.try_exists()? {
         return Ok(false);
     }
-    let (public_key, group_path) =
-        (read_key_file(&key_path)?.get_public_key(), manifest.get_group_path(instance.group_name));
-    if public_key == published.public_key || !group_path.try_exists()? {
-        return Ok(public_key == published.public_key);
-    }
-    let epochs = GroupFile::read_from(&group_path)?.epochs;
-    Ok(epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key))
+    let public_key = read_key_file(&key_path)?.get_public_key();
+    let is_member = |path: &PathBuf| {
+        GroupFile::read_from(path).is_ok_and(|file| {
+            file.epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key)
+        })
+    };
+    let group_paths = [manifest.get_group_path(instance.group_name), key_path.with_file_name("group.toml")];
+    Ok(public_key == published.public_key || group_paths.iter().any(is_member))
 }
 
 pub fn run_keygen(arguments: KeygenArguments) -> anyhow::Result<()> {

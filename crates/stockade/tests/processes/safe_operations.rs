@@ -70,6 +70,41 @@ fn drain_is_not_safe_while_the_others_lack_their_services() {
     run_command(path, "drain --config replica-2/config.toml --timeout-s 60");
 }
 
+#[test]
+fn learner_can_be_drained() {
+    let group = Group::start("");
+    let path = &group.get_path().to_owned();
+    let key = run_command(path, "keygen --output-file learner.key");
+    let port = crate::harness::reserve_base_port();
+    let member = format!("4,{},127.0.0.1:{},127.0.0.1:{port}", key.trim(), port + 1);
+    // The second learner never starts, so the first one stays a learner.
+    let other = describe_new_member(&group, 5, &mut Vec::new());
+    let proposal = run_json_command(
+        path,
+        &format!(
+            "member propose --config replica-0/config.toml --add-learner {member} --add-learner {other}"
+        ),
+    );
+    for replica in 1..3 {
+        run_command(
+            path,
+            &format!(
+                "member approve --config replica-{replica}/config.toml {}",
+                proposal["id"].as_str().unwrap()
+            ),
+        );
+    }
+    run_command(
+        path,
+        "replica init --learner --group group.toml --key-file learner.key --output-directory learner",
+    );
+    let mut command = create_command(path, "run --stop-on-stdin-close --config learner/config.toml");
+    let mut learner = command.stdin(Stdio::piped()).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the learner has started", || path.join("learner/admin.sock").exists());
+    run_command(path, "drain --config learner/config.toml --timeout-s 60");
+    learner.wait().unwrap();
+}
+
 fn describe_new_member(group: &Group, replica: usize, sockets: &mut Vec<UdpSocket>) -> String {
     let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
     sockets.push(UdpSocket::bind("127.0.0.1:0").unwrap());

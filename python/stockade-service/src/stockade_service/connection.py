@@ -5,9 +5,10 @@ Invariant: every statement of the service runs inside the library's transaction,
 
 import contextlib
 import sqlite3
+import weakref
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 PROGRESS_TABLE = "stockade_progress"
 SCHEMA_TABLE = "stockade_schema"
@@ -21,18 +22,15 @@ READ_ACTIONS = {
     sqlite3.SQLITE_PRAGMA,
     sqlite3.SQLITE_READ,
     sqlite3.SQLITE_RECURSIVE,
+    sqlite3.SQLITE_SAVEPOINT,
     sqlite3.SQLITE_SELECT,
     sqlite3.SQLITE_TRANSACTION,
 }
 REFUSED_ACTIONS = {
     sqlite3.SQLITE_ANALYZE: "ANALYZE",
     sqlite3.SQLITE_ATTACH: "ATTACH",
-    sqlite3.SQLITE_CREATE_TEMP_TABLE: "CREATE TEMP TABLE",
-    sqlite3.SQLITE_CREATE_TEMP_TRIGGER: "CREATE TEMP TRIGGER",
-    sqlite3.SQLITE_CREATE_TEMP_VIEW: "CREATE TEMP VIEW",
     sqlite3.SQLITE_CREATE_VTABLE: "CREATE VIRTUAL TABLE",
 }
-CREATE_ACTIONS = {sqlite3.SQLITE_CREATE_TABLE, sqlite3.SQLITE_CREATE_TRIGGER, sqlite3.SQLITE_CREATE_VIEW}
 # Their argument selects what to read. That of any other pragma is a new value.
 READ_PRAGMAS = {
     "foreign_key_check",
@@ -48,15 +46,18 @@ READ_PRAGMAS = {
 }
 
 
-def describe_unsupported_action(action: int, first: str, second: str | None, database_name: str | None) -> str | None:
+def quote_name(name: str, quote: str = '"') -> str:
+    return quote + name.replace(quote, 2 * quote) + quote
+
+
+def describe_unsupported_action(action: int, first: str, second: str | None) -> str | None:
     """The parameters are those of SQLite's authorizer."""
-    if action in CREATE_ACTIONS and database_name == "temp":
-        return f"creating temp.{first}"
     if action == sqlite3.SQLITE_PRAGMA and second is not None and first.lower() not in READ_PRAGMAS:
         return f"PRAGMA {first} = {second} outside `schema`"
     if action == sqlite3.SQLITE_TRANSACTION and first == "ROLLBACK":
         return "ROLLBACK instead of RejectionError"
-    if action not in READ_ACTIONS and (names := RESERVED_NAMES & {first.lower(), (second or "").lower()}):
+    is_read = action in READ_ACTIONS and action != sqlite3.SQLITE_SAVEPOINT
+    if not is_read and (names := RESERVED_NAMES & {first.lower(), (second or "").lower()}):
         return f"changing {min(names)}"
     return REFUSED_ACTIONS.get(action)
 
@@ -65,15 +66,15 @@ class Cursor(sqlite3.Cursor):
     connection: "Connection"
 
     def execute(self, *arguments: Any) -> Self:
-        self.connection.run_in_transaction(super().execute, arguments)
+        self.connection.run_in_transaction(self, super().execute, arguments)
         return self
 
     def executemany(self, *arguments: Any) -> Self:
-        self.connection.run_in_transaction(super().executemany, arguments)
+        self.connection.run_in_transaction(self, super().executemany, arguments)
         return self
 
     def executescript(self, *arguments: Any) -> Self:
-        self.connection.run_in_transaction(super().executescript, arguments)
+        self.connection.run_in_transaction(self, super().executescript, arguments)
         return self
 
 
@@ -83,6 +84,8 @@ class Connection(sqlite3.Connection):
         self._is_read_only = is_read_only
         self._is_service_running = self._ignores_pragmas = False
         self._refusal: str | None = None
+        self._service_cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
+        self._has_temporary_objects = False
         # The error with which SQLite ended the transaction while the service ran.
         self.rollback_cause: sqlite3.Error | None = None
         # Whether the service tried to write although `is_read_only` is set.
@@ -94,7 +97,7 @@ class Connection(sqlite3.Connection):
     ) -> int:
         if not self._is_service_running or (trigger or "").startswith(DIGEST_TRIGGER_PREFIX):
             return sqlite3.SQLITE_OK
-        if refusal := describe_unsupported_action(action, first or "", second, database_name):
+        if refusal := describe_unsupported_action(action, first or "", second):
             if action == sqlite3.SQLITE_PRAGMA and self._ignores_pragmas:
                 return sqlite3.SQLITE_IGNORE
             self._refusal = refusal
@@ -104,6 +107,7 @@ class Connection(sqlite3.Connection):
         if self._is_read_only and not is_read:
             self.has_refused_write = True
             return sqlite3.SQLITE_DENY
+        self._has_temporary_objects |= database_name == "temp" and not is_read
         # BEGIN and COMMIT, which `executescript` also issues, become part of the enclosing transaction.
         return sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_TRANSACTION else sqlite3.SQLITE_OK
 
@@ -126,8 +130,35 @@ class Connection(sqlite3.Connection):
             raise
         finally:
             self._is_service_running = False
+            self._release_service_objects()
 
-    def run_in_transaction(self, method: Callable[..., object], arguments: Iterable[object]) -> None:
+    def _release_service_objects(self) -> None:
+        # An unfinished statement would keep the transaction from ending, or keep a reader at an old state.
+        while self._service_cursors:
+            self._service_cursors.pop().close()
+        if self._has_temporary_objects and self.in_transaction:
+            query = "SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name != ? AND name NOT GLOB ?"
+            for kind, name in self.run_statement(query, DIGEST_TABLE, f"{DIGEST_TRIGGER_PREFIX}*").fetchall():
+                self.run_statement(f"DROP {kind} IF EXISTS temp.{quote_name(name)}")
+        self._has_temporary_objects = False
+
+    def __enter__(self) -> Self:
+        """In the service's code, `with` is a transaction within the library's."""
+        if self._is_service_running:
+            self.execute("SAVEPOINT service_block")
+        return self
+
+    def __exit__(self, *exception: Any) -> Literal[False]:
+        if not self._is_service_running:
+            return super().__exit__(*exception)
+        if self.in_transaction:
+            if exception[0]:
+                self.execute("ROLLBACK TO service_block")
+            self.execute("RELEASE service_block")
+        return False
+
+    def run_in_transaction(self, cursor: Cursor, method: Callable[..., object], arguments: Iterable[object]) -> None:
+        self._service_cursors.add(cursor)
         if not self.in_transaction:
             raise sqlite3.OperationalError(f"SQLite has rolled the transaction back: {self.rollback_cause}")
         try:

@@ -7,8 +7,8 @@ that it creates or alters. The sums and the triggers roll back with the rows.
 import hashlib
 from collections.abc import Iterable
 
-from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, Connection
-from .rows import Value, encode_row, encode_table, format_expressions, quote_name, read_columns
+from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, Connection, quote_name
+from .rows import Value, encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
 TRIGGER_EVENTS = [("INSERT", 1, "NEW"), ("UPDATE", 1, "NEW"), ("UPDATE", -1, "OLD"), ("DELETE", -1, "OLD")]

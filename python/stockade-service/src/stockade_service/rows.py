@@ -3,13 +3,9 @@
 import json
 from collections.abc import Iterator
 
-from .connection import PROGRESS_TABLE, SCHEMA_TABLE, Connection
+from .connection import PROGRESS_TABLE, SCHEMA_TABLE, Connection, quote_name
 
 Value = int | float | str | bytes | None
-
-
-def quote_name(name: str, quote: str = '"') -> str:
-    return quote + name.replace(quote, 2 * quote) + quote
 
 
 def read_columns(database: Connection) -> dict[str, list[str]]:

@@ -9,14 +9,16 @@ import re
 import sqlite3
 from collections.abc import Iterable, Sequence
 
-from .connection import PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection
-from .rows import quote_name, read_columns
+from .connection import PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection, quote_name
+from .rows import read_columns
 from .service import Service
 
-# The order in which objects can be created. "dropped" marks an initial object that no longer exists.
-OBJECT_TYPES = ["table", "index", "view", "trigger", "dropped"]
-# The type and the statement of each object by its name, in the order of creation.
-Objects = dict[str, tuple[str, str]]
+# The order in which objects can be created.
+OBJECT_TYPES = ["table", "index", "view", "trigger"]
+# They write to the database file, unlike the settings of a connection.
+STORED_PRAGMAS = {"application_id", "auto_vacuum", "default_cache_size", "user_version"}
+# The statement of each object by its type and name, in the order of creation. That of a dropped one is empty.
+Objects = dict[tuple[str, str], str]
 
 
 def read_pragmas(service: Service) -> dict[str, str]:
@@ -69,39 +71,50 @@ def list_objects(database: Connection) -> Objects:
         ORDER BY rowid
     """
     rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE)
-    return sort_objects({name: (kind, statement) for name, kind, statement in rows})
+    return sort_objects({(kind, name): statement for name, kind, statement in rows})
 
 
 def sort_objects(objects: Objects) -> Objects:
-    return dict(sorted(objects.items(), key=lambda item: OBJECT_TYPES.index(item[1][0])))
+    return dict(sorted(objects.items(), key=lambda item: OBJECT_TYPES.index(item[0][0])))
 
 
-def list_differences(first: Objects, second: Objects) -> set[str]:
-    return {name for name, _ in first.items() ^ second.items()}
+def list_differences(first: Objects, second: Objects) -> set[tuple[str, str]]:
+    return {key for key, _ in first.items() ^ second.items()}
 
 
-def record_changes(database: Connection, initial: Objects, changed_names: Iterable[str]) -> None:
-    """Update `SCHEMA_TABLE` after the objects in `changed_names` have changed."""
+def record_changes(database: Connection, initial: Objects, changed_keys: Iterable[tuple[str, str]]) -> None:
+    """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed."""
     objects = list_objects(database)
-    names = {name for (name,) in database.run_statement(f"SELECT name FROM {SCHEMA_TABLE}")}.union(changed_names)
-    names &= list_differences(objects, initial)
-    # The order of all triggers decides the order in which they fire.
-    if any(objects.get(name, ("", ""))[0] == "trigger" for name in names):
-        names.update(name for name, (kind, _) in objects.items() if kind == "trigger")
-    changes = {name: objects[name] for name in objects if name in names}
-    changes |= dict.fromkeys(sorted(names - objects.keys()), ("dropped", ""))
+    keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}")).union(changed_keys)
+    keys &= list_differences(objects, initial)
+    # A restore changes the order of creation, except among the triggers, for which it is the order of firing.
+    triggers = [key for key in objects if key[0] == "trigger"]
+    if keys.isdisjoint(triggers):
+        triggers = []
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
-    for position, (name, (kind, statement)) in enumerate(changes.items()):
-        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, name, kind, statement)
+    for position, key in enumerate(sorted(keys.difference(triggers)) + triggers):
+        database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, *key, objects.get(key, ""))
+
+
+def list_released_changes(database: Connection, initial: Connection) -> set[tuple[str, str]]:
+    """Return the objects that messages have changed in the database of a release that recorded no changes.
+
+    An edit of `schema` better explains another text, a missing view or trigger, or the indexes of an initial table.
+    """
+    columns, initial_columns = read_columns(database), read_columns(initial)
+    keys = {("table", table) for table in initial_columns if columns.get(table) != initial_columns[table]}
+    indexes = database.run_statement("SELECT name, tbl_name FROM main.sqlite_schema WHERE type = 'index'")
+    ambiguous_keys = {("index", name) for name, table in indexes if table in initial_columns}
+    return keys | (list_objects(database).keys() - list_objects(initial).keys() - ambiguous_keys)
 
 
 def apply_changes(initial: Objects, changes: Objects) -> Objects:
-    objects = {name: definition for name, definition in initial.items() if name not in changes} | changes
-    return sort_objects({name: definition for name, definition in objects.items() if definition[0] != "dropped"})
+    objects = {key: statement for key, statement in initial.items() if key not in changes} | changes
+    return sort_objects({key: statement for key, statement in objects.items() if statement})
 
 
 def replace_schema(database: Connection, statements: Sequence[str]) -> None:
-    for name, (kind, _) in reversed(list_objects(database).items()):
+    for kind, name in reversed(list_objects(database)):
         database.run_statement(f"DROP {kind} main.{quote_name(name)}")
     for statement in statements:
         database.run_statement(statement)
@@ -110,7 +123,7 @@ def replace_schema(database: Connection, statements: Sequence[str]) -> None:
 def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
     """Refuse a schema with which a valid message could fail its block."""
     objects = list_objects(database)
-    for name, (kind, statement) in objects.items():
+    for (kind, name), statement in objects.items():
         is_deferred = re.search(r"(?<!NOT )\bDEFERRABLE\s+INITIALLY\s+DEFERRED\b", statement, re.IGNORECASE)
         if is_deferred and database.read_pragma("foreign_keys"):
             raise ValueError(f"{kind} {name!r} has a deferred foreign key, whose violation would fail a whole block")
@@ -124,14 +137,15 @@ def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
 
 def is_recursive(database: Connection, objects: Objects, trigger: str) -> bool:
     """Return whether the trigger's own statements fire it."""
-    (table,) = database.run_statement("SELECT tbl_name FROM main.sqlite_schema WHERE name = ?", trigger).fetchone()
+    query = "SELECT tbl_name FROM main.sqlite_schema WHERE type = 'trigger' AND name = ?"
+    (table,) = database.run_statement(query, trigger).fetchone()
     if not (columns := {name.lower(): names for name, names in read_columns(database).items()}.get(table.lower())):
         return False
     table, assignments = quote_name(table), ", ".join(f"{column} = {column}" for column in columns)
     writes = [f"INSERT INTO {table} DEFAULT VALUES", f"UPDATE {table} SET {assignments}", f"DELETE FROM {table}"]
     # A statement that does not compile here, such as one with the service's own function, shows nothing.
     with contextlib.closing(sqlite3.connect(":memory:")) as copy, contextlib.suppress(sqlite3.OperationalError):
-        for name, (kind, statement) in objects.items():
+        for (kind, name), statement in objects.items():
             if kind != "trigger" or name == trigger:
                 copy.execute(statement)
         # The opcode `Program` calls a trigger, so a second one is inside the only trigger.

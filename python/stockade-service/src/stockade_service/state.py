@@ -52,7 +52,10 @@ class State:
 
     def _open_connection(self, is_read_only: bool) -> Connection:
         database = Connection(self._path, is_read_only)
-        schema.apply_pragmas(database, self._pragmas)
+        names = self._pragmas.keys() - schema.STORED_PRAGMAS if is_read_only else self._pragmas
+        schema.apply_pragmas(database, {name: value for name, value in self._pragmas.items() if name in names})
+        if database.read_pragma("journal_mode") != "wal":
+            raise ValueError(f"database_path {self._path} must be a file, because snapshots read it beside the writer")
         return database
 
     def _create_tables(self) -> None:
@@ -68,17 +71,12 @@ class State:
                 f"{self._path} was written by a version that ignored PRAGMA foreign_keys. Remove the pragma from "
                 "`schema` on every replica, because it would change the results of the stored messages"
             )
-        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, name, type, sql) WITHOUT ROWID")
+        database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, type, name, sql) WITHOUT ROWID")
         if is_new:
             return
-        # Messages may have changed the schema of an earlier release's database. An edit of `schema` better explains
-        # another text, or a missing index, view or trigger.
         with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-            initial_objects, initial_columns = schema.list_objects(initial), read_columns(initial)
-        columns = read_columns(database)
-        changed_names = {table for table in initial_columns if columns.get(table) != initial_columns[table]}
-        new_names = schema.list_objects(database).keys() - initial_objects.keys()
-        schema.record_changes(database, initial_objects, changed_names | new_names)
+            changed_keys = schema.list_released_changes(database, initial)
+            schema.record_changes(database, schema.list_objects(initial), changed_keys)
 
     @functools.cached_property
     def _initial_objects(self) -> schema.Objects:
@@ -139,8 +137,8 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 refresh_digest(database)
-                changed_names = schema.list_differences(self._listed_objects[1], schema.list_objects(database))
-                schema.record_changes(database, self._initial_objects, changed_names)
+                changed_keys = schema.list_differences(self._listed_objects[1], schema.list_objects(database))
+                schema.record_changes(database, self._initial_objects, changed_keys)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
             reported = (position for position, error in rejections.items() if isinstance(error, InadmissibleError))
@@ -228,10 +226,10 @@ class State:
             leading_rows.append((table, values))
             if table != SCHEMA_TABLE:
                 break
-        changes = {str(row[1]): (str(row[2]), str(row[3])) for table, row in leading_rows if table == SCHEMA_TABLE}
+        changes = {(str(row[1]), str(row[2])): str(row[3]) for table, row in leading_rows if table == SCHEMA_TABLE}
         is_changed = database.run_statement(f"SELECT 1 FROM {SCHEMA_TABLE}").fetchone()
         initial_objects = self._initial_objects if is_changed else schema.list_objects(database)
-        objects = schema.apply_changes(initial_objects, changes).values()
+        objects = [(kind, sql) for (kind, _), sql in schema.apply_changes(initial_objects, changes).items()]
         drop_digest_triggers(database)
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
