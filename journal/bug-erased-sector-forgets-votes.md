@@ -2,21 +2,21 @@
 
 A known limit, which a model developer reproduced on storage's files. It was not shown on real processes.
 
-**Cause.** A sync writes the records and the signing state with one `fdatasync`, and its completion marker is not synced. If a
+**Cause.** A sync wrote the records and the signing state with one `fdatasync`, and its completion marker is not synced. If a
 power loss drops the marker and also erases a sector of those records, the file equals that of a torn sync byte for byte.
-Recovery took the previous signing state, so the replica could prepare a second block for one height and be convicted.
+Recovery took the previous signing state, so the replica forgot a prepare vote, a commit vote or an own batch that it had sent.
 
-**Fix, in part.** Recovery keeps the newest prepare vote, which promises no stored record.
+**Fix.** Recovery keeps the newest prepare vote, which promises no stored record. For any other change of the signing state, the
+records get their own `fdatasync` before the slot is written. Recovery never passes over that commit, and treats an erased record as damage.
 
-**Open.** The commit vote and the own batches of that sync are still forgotten. Keeping them would harm every torn sync,
-which needs no damage: a certificate without its blocks makes the member's reports useless in a view change, and a lane tip without its batch
-forces a rejoin. A second `fdatasync` per sync would tell the cases apart, and about doubles storage's CPU time and latency
-by the figures in `storage-sync.md`. It was not built.
+**Rejected.** Keeping the newer state, or rejoining, whenever the tail is ambiguous would apply to every torn sync, and one power loss can tear
+the syncs of all members: they would hold a certificate without its batches, or no quorum could vote. Syncing the marker afterwards fails if one
+erased page holds both the marker and the last record. Filling the file ahead with a pattern other than zeros would save most of the
+second syncs, but not protect a sector that the disk reverts to its earlier content.
 
-**Cost.** A leader whose proposal was in a torn sync is replaced after its restart.
+**Cost.** A sync with new records and a new own batch or certificate takes two `fdatasync` calls, so a block takes up to five in place of three.
+`storage-sync.md` has the figures. A leader whose proposal was in a torn sync is replaced after its restart. The last sync that
+storage version 1 wrote stays ambiguous if a power loss ended that release.
 
-A second model tried to refute this, and found no way to tell the two files apart after one `fdatasync`. That is no argument against the second one, so this bug
-has a known fix.
-
-**Tests.** `keeps_the_last_prepare_if_a_power_loss_erases_a_synced_sector`, and the expected failure
-`keeps_the_last_certificate_if_a_power_loss_erases_a_synced_sector`.
+**Tests.** `keeps_the_synced_signing_state_whichever_sector_a_power_loss_erases`,
+`keeps_the_last_certificate_if_a_power_loss_erases_a_synced_sector` and `keeps_the_last_prepare_if_a_power_loss_erases_a_synced_sector`.

@@ -110,3 +110,15 @@ Half of the writer's time is in `fdatasync`, which on this file system sleeps fo
 `pwrite`. The index and merge threads together take 4%, so merging them gains nothing. No change inside storage was adopted: the
 two that save 0.003 core each cost the distinction between a torn sync and damage, or up to one sync interval for every reader.
 Each sync per block costs 0.012 core, so the caller should let an own batch and a prepare vote share a sync where it can.
+
+## Records before the slot
+
+A sync that stores an own batch or a certificate now gives its records their own `fdatasync` first; `bug-erased-sector-forgets-votes.md`
+has the reason. `storage_benchmark DIRECTORY 0` with 40 writers, three alternating runs at load 20 to 47:
+
+| `fdatasync` calls per block | Cores per replica | p50 (ms) | p99 (ms) |
+|---|---|---|---|
+| 3 | 0.018, 0.019, 0.022 | 0.58, 0.90, 1.3 | 1.5, 6.6, 20 |
+| 5 | 0.022, 0.022, 0.025 | 1.0, 1.1, 1.6 | 8.6, 7.2, 11 |
+
+Storage's CPU time rises by about a sixth. On a slower disk, a message waits for up to two more flushes. End-to-end latency was not measured.

@@ -179,7 +179,9 @@ fn measure_syncs(directory: &Path, writer_count: u32) {
             let start_time = Instant::now();
             records.iter().for_each(|record| storage.writer.append(record.clone()));
             (!matches!(records[0], LogRecord::Final(_))).then(|| {
-                sync_state(&storage, generator.create_state());
+                // An own batch and a commit vote each change more of the state than its prepare vote.
+                let lane_tip = LaneTip { sequence: u64::from(step_index / 2), ..LaneTip::empty(LaneId(0)) };
+                sync_state(&storage, SigningState { lane_tips: vec![lane_tip], ..generator.create_state() });
                 start_time.elapsed()
             })
         };

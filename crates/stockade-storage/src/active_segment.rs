@@ -36,6 +36,8 @@ pub struct ActiveSegment {
     buffer: Vec<u8>,
     /// Blank sectors written since `commit`.
     blank_sector_count: u64,
+    /// Size of the records that the last sync covered.
+    last_sync_bytes: u64,
     commit: Commit,
     next_sequence: u32,
 }
@@ -77,6 +79,7 @@ impl ActiveSegment {
             zero_filled_length: length,
             buffer: Vec::new(),
             blank_sector_count: 0,
+            last_sync_bytes: 0,
             commit,
             next_sequence: commit::FIRST_SEQUENCE,
         })
@@ -132,8 +135,16 @@ impl ActiveSegment {
         if signing_state.is_none() && self.written_length == self.commit.synced_length {
             return Ok(());
         }
+        let mut previous_length = self.commit.synced_length;
+        self.last_sync_bytes = self.written_length - previous_length;
+        if self.last_sync_bytes > 0
+            && signing_state.as_ref().is_some_and(|state| !self.commit.can_take_over(state))
+        {
+            disk::sync_file(&self.output.file, &self.output.path)?;
+            (previous_length, self.blank_sector_count) = (self.written_length, 0);
+        }
         self.commit = Commit {
-            previous_length: self.commit.synced_length,
+            previous_length,
             synced_length: self.written_length,
             blank_sector_count: std::mem::take(&mut self.blank_sector_count),
             signing_state: signing_state.or(self.commit.signing_state.take()),
@@ -155,7 +166,7 @@ impl ActiveSegment {
     pub fn zero_fill_ahead(&mut self) -> Result<(), StorageError> {
         // Replicas write the same data, so the distance is randomized to spread those that share a disk.
         let jitter_bytes = self.disk.compute_checksum(self.zero_filled_length, &[]) % ZEROS.len() as u64;
-        if self.commit.synced_length - self.commit.previous_length > MAX_ZERO_FILLED_SYNC_BYTES
+        if self.last_sync_bytes > MAX_ZERO_FILLED_SYNC_BYTES
             || self.zero_filled_length > self.written_length + MAX_ZERO_FILLED_SYNC_BYTES + jitter_bytes
         {
             return Ok(());

@@ -189,12 +189,17 @@ impl Appender {
         self.append_final_block(block, true)
     }
 
-    /// Makes the appended final blocks readable, without a sync.
+    /// Makes the appended final blocks readable. It syncs only if one of them replaces a stored copy.
     pub fn publish_blocks(&mut self) -> Result<(), StorageError> {
         let Some(active) = self.active.as_mut().filter(|_| !self.unpublished_blocks.is_empty()) else {
             return Ok(());
         };
         active.write_buffer()?;
+        // An index entry that names a torn tail would hide the earlier copy of its block after a crash.
+        let stored_height = self.blocks.get_extent().stored_height;
+        if self.unpublished_blocks.iter().any(|block| block.stored.block.header.height <= stored_height) {
+            active.sync_records(None)?;
+        }
         self.blocks.segments.set_end_position(active.get_written_position());
         for UnpublishedBlock { stored, location, is_repair } in self.unpublished_blocks.drain(..) {
             let (block, height) = (&stored.block, stored.block.header.height);

@@ -2,7 +2,8 @@
 //!
 //! Syncs alternate between two slots, so a torn sync leaves the previous commit intact. A slot holds two copies in
 //! different pages, so damage to one copy loses nothing. The slots share a file with the records, so one
-//! `fdatasync` covers both.
+//! `fdatasync` can cover both. An erased record then looks like an unwritten one, so the records get their own
+//! `fdatasync` first unless the previous commit can take over the new signing state.
 //! Invariant: recovery passes over a commit only on evidence that its sync never completed, namely a sector that
 //! still has its previous content. Every slot sector has its own checksum and sequence number for that purpose.
 
@@ -29,13 +30,22 @@ const _: () = assert!(stockade_types::MAX_MEMBERS * 65 + 1024 < MAX_PAGES_PER_CO
 
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
-    /// The previous commit's `synced_length`.
+    /// The length that was durable before this commit was written.
     pub previous_length: u64,
     /// Length of the segment, commit area included. Anything beyond it is a torn tail.
     pub synced_length: u64,
     /// Sectors between the two lengths whose written content is blank, such as payloads of zeros.
     pub blank_sector_count: u64,
     pub signing_state: Option<SigningState>,
+}
+
+impl Commit {
+    /// Returns whether a recovery that passes over the commit after this one still returns its `next_state`.
+    pub fn can_take_over(&self, next_state: &SigningState) -> bool {
+        let mut state = self.signing_state.clone();
+        keep_last_prepare(&mut state, Some(next_state));
+        state.as_ref() == Some(next_state)
+    }
 }
 
 /// Counts the sectors that are entirely zero. Losing one of those changes nothing, and losing any other raises the count.
@@ -154,7 +164,9 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
     let previous_commit = other_slot.decode_commit(sequence.saturating_sub(1));
     match slot.decode_commit(sequence) {
         Some(commit) if has_unwritten_records(disk, file, &commit) => {
-            previous_commit.map(|previous| keep_last_prepare(previous, &commit)).or(Some(commit))
+            let Some(mut previous) = previous_commit else { return Some(commit) };
+            keep_last_prepare(&mut previous.signing_state, commit.signing_state.as_ref());
+            Some(previous)
         }
         Some(commit) => Some(commit),
         None => previous_commit.filter(|_| slot.is_incomplete(sequence)),
@@ -163,19 +175,18 @@ pub fn recover_commit(disk: &Disk, file: &AttachedFile, base: u64) -> Option<Com
 
 /// Damage to a completed sync can look like unwritten records, and a second prepare for its height would then convict
 /// the replica. Unlike a certificate or a lane tip, a prepare promises no stored record, so `previous` can take it over.
-fn keep_last_prepare(mut previous: Commit, torn: &Commit) -> Commit {
-    if let Some(state) = &mut previous.signing_state
-        && let Some(SigningState { last_prepare: Some(block), rejoin_nonce, .. }) = torn.signing_state
+fn keep_last_prepare(previous: &mut Option<SigningState>, torn: Option<&SigningState>) {
+    if let Some(state) = previous
+        && let Some(&SigningState { last_prepare: Some(block), rejoin_nonce, .. }) = torn
         && (block.epoch, rejoin_nonce) == (state.epoch, state.rejoin_nonce)
     {
         state.view = state.view.max(block.view);
         state.last_prepare = state.last_prepare.max(Some(block));
     }
-    previous
 }
 
-/// Returns whether the commit reached the disk before its records did. Its signing state may then name an own
-/// batch that exists nowhere, so the previous commit is the one to continue from.
+/// Returns whether the commit reached the disk before its records did, so that the previous commit is the one to
+/// continue from. If storage version 1 wrote it, its signing state may name an own batch that exists nowhere.
 fn has_unwritten_records(disk: &Disk, file: &AttachedFile, commit: &Commit) -> bool {
     const CHUNK_BYTES: usize = 1 << 20;
     let mut bytes = vec![0; COMPLETION_MARKER.len()];

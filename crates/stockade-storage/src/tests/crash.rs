@@ -9,7 +9,9 @@ use std::{
 
 use fastrand::Rng;
 use parking_lot::Mutex;
-use stockade_types::{Batch, BatchContent, LaneId, LaneTip, LogRecord, Message};
+use stockade_types::{
+    Batch, BatchContent, BlockRef, Digest, LaneId, LaneTip, LogRecord, Message, PrepareCertificate, SigningState,
+};
 
 use super::{Operation, add_fault_hook, fixture::*, history::History, remove_fault_hooks, run_seeds};
 use crate::{
@@ -174,8 +176,8 @@ fn keeps_synced_records_and_state_across_repeated_power_losses() {
     });
 }
 
-/// Syncs a batch with `payload` and state 1000 after state 500. Returns the segment's path, and its content before
-/// that write and at its sync.
+/// Syncs a batch with `payload` and state 1000 after state 500, in one `fdatasync`. Returns the segment's path, and its
+/// content before that write and at its sync.
 fn write_last_batch(config: &StorageConfig, history: &History, payload: &[u8]) -> (PathBuf, [Vec<u8>; 2]) {
     let fixture = Fixture::create_filled(config, history);
     fixture.sync_state(Some(create_state(500))).unwrap();
@@ -185,6 +187,8 @@ fn write_last_batch(config: &StorageConfig, history: &History, payload: &[u8]) -
     let batch = Batch::seal(config.group_id, &history.group.keys[0], 0, LaneTip::empty(LaneId(0)), content);
     fixture.writer.append(LogRecord::Batch(Arc::new(batch)));
     fixture.sync_state(Some(create_state(1000))).unwrap();
+    drop(fixture);
+    rewrite_commit_as_version_1(config, get_synced_length(&old_content));
     let mut new_content = fs::read(&path).unwrap();
     let marker_end = get_written_length(&new_content);
     new_content[marker_end - COMPLETION_MARKER.len()..].fill(0);
@@ -253,20 +257,68 @@ fn reports_a_failed_sync_or_write_once_and_never_syncs_again() {
 }
 
 #[test]
-fn syncs_one_file_once_per_request() {
+fn syncs_records_first_only_if_the_signing_state_has_more_than_a_new_prepare() {
     let (history, directory) = (History::generate(1, 10), create_directory());
     let config = StorageConfig { segment_bytes: 8 << 20, ..create_config(directory.path(), &history) };
     let fixture = Fixture::open(&config).unwrap();
+    let mut state = create_state(2);
+    fixture.sync_state(Some(state.clone())).unwrap();
     let sync_count = Arc::new(Mutex::new(0));
     let hook_count = sync_count.clone();
     add_fault_hook(directory.path(), move |operation, _| {
         *hook_count.lock() += usize::from(operation == Operation::Sync);
         Ok(())
     });
-    for record in &history.records {
+    for (height, record) in (1..).zip(&history.records) {
+        let block = BlockRef { epoch: 0, view: 2, height, digest: Digest::ZERO };
+        match height % 4 {
+            0 => {}
+            1 => state.last_prepare = Some(block),
+            2 => state.prepared = Some(Arc::new(PrepareCertificate { block, signatures: Vec::new() })),
+            _ => state.lane_tips = vec![LaneTip { sequence: height, ..LaneTip::empty(LaneId(0)) }],
+        }
         fixture.writer.append(record.clone());
-        fixture.sync_state(Some(create_state(2))).unwrap();
+        fixture.sync_state(Some(state.clone())).unwrap();
         fixture.sync_state(None).unwrap();
+        let expected_count = if height % 4 < 2 { 1 } else { 2 };
+        assert_eq!(std::mem::take(&mut *sync_count.lock()), expected_count, "height {height}");
     }
-    assert_eq!(*sync_count.lock(), history.records.len());
+    fixture.sync_state(Some(create_state(3))).unwrap();
+    assert_eq!(*sync_count.lock(), 1, "a signing state without records needs one sync");
+}
+
+#[test]
+fn keeps_the_synced_signing_state_whichever_sector_a_power_loss_erases() {
+    let (history, old_state) = (History::generate(3, 2), create_state(500));
+    let block = create_state(1000).prepared.unwrap().block;
+    let new_states = [
+        SigningState { view: 1000, last_prepare: Some(block), ..old_state.clone() },
+        SigningState { prepared: create_state(1000).prepared, ..old_state.clone() },
+        SigningState { lane_tips: vec![LaneTip::empty(LaneId(0))], ..old_state.clone() },
+        SigningState { leave_view: Some(500), ..old_state.clone() },
+        SigningState { epoch: 1, ..old_state.clone() },
+        SigningState { rejoin_nonce: Some(Digest::ZERO), ..old_state.clone() },
+    ];
+    for state in new_states {
+        let directory = create_directory();
+        let config = StorageConfig { segment_bytes: 256 << 10, ..create_config(directory.path(), &history) };
+        let fixture = Fixture::open(&config).unwrap();
+        fixture.sync_state(Some(old_state.clone())).unwrap();
+        let path = get_newest_segment(&config);
+        let previous_length = get_synced_length(&fs::read(&path).unwrap());
+        history.records.iter().for_each(|record| fixture.writer.append(record.clone()));
+        fixture.sync_state(Some(state.clone())).unwrap();
+        drop(fixture);
+        let mut content = fs::read(&path).unwrap();
+        let synced_length = get_synced_length(&content);
+        content[synced_length..].fill(0);
+        assert!(synced_length > previous_length + SECTOR_BYTES, "synced_length {synced_length}");
+        for offset in (previous_length..synced_length).step_by(SECTOR_BYTES) {
+            let mut erased_content = content.clone();
+            erased_content[offset..][..SECTOR_BYTES].fill(0);
+            fs::write(&path, erased_content).unwrap();
+            let recovered_state = Fixture::open(&config).unwrap().recovered.signing_state;
+            assert_eq!(recovered_state.as_ref(), Some(&state), "erased sector at offset {offset}");
+        }
+    }
 }

@@ -56,17 +56,20 @@ fn survives_and_repairs_damage_anywhere() {
 }
 
 /// Returns the view of the recovered signing state after `mutate` has changed the newest segment. The last sync
-/// has view 1000 and covers the last 20 records; the one before it has view 500.
+/// has view 1000 and covers the last 20 records with the same `fdatasync`; the one before it has view 500.
 fn recover_view_after(mutate: impl FnOnce(&mut Vec<u8>)) -> Option<u64> {
     let (history, directory) = (History::generate(3, 8), create_directory());
     let config = StorageConfig { segment_bytes: 256 << 10, ..create_config(directory.path(), &history) };
     let fixture = Fixture::open(&config).unwrap();
     let (earlier_records, last_records) = history.records.split_at(history.records.len() - 20);
+    let mut previous_length = 0;
     for (records, view) in [(earlier_records, 500), (last_records, 1000)] {
+        previous_length = get_written_length(&fs::read(get_newest_segment(&config)).unwrap());
         records.iter().for_each(|record| fixture.writer.append(record.clone()));
         fixture.sync_state(Some(create_state(view))).unwrap();
     }
     drop(fixture);
+    rewrite_commit_as_version_1(&config, previous_length - COMPLETION_MARKER.len());
     mutate_file(&get_newest_segment(&config), mutate);
     Fixture::open(&config).unwrap().recovered.signing_state.map(|state| state.view)
 }
@@ -143,7 +146,6 @@ fn keeps_the_last_prepare_if_a_power_loss_erases_a_synced_sector() {
 }
 
 #[test]
-#[should_panic(expected = "the certificate of a reported commit vote is lost")]
 fn keeps_the_last_certificate_if_a_power_loss_erases_a_synced_sector() {
     let (block, state) = recover_votes_after_erased_sector();
     let prepared_block = state.prepared.map(|certificate| certificate.block);
@@ -207,6 +209,32 @@ fn refuses_a_block_that_differs_from_the_stored_one_above_the_final_height() {
     drop(fixture);
     let fixture = Fixture::open(&config).unwrap();
     assert_eq!(fixture.reader.read_final_block(39), Some(history.get_block(39).block.clone()));
+}
+
+#[test]
+fn keeps_the_intact_later_blocks_if_it_is_killed_while_it_catches_up() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = StorageConfig { segment_bytes: 8 << 20, ..create_config(directory.path(), &history) };
+    drop(Fixture::create_filled(&config, &history));
+    damage_pattern(directory.path(), &encode(&history.get_block(38).block.summary));
+    let fixture = Fixture::open(&config).unwrap();
+    fixture.catch_up(&history);
+
+    // A kill leaves the files as they are before the writer's last sync.
+    let killed_directory = create_directory();
+    for name in ["identity", "heights", "log"] {
+        let path = directory.path().join(name);
+        for path in if path.is_dir() { list_paths(&path) } else { vec![path] } {
+            let target = killed_directory.path().join(path.strip_prefix(directory.path()).unwrap());
+            fs::create_dir_all(target.parent().unwrap()).unwrap();
+            fs::copy(path, target).unwrap();
+        }
+    }
+    let fixture = Fixture::open(&create_config(killed_directory.path(), &history)).unwrap();
+    for height in 39..=43 {
+        let block = fixture.reader.read_final_block(height);
+        assert!(block == Some(history.get_block(height).block.clone()), "block {height} is unreadable");
+    }
 }
 
 #[test]

@@ -66,6 +66,31 @@ pub fn mutate_file(path: &Path, mutate: impl FnOnce(&mut Vec<u8>)) {
     fs::write(path, content).unwrap();
 }
 
+/// Rewrites the newest commit as storage version 1 wrote it: with one `fdatasync` for all records from `previous_length`.
+pub fn rewrite_commit_as_version_1(config: &StorageConfig, previous_length: usize) {
+    let (disk, path) = (Disk::open(config).unwrap(), get_newest_segment(config));
+    let base = segments::parse_segment_names([path.file_name().unwrap().to_str().unwrap().into()])[0].base;
+    let file = disk::AttachedFile::new(fs::File::open(&path).unwrap(), path.clone()).unwrap();
+    let mut commit = commit::recover_commit(&disk, &file, base).unwrap();
+    mutate_file(&path, |content| {
+        let read_sequence = |slot_index| {
+            let sector = &content[commit::get_slot_offset(slot_index) as usize..];
+            u32::from_le_bytes(sector[8..12].try_into().unwrap())
+        };
+        let sequence = read_sequence(0).max(read_sequence(1));
+        commit.previous_length = previous_length as u64;
+        commit.blank_sector_count =
+            commit::count_blank_sectors(&content[previous_length..commit.synced_length as usize]);
+        let slot = commit::encode_slot(&disk, base, sequence, &commit, 1).unwrap();
+        content[commit::get_slot_offset(sequence) as usize..][..slot.len()].copy_from_slice(&slot);
+    });
+}
+
+/// Returns the end of the records in a segment whose last sync has completed.
+pub fn get_synced_length(content: &[u8]) -> usize {
+    get_written_length(content) - commit::COMPLETION_MARKER.len()
+}
+
 /// Flips a bit in the last copy of `pattern` in the segments below `directory`.
 pub fn damage_pattern(directory: &Path, pattern: &[u8]) {
     let (path, offset) = (list_paths(directory).into_iter().rev())
