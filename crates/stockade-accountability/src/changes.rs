@@ -90,6 +90,7 @@ pub(crate) fn create_successor(membership: &Membership) -> Epoch {
     Epoch {
         number: membership.epoch.number + 1,
         previous: membership.epoch_digest,
+        kept_blocks: Vec::new(),
         ..membership.epoch.clone()
     }
 }

@@ -7,8 +7,8 @@ use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BlockHeader, Epoch, EpochChain, FORMAT_VERSION, Member, MemberSet, Membership, PublicKey, RULES_VERSION,
-    Record, ReplicaId, Thresholds,
+    BlockHeader, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, Member, MemberSet, Membership, PublicKey,
+    RULES_VERSION, Record, ReplicaId, Thresholds,
 };
 
 use crate::{
@@ -122,7 +122,8 @@ impl Governance {
                 has_current_rules,
             );
             if header.is_of_recovery() && header.states_current_rules() {
-                state.schedule.mark_recovered_epoch();
+                let kept_blocks = records.iter().find_map(|(_, entry)| KeptBlock::decode_entry(entry));
+                state.schedule.mark_recovered_epoch(kept_blocks.unwrap_or_default());
             }
             state.deadline_ms = freeze_at_ms
                 .min(state.sanctions.get_next_expiry_ms())

@@ -13,7 +13,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
     ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, JoinStatement,
-    MIN_MEMBERS, MemberSet, Membership, PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId,
+    KeptBlock, MIN_MEMBERS, MemberSet, Membership, PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement,
+    ReplicaId,
 };
 
 use crate::{
@@ -164,9 +165,10 @@ impl Schedule {
     }
 
     /// Gives the epoch that a recovery's block has frozen the version in which the signing id changes.
-    pub fn mark_recovered_epoch(&mut self) {
+    pub fn mark_recovered_epoch(&mut self, kept_blocks: Vec<KeptBlock>) {
         if let Some(pending) = &mut self.pending {
-            Arc::make_mut(&mut pending.epoch).format_version = RECOVERED_EPOCH_VERSION;
+            let epoch = Arc::make_mut(&mut pending.epoch);
+            (epoch.format_version, epoch.kept_blocks) = (RECOVERED_EPOCH_VERSION, kept_blocks);
         }
     }
 

@@ -110,6 +110,7 @@ impl GroupSpec {
             leader_order,
             parameters: self.parameters,
             members,
+            kept_blocks: Vec::new(),
         };
         genesis.check_key_orders(0)?;
         Ok(GroupFile { epochs: EpochChain::from_genesis(genesis)? })

@@ -18,9 +18,9 @@ use stockade_accountability::{ChangeError, PROPOSAL_INTERVAL_MS, apply_changes};
 use stockade_consensus::LedgerState;
 use stockade_types::{
     Approval, ApprovalStatement, Batch, BatchContent, BlockHeader, BlockRef, Certificate, Change,
-    ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, LaneId, Member,
-    MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION, Record, ReplicaId,
-    SecretKey, Signature, encode,
+    ChangeProposal, CommitSignature, CommitStatement, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, LaneId,
+    MAX_KEPT_BLOCKS, Member, MemberSet, Membership, RECOVERED_EPOCH_VERSION, RECOVERY_VIEW, RULES_VERSION,
+    Record, ReplicaId, SecretKey, Signature, encode,
 };
 
 use crate::{
@@ -385,22 +385,32 @@ impl Recovery {
         Ok(())
     }
 
-    /// Orders one approval per lane. The proposer's is in the first lane, since it opens the proposal.
+    /// Orders one approval per lane, and the tail's digests in the next lane. The proposer's approval is in the first
+    /// lane, since it opens the proposal.
     fn order_approvals(&mut self) -> Result<(), RecoveryError> {
         let (membership, placeholder_key) =
             (self.state.epochs.get_newest().clone(), SecretKey::from_seed([0; 32]));
-        let seal_batch = |(&PlanSignature { signer, signature, .. }, owner): (_, &Member)| {
-            let record =
-                Record::Approval(Approval { statement: self.create_approval_statement(signer), signature });
+        let kept_blocks: Vec<_> = (self.tail[self.tail.len().saturating_sub(MAX_KEPT_BLOCKS)..].iter())
+            .map(|(header, _)| KeptBlock { height: header.height, digest: header.compute_digest() })
+            .collect();
+        let approvals =
+            self.get_round_signatures().iter().map(|&PlanSignature { signer, signature, .. }| {
+                encode(&Record::Approval(Approval {
+                    statement: self.create_approval_statement(signer),
+                    signature,
+                }))
+            });
+        let entries =
+            approvals.chain((!kept_blocks.is_empty()).then(|| KeptBlock::encode_entry(&kept_blocks)));
+        let seal_batch = |(entry, owner): (Vec<u8>, &Member)| {
             let parent = self.state.ledger.get_state().lane_tips[LaneId::main_of(owner.replica).to_index()];
-            let content = BatchContent::Record(encode(&record).into());
+            let content = BatchContent::Record(entry.into());
             Arc::new(Batch::seal(membership.signing_id, &placeholder_key, owner.incarnation, parent, content))
         };
-        let batches: Vec<_> =
-            self.get_round_signatures().iter().zip(&membership.epoch.members).map(seal_batch).collect();
+        let batches: Vec<_> = entries.zip(&membership.epoch.members).map(seal_batch).collect();
         let changes = self.create_proposal(membership.get_leader(0)).changes;
         let expected_epoch = apply_changes(&self.state.epochs, &membership, &changes)?;
-        let expected_epoch = Epoch { format_version: RECOVERED_EPOCH_VERSION, ..expected_epoch };
+        let expected_epoch = Epoch { format_version: RECOVERED_EPOCH_VERSION, kept_blocks, ..expected_epoch };
         let header = self.create_header(self.get_approval_timestamp_ms(), &batches);
         self.execute_block(&BlockHeader { format_version: RULES_VERSION, ..header }, &batches);
         self.finalize_block(None, batches)?;

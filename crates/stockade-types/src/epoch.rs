@@ -1,15 +1,20 @@
 //! The configuration of one epoch: members, keys, addresses, parameters and leader order.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BULK_WINDOW_BYTES, Digest, FORMAT_VERSION, LaneId, MemberSet, PublicKey, ReplicaId};
+use crate::{BULK_WINDOW_BYTES, Digest, FORMAT_VERSION, LaneId, MemberSet, PublicKey, ReplicaId, encode};
 
 /// The `format_version` of the epochs from a recovery on. In them, each recovery changes
 /// [`crate::Membership::signing_id`]. Earlier releases, which would verify the wrong history, refuse this version.
 pub const RECOVERED_EPOCH_VERSION: u16 = 2;
+
+/// Upper bound on [`Epoch::kept_blocks`]. It exceeds the depth of a voter's pipeline, below which a prepared chain is final.
+pub const MAX_KEPT_BLOCKS: usize = 256;
+/// Its first byte is the tag of no [`crate::Record`].
+const KEPT_BLOCKS_PREFIX: &[u8] = b"stockade/kept-blocks";
 
 /// Smallest group that tolerates a faulty member.
 pub const MIN_MEMBERS: usize = 4;
@@ -94,7 +99,28 @@ impl Parameters {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+/// A block that a recovery has appended without a certificate. The lost history may have certified another at `height`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeptBlock {
+    pub height: u64,
+    pub digest: Digest,
+}
+
+impl KeptBlock {
+    /// Returns the body of the record batch in which a recovery's block states `blocks`.
+    pub fn encode_entry(blocks: &[Self]) -> Vec<u8> {
+        [KEPT_BLOCKS_PREFIX, &encode(&blocks)].concat()
+    }
+
+    /// Returns `None` unless `entry` is a result of [`Self::encode_entry`] with at most [`MAX_KEPT_BLOCKS`] blocks.
+    pub fn decode_entry(entry: &[u8]) -> Option<Vec<Self>> {
+        let blocks: Vec<Self> = borsh::from_slice(entry.strip_prefix(KEPT_BLOCKS_PREFIX)?).ok()?;
+        (blocks.len() <= MAX_KEPT_BLOCKS).then_some(blocks)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Epoch {
     pub format_version: u16,
@@ -108,6 +134,38 @@ pub struct Epoch {
     pub parameters: Parameters,
     /// In ascending order of `replica`.
     pub members: Vec<Member>,
+    /// Empty unless a recovery starts this epoch. Only [`RECOVERED_EPOCH_VERSION`] encodes it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub kept_blocks: Vec<KeptBlock>,
+}
+
+impl BorshSerialize for Epoch {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { format_version, name, number, previous, leader_order, parameters, members, kept_blocks } =
+            self;
+        borsh::to_writer(
+            &mut *writer,
+            &(format_version, name, number, previous, leader_order, parameters, members),
+        )?;
+        if *format_version == RECOVERED_EPOCH_VERSION {
+            borsh::to_writer(writer, kept_blocks)
+        } else {
+            Ok(())
+        }
+    }
+}
+
+impl BorshDeserialize for Epoch {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (format_version, name, number, previous, leader_order, parameters, members) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let kept_blocks = if format_version == RECOVERED_EPOCH_VERSION {
+            Vec::deserialize_reader(reader)?
+        } else {
+            Vec::new()
+        };
+        Ok(Self { format_version, name, number, previous, leader_order, parameters, members, kept_blocks })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -164,6 +222,12 @@ impl Epoch {
     pub(crate) fn validate(&self) -> Result<(), EpochError> {
         if ![FORMAT_VERSION, RECOVERED_EPOCH_VERSION].contains(&self.format_version) {
             return Err(EpochError::UnsupportedVersion(self.format_version));
+        }
+        // The digest of version 1 does not cover `kept_blocks`.
+        let maximum = if self.format_version == RECOVERED_EPOCH_VERSION { MAX_KEPT_BLOCKS as u64 } else { 0 };
+        let value = self.kept_blocks.len() as u64;
+        if value > maximum {
+            return Err(EpochError::OutOfRange { name: "length of kept_blocks", value, minimum: 0, maximum });
         }
         if self.members.len() < MIN_MEMBERS {
             return Err(EpochError::TooFewMembers(self.members.len()));

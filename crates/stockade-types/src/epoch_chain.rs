@@ -3,7 +3,7 @@
 //! Invariant: the chain only grows, so a holder rejects every branch below the newest epoch that it knows.
 //! Memory: one [`Membership`] per epoch; the group rate-limits epoch changes.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -60,11 +60,14 @@ pub struct EpochChain {
     memberships: Vec<Arc<Membership>>,
     /// `proofs[k]` proves epoch `k + 1`.
     proofs: Vec<Arc<EpochProof>>,
+    /// The [`Epoch::kept_blocks`] of `proofs`, by height.
+    kept_blocks: BTreeMap<u64, Digest>,
 }
 
 impl EpochChain {
     pub fn from_genesis(genesis: Epoch) -> Result<Self, EpochError> {
-        Ok(Self { memberships: vec![Arc::new(Membership::from_genesis(genesis)?)], proofs: Vec::new() })
+        let memberships = vec![Arc::new(Membership::from_genesis(genesis)?)];
+        Ok(Self { memberships, proofs: Vec::new(), kept_blocks: BTreeMap::new() })
     }
 
     pub fn get_group_id(&self) -> Digest {
@@ -115,6 +118,7 @@ impl EpochChain {
         }
         self.verify_certificate(certificate)?;
         self.memberships.push(Arc::new(newest.create_successor(closing_header, epoch.clone())?));
+        self.kept_blocks.extend(epoch.kept_blocks.iter().map(|block| (block.height, block.digest)));
         self.proofs.push(proof);
         Ok(())
     }
@@ -170,7 +174,7 @@ impl EpochChain {
         self.check_block(header.epoch, header.height, header.compute_digest())
     }
 
-    /// Fails if a known closing block shows that the block with `digest` is not on this chain's history.
+    /// Fails if a known epoch proof shows that the block with `digest` is not on this chain's history.
     pub fn check_block(&self, epoch: u64, height: u64, digest: Digest) -> Result<(), ReceiptError> {
         let get_closing_header =
             |epoch: u64| self.proofs.get(epoch as usize).map(|proof| &proof.closing_header);
@@ -184,7 +188,7 @@ impl EpochChain {
         let is_abandoned = closing_header.is_some_and(|closing| match closing.height - height {
             0 => digest != closing.compute_digest(),
             1 => digest != closing.parent,
-            _ => false,
+            _ => self.kept_blocks.get(&height).is_some_and(|&kept| kept != digest),
         });
         (!is_abandoned).then_some(()).ok_or(ReceiptError::AbandonedBlock { height, epoch })
     }

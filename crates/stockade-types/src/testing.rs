@@ -41,6 +41,7 @@ impl TestGroup {
             leader_order: (0..member_count).map(ReplicaId::from_index).collect(),
             parameters,
             members: members.collect(),
+            kept_blocks: Vec::new(),
         };
         let epochs =
             EpochChain::from_genesis(genesis).expect("member_count and parameters are within their limits");

@@ -53,8 +53,8 @@ def test_epoch_chains(vectors):
     verify_cases(vectors["epoch_chains"], verify_case)
 
 
-def test_receipts(vectors):
-    chain = parse_group_file(vectors["group"]["file_with_epochs"])
+def verify_receipt_cases(group_file, cases):
+    chain = parse_group_file(group_file)
 
     def read_receipt(reader):
         reader.check_version()
@@ -66,7 +66,17 @@ def test_receipts(vectors):
         verify_inclusion(message_id, index, path, proof.summaries[0])
         assert (message_id.hex(), index) == (case["message_id"], case["index"])
 
-    verify_cases(vectors["receipts"], verify_case)
+    verify_cases(cases, verify_case)
+
+
+def test_receipts(vectors):
+    verify_receipt_cases(vectors["group"]["file_with_epochs"], vectors["receipts"])
+
+
+def test_receipts_at_the_heights_of_kept_blocks(vectors):
+    recovery = vectors["recovery"]
+    assert encode_epoch_proof(recovery["proof"]).hex() == recovery["encoding"]
+    verify_receipt_cases(recovery["group_file"], recovery["receipts"])
 
 
 def test_evidence(vectors):

@@ -50,9 +50,9 @@ def test_epoch_chains(vectors):
             assert group.get_newest_epoch().digest.hex() == case.get("newest_epoch_digest"), case["name"]
 
 
-def test_receipts(vectors):
-    group = Group.from_toml(vectors["group"]["file_with_epochs"])
-    for case in vectors["receipts"]:
+def verify_receipt_cases(group_file, cases):
+    group = Group.from_toml(group_file)
+    for case in cases:
         try:
             receipt = verify_receipt(group, bytes.fromhex(case["receipt"]))
         except VerificationError:
@@ -61,6 +61,14 @@ def test_receipts(vectors):
             assert case["is_valid"], case["name"]
             assert (receipt.index, receipt.height) == (case["index"], case["height"])
             assert receipt.to_bytes().hex() == case["receipt"]
+
+
+def test_receipts(vectors):
+    verify_receipt_cases(vectors["group"]["file_with_epochs"], vectors["receipts"])
+
+
+def test_receipts_at_the_heights_of_kept_blocks(vectors):
+    verify_receipt_cases(vectors["recovery"]["group_file"], vectors["recovery"]["receipts"])
 
 
 def test_rejects_every_truncation_and_changed_byte_of_receipt(vectors):

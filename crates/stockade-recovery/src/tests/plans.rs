@@ -266,15 +266,21 @@ fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {
     assert!(fixture.sign_as(&TWO_ROUNDS, &mut second, backup).is_err(), "a quorum completes a second plan");
 }
 
-/// Open, see `journal/bug-abandoned-blocks-verify.md`.
 #[test]
-#[should_panic(expected = "the certificate of a lost block verifies")]
 fn refuses_a_lost_certificate_at_the_height_of_an_uncertain_block() {
     let fixture = Fixture::new();
-    let [kept, lost] = [(0, "b"), (1, "c")].map(|second| fixture.build_message_chain(&[(0, "a"), second]));
+    let [kept, lost] = [(0, "b"), (1, "c")].map(|(view, payload)| {
+        fixture.build_message_chain(&[(0, "a"), (view, payload), (view, "d"), (view, "e")])
+    });
     let backups = [fixture.write_disk(0, list_records(&kept[..1], &kept[1..]), kept.last())];
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    let result = recovery.get_epochs().verify_certificate(lost[1].block.certificate.as_ref().unwrap());
-    assert!(result.is_err(), "the certificate of a lost block verifies");
+    let verify_block = |block: &TestBlock| {
+        recovery.get_epochs().verify_certificate(block.block.certificate.as_ref().unwrap())
+    };
+    kept.iter().for_each(|block| verify_block(block).unwrap());
+    for (height, block) in (2..).zip(&lost[1..]) {
+        assert_eq!(verify_block(block), Err(ReceiptError::AbandonedBlock { height, epoch: 0 }));
+    }
+    fixture.check_recovery(&recovery, backup, &kept);
 }

@@ -10,7 +10,8 @@ use std::{
 use fastrand::Rng;
 use parking_lot::Mutex;
 use stockade_types::{
-    Batch, BatchContent, BlockRef, Digest, LaneId, LaneTip, LogRecord, Message, PrepareCertificate, SigningState,
+    Batch, BatchContent, BlockRef, Digest, LaneId, LaneTip, LogRecord, Message, PrepareCertificate,
+    SigningState,
 };
 
 use super::{Operation, add_fault_hook, fixture::*, history::History, remove_fault_hooks, run_seeds};

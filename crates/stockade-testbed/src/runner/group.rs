@@ -79,6 +79,7 @@ fn create_genesis(run: &Run, placement: &GroupPlacement) -> Epoch {
         leader_order: placement.layout.leader_order.clone(),
         parameters: scenario.parameters.clone(),
         members: members.collect(),
+        kept_blocks: Vec::new(),
     }
 }
 

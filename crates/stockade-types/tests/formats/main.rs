@@ -21,6 +21,7 @@ fn committed_vectors_match_the_implementation() {
         "records": evidence::create_record_vectors(&fixture),
         "epoch_chains": receipts::create_epoch_chain_vectors(&fixture),
         "receipts": receipts::create_receipt_vectors(&fixture),
+        "recovery": receipts::create_recovery_vector(&fixture),
         "evidence": evidence::create_evidence_vectors(&fixture),
     });
     let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/test-vectors.json");

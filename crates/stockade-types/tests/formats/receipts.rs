@@ -187,3 +187,46 @@ pub fn create_epoch_chain_vectors(fixture: &Fixture) -> Vec<Value> {
         })
         .collect()
 }
+
+/// A recovery has appended prepared blocks at heights 5 and 6, completed the pending epoch 1, and started epoch 2.
+pub fn create_recovery_vector(fixture: &Fixture) -> Value {
+    let kept_blocks = vec![
+        KeptBlock { height: 5, digest: fixture.create_header(0, 5).compute_digest() },
+        KeptBlock { height: 6, digest: Digest([6; 32]) },
+    ];
+    let epoch = Epoch { format_version: RECOVERED_EPOCH_VERSION, kept_blocks, ..fixture.create_successor(1) };
+    let next_epoch = Some(epoch.compute_digest());
+    let closing_header = BlockHeader { view: RECOVERY_VIEW, next_epoch, ..fixture.create_header(1, 12) };
+    let block =
+        BlockRef { epoch: 1, view: RECOVERY_VIEW, height: 12, digest: closing_header.compute_digest() };
+    let certificate = fixture.create_certificate(block, Digest([9; 32]), &[1, 2, 3, 4, 5], 3);
+    let proof = Arc::new(EpochProof { closing_header, certificate, epoch });
+    let mut epochs = fixture.genesis_chain.clone();
+    epochs.append_proof(fixture.epochs.get_proofs()[0].clone()).unwrap();
+    epochs.append_proof(proof.clone()).unwrap();
+    let cases = [
+        ("block below the kept blocks", 4, None),
+        ("kept block", 5, None),
+        ("lost block at the height of a kept block", 6, Some("ancestor")),
+    ];
+    let receipts = cases.map(|(name, height, expected_error)| {
+        let signers = vec![1, 2, 3, 4, 5];
+        let spec =
+            ReceiptSpec { epoch: 0, height, leaf_index: 2, descendant_count: 0, signers, attester_count: 3 };
+        let receipt = create_receipt(fixture, &spec);
+        json!({"name": name, "is_valid": check_result(name, &receipt.verify(&epochs), expected_error),
+               "receipt": hex::encode(encode(&receipt)), "message_id": receipt.inclusion.message_id,
+               "index": receipt.inclusion.index, "height": height})
+    });
+    json!({"proof": *proof, "encoding": hex::encode(encode(&proof)), "receipts": receipts,
+           "group_file": GroupFile { epochs }.to_toml()})
+}
+
+#[test]
+fn refuses_kept_blocks_that_the_digest_of_version_1_does_not_cover() {
+    let fixture = Fixture::new();
+    let mut proof = EpochProof::clone(&fixture.epochs.get_proofs()[0]);
+    proof.epoch.kept_blocks.push(KeptBlock { height: 5, digest: Digest::ZERO });
+    let error = fixture.genesis_chain.clone().append_proof(Arc::new(proof)).unwrap_err();
+    assert!(error.to_string().contains("kept_blocks"), "{error}");
+}

@@ -58,6 +58,7 @@ class EpochChain:
         self.signing_ids = [genesis.digest]
         # Element K closed epoch K.
         self.closing_headers: list[BlockHeader] = []
+        self.kept_blocks: dict[int, bytes] = {}
         self.members = [{member.replica: member for member in genesis.members}]
         self.verified_votes: defaultdict[tuple[BlockRef, bytes], set[bytes]] = defaultdict(set)
 
@@ -88,7 +89,7 @@ class EpochChain:
         if block.height <= start_height or (closing and block.height > closing.height):
             raise VerificationError(f"height {block.height} is outside epoch {block.epoch}")
         digests = {closing.height: closing.digest, closing.height - 1: closing.parent} if closing else {}
-        if digests.get(block.height, block.digest) != block.digest:
+        if closing and digests.get(block.height, self.kept_blocks.get(block.height, block.digest)) != block.digest:
             raise VerificationError(f"block {block.height} is no ancestor of the closing block of epoch {block.epoch}")
         signer_count, quorum = len({vote[0] for vote in votes}), 2 * member_count // 3 + 1
         if signer_count != len(votes) or signer_count < quorum:
@@ -138,6 +139,7 @@ class EpochChain:
         self.signing_ids.append(signing_id)
         self.epochs.append(epoch)
         self.closing_headers.append(header)
+        self.kept_blocks.update(epoch.kept_blocks)
         self.members.append({member.replica: member for member in epoch.members})
 
     def append_json_proofs(self, proofs: list[Json]) -> None:

@@ -11,6 +11,7 @@ T = TypeVar("T")
 FORMAT_VERSION = 1
 RECOVERED_EPOCH_VERSION = 2
 RECOVERY_VIEW = 1 << 52
+MAX_KEPT_BLOCKS = 256
 MAX_NONCE_BYTES = 32
 MAX_PAYLOAD_BYTES = 2_097_152
 COMMIT_SIGNATURE_BYTES = 66
@@ -38,6 +39,8 @@ class Epoch(NamedTuple):
     leader_order: list[int]
     parameters: dict[str, int]
     members: list[Member]
+    # Height and digest of the blocks that a recovery has appended without a certificate.
+    kept_blocks: list[tuple[int, bytes]]
 
 
 class BlockRef(NamedTuple):
@@ -156,8 +159,12 @@ def read_epoch(reader: Reader) -> Epoch:
     leader_order = list(reader.read_bytes(reader.read_integer(4)))
     parameters = {name: reader.read_integer(8) for name in PARAMETERS}
     members = [read_member(reader) for _ in range(reader.read_integer(4))]
+    kept_block_count = reader.read_integer(4) if version == RECOVERED_EPOCH_VERSION else 0
+    if kept_block_count > MAX_KEPT_BLOCKS:
+        raise VerificationError(f"epoch {number} has {kept_block_count} kept_blocks, limit is {MAX_KEPT_BLOCKS}")
+    kept_blocks = [reader.read_fields("<Q32s") for _ in range(kept_block_count)]
     digest = reader.hash_since("stockade/epoch", start)
-    return Epoch(digest, version, number, previous, leader_order, parameters, members)
+    return Epoch(digest, version, number, previous, leader_order, parameters, members, kept_blocks)
 
 
 def read_certificate(reader: Reader) -> Certificate:

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from typing import Any
 
 from .crypto import VerificationError
-from .formats import PARAMETERS
+from .formats import PARAMETERS, RECOVERED_EPOCH_VERSION
 
 Json = dict[str, Any]
 # What a missing field, or a value of the wrong type or range, raises. It includes VerificationError.
@@ -42,8 +42,15 @@ def encode_member(member: Json) -> bytes:
     )
 
 
+def encode_kept_block(block: Json) -> bytes:
+    return struct.pack("<Q32s", block["height"], decode_hex(block["digest"]))
+
+
 def encode_epoch(epoch: Json) -> bytes:
-    parameters = epoch.get("parameters", {})
+    parameters, kept_blocks = epoch.get("parameters", {}), epoch.get("kept_blocks", [])
+    has_kept_blocks = epoch["format_version"] == RECOVERED_EPOCH_VERSION
+    if kept_blocks and not has_kept_blocks:
+        raise VerificationError(f"an epoch of format_version {epoch['format_version']} has no kept_blocks")
     return (
         struct.pack("<H", epoch["format_version"])
         + encode_string(epoch["name"])
@@ -51,6 +58,7 @@ def encode_epoch(epoch: Json) -> bytes:
         + encode_vector(lambda replica: bytes([replica]), epoch["leader_order"])
         + b"".join(struct.pack("<Q", parameters.get(name, default)) for name, (_, _, default) in PARAMETERS.items())
         + encode_vector(encode_member, epoch["members"])
+        + (encode_vector(encode_kept_block, kept_blocks) if has_kept_blocks else b"")
     )
 
 

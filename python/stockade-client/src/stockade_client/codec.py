@@ -11,6 +11,7 @@ from .hashing import BLOCK_DOMAIN, EPOCH_DOMAIN, SUMMARY_DOMAIN
 FORMAT_VERSION = 1
 # The version of the epochs from a recovery on, and the lowest view of a header that a recovery creates.
 RECOVERED_EPOCH_VERSION = 2
+MAX_KEPT_BLOCKS = 256
 RECOVERY_VIEW = 1 << 52
 LANE_TIP_BYTES = 49
 SUMMARY_LAYOUT = "<32sQ32sQQI32s"
@@ -49,6 +50,8 @@ class Epoch:
     parameters: dict[str, int]
     members: list[Member]
     format_version: int
+    # Height and digest of the blocks that a recovery has appended without a certificate.
+    kept_blocks: list[tuple[int, bytes]]
 
     def get_max_faulty(self) -> int:
         return (len(self.members) - 1) // 3
@@ -150,8 +153,12 @@ class Decoder:
         leader_order = self.read_bytes(self.read_count())
         parameters = dict(zip(PARAMETER_RANGES, self.read_struct(f"<{len(PARAMETER_RANGES)}Q"), strict=True))
         members = [self.read_member() for _ in range(self.read_count())]
+        kept_block_count = self.read_count() if version == RECOVERED_EPOCH_VERSION else 0
+        if kept_block_count > MAX_KEPT_BLOCKS:
+            raise VerificationError(f"epoch {number} has {kept_block_count} kept_blocks, limit is {MAX_KEPT_BLOCKS}")
+        kept_blocks = [self.read_struct("<Q32s") for _ in range(kept_block_count)]
         digest = self._compute_digest(EPOCH_DOMAIN, start)
-        return Epoch(digest, name, number, previous, leader_order, parameters, members, version)
+        return Epoch(digest, name, number, previous, leader_order, parameters, members, version, kept_blocks)
 
     def read_certificate(self) -> Certificate:
         epoch, view, height, block, summary = self.read_struct("<3Q32s32s")
@@ -197,4 +204,8 @@ def encode_genesis(table: dict[str, Any]) -> bytes:
         parts += [prefix_length(member[key].encode()) for key in ("peer_address", "api_address")]
         parts += [struct.pack("<Q", member.get("incarnation", 0))]
         parts += [b"\x01" + parse_digest(member, "rejoin_nonce") if "rejoin_nonce" in member else b"\x00"]
+    if table["format_version"] == RECOVERED_EPOCH_VERSION:
+        blocks = table.get("kept_blocks", [])
+        parts += [struct.pack("<I", len(blocks))]
+        parts += [struct.pack("<Q", block["height"]) + parse_digest(block, "digest") for block in blocks]
     return b"".join(parts)

@@ -79,6 +79,8 @@ class Group:
         self._epochs = [(genesis, 0, genesis.digest)]
         # Indexed by the number of the epoch that each one closes.
         self._closing_headers: list[ClosingHeader] = []
+        # The `kept_blocks` of the epochs after the genesis, by height.
+        self._kept_blocks: dict[int, bytes] = {}
         # The closing time and the first epoch of the newest recovery, which order recoveries; (0, 0) without one.
         self.last_recovery = (0, 0)
         self._genesis_encoding = genesis_encoding
@@ -138,6 +140,7 @@ class Group:
             signing_id = self._epochs[-1][2]
             if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
                 signing_id = sha256(SIGNING_ID_DOMAIN + signing_id + header.digest).digest()
+            self._kept_blocks.update(epoch.kept_blocks)
             self._closing_headers.append(header)
             self._epochs.append((epoch, header.height, signing_id))
             if header.view >= RECOVERY_VIEW:
@@ -156,6 +159,7 @@ class Group:
         """Take the epochs of `recovered` if it has a later recovery."""
         with self._append_lock:
             if recovered.last_recovery > self.last_recovery:
+                self._kept_blocks = recovered._kept_blocks
                 self._epochs, self._closing_headers = recovered._epochs, recovered._closing_headers
                 self.last_recovery = recovered.last_recovery
 
@@ -170,13 +174,13 @@ class Group:
         return False
 
     def is_abandoned(self, epoch_number: int, height: int, block: bytes) -> bool:
-        """Return whether the closing header of `epoch_number` or its parent excludes the block."""
+        """Return whether the closing header of `epoch_number`, its parent or a kept block excludes the block."""
         headers = self._closing_headers
         if epoch_number >= len(headers):
             return False
         header = headers[epoch_number]
         digests = {header.height: header.digest, header.height - 1: header.parent}
-        return height > header.height or digests.get(height, block) != block
+        return height > header.height or digests.get(height, self._kept_blocks.get(height, block)) != block
 
     def rests_on_retired_keys(self, certificate: Certificate) -> bool:
         """Return whether retired keys and the hostile members alone could have attested the certificate's summary."""
