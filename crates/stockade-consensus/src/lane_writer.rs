@@ -139,10 +139,12 @@ impl LaneWriter {
         self.get_unordered_bytes(final_tip) + required_bytes <= parameters.lane_window_bytes
     }
 
-    /// Returns whether any one batch fits the window of the main lane.
+    /// Returns whether any one batch fits the window of `final_tip`'s lane.
     pub fn has_room_for_batch(&self, final_tip: LaneTip, parameters: &Parameters) -> bool {
-        let sealed_bytes = self.tips[0].offset.saturating_sub(final_tip.offset);
-        sealed_bytes + MAX_BATCH_CHARGE_BYTES + BATCH_CHARGE_BYTES <= parameters.lane_window_bytes
+        let sealed_bytes =
+            self.tips[usize::from(final_tip.lane.is_bulk())].offset.saturating_sub(final_tip.offset);
+        sealed_bytes + MAX_BATCH_CHARGE_BYTES + BATCH_CHARGE_BYTES
+            <= parameters.get_window_bytes(final_tip.lane)
     }
 
     pub fn queue_message(&mut self, message: Message) {
@@ -173,6 +175,11 @@ impl LaneWriter {
 
     pub fn seal_record(&mut self, record: Bytes) -> Arc<Batch> {
         self.seal_batch(0, BatchContent::Record(record))
+    }
+
+    /// Like [`Self::seal_record`], in the bulk lane.
+    pub fn seal_bulk_record(&mut self, record: Bytes) -> Arc<Batch> {
+        self.seal_batch(1, BatchContent::Record(record))
     }
 
     /// Drops the oldest large messages that wait for the window, if they expired before `block_time_ms`.

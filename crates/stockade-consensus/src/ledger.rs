@@ -190,6 +190,11 @@ impl Ledger {
         self.dedup.count_admissible_messages(owner, &TableShares::from_epoch(epoch))
     }
 
+    /// Returns whether delivery would accept another message of `owner` in `epoch`, under the current rules.
+    pub fn has_delivery_room(&self, owner: ReplicaId, epoch: &Epoch) -> bool {
+        self.dedup.has_room_for(owner, &TableShares::from_epoch(epoch))
+    }
+
     /// Returns how much of its share of the deduplication table `owner` has used.
     pub fn get_used_percent(&self, owner: ReplicaId, epoch: &Epoch) -> u64 {
         self.dedup.get_used_percent(owner, &TableShares::from_epoch(epoch))

@@ -186,12 +186,15 @@ impl OwnLanes {
 
     /// Returns whether the batch after a final tip is signed, but is lost or does not extend that tip.
     pub fn has_gap(&self, context: &Context, orderer: &Orderer) -> bool {
-        get_final_tips(context, orderer).into_iter().enumerate().any(|(index, tip)| {
-            tip.sequence < self.synced_sequences[index]
-                && self.senders[index]
-                    .get_batch(tip.sequence + 1)
-                    .is_none_or(|batch| batch.to_parent_tip() != tip)
-        })
+        get_final_tips(context, orderer).into_iter().any(|tip| self.has_gap_after(tip))
+    }
+
+    fn has_gap_after(&self, tip: LaneTip) -> bool {
+        let index = usize::from(tip.lane.is_bulk());
+        tip.sequence < self.synced_sequences[index]
+            && self.senders[index]
+                .get_batch(tip.sequence + 1)
+                .is_none_or(|batch| batch.to_parent_tip() != tip)
     }
 
     pub fn get_facts(&self, context: &Context, orderer: &Orderer) -> LaneFacts {
@@ -260,12 +263,37 @@ impl OwnLanes {
             self.record_table_use(context, orderer);
             return Admission::Busy { retry_after: MIN_RETRY_DELAY + 2 * context.timing.round_trip };
         }
-        let is_first = !is_large && !writer.has_pending_messages();
+        self.queue_message(context, orderer, message);
+        Admission::Admitted
+    }
+
+    /// See [`crate::Replica::submit_filler`].
+    pub fn admit_filler(&mut self, context: &Context, orderer: &Orderer, message: Message) -> bool {
+        let Some(writer) = &self.writer else { return false };
+        let is_large = is_large_message(&message);
+        let final_tip = get_final_tips(context, orderer)[usize::from(is_large)];
+        let has_room = writer.has_room_for_message(&message, final_tip, context.get_parameters())
+            && (is_large
+                || self.queue_delays[0].try_admit(
+                    context.now.instant,
+                    get_message_charge(&message),
+                    writer.get_unordered_bytes(orderer.get_proposed_tip(final_tip.lane)),
+                    get_unmeasured_limit(context),
+                ))
+            && orderer.get_ledger().has_delivery_room(context.id, &context.membership.epoch);
+        if has_room {
+            self.queue_message(context, orderer, message);
+        }
+        has_room
+    }
+
+    fn queue_message(&mut self, context: &Context, orderer: &Orderer, message: Message) {
+        let writer = self.writer.as_mut().expect("only a voter admits a message");
+        let is_first = !is_large_message(&message) && !writer.has_pending_messages();
         writer.queue_message(message);
         if is_first {
             self.seal_due_at = self.choose_seal_time(context, orderer);
         }
-        Admission::Admitted
     }
 
     /// Returns the last moment that reaches a busy leader's next block, or the earliest one if the leader is idle.
@@ -293,13 +321,21 @@ impl OwnLanes {
         barrier_sequence: Option<u64>,
         mut poll_record: impl FnMut() -> Option<Bytes>,
     ) -> Vec<Arc<Batch>> {
-        let Some(writer) = &mut self.writer else { return Vec::new() };
         let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
+        let has_main_gap = self.has_gap_after(main_tip);
+        let Some(writer) = &mut self.writer else { return Vec::new() };
         let seal_fragments = || {
             writer.drop_expired_messages(orderer.get_ledger().get_head().timestamp_ms);
             writer.seal_fragments(bulk_tip)
         };
         let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
+        // Only a record can end a gap, and every member's main lane may have one.
+        while has_main_gap
+            && writer.has_room_for_batch(bulk_tip, context.get_parameters())
+            && let Some(record) = poll_record()
+        {
+            batches.push(writer.seal_bulk_record(record));
+        }
         let is_group_active =
             self.delivered_at.is_some_and(|delivered_at| now - delivered_at < 2 * PROBE_INTERVAL);
         while writer.has_room_for_batch(main_tip, context.get_parameters()) {
@@ -311,7 +347,7 @@ impl OwnLanes {
                         && !writer.has_pending_messages()
                         && now >= self.probed_at + PROBE_INTERVAL)
             });
-            let batch = if let Some(record) = poll_record() {
+            let batch = if let Some(record) = (!has_main_gap).then(&mut poll_record).flatten() {
                 writer.seal_record(record)
             } else if writer.has_full_batch() || is_message_due || is_probe_due {
                 writer.seal_messages()

@@ -1,13 +1,15 @@
 //! Holds every lane to the share of a limited one while `f + 1` members state that their disk space is low.
 //!
-//! Invariant: from [`ENFORCEMENT_DELAY`] on, a leader that orders more than a window and that share from any lane is
-//! suspected. So the reserves last until snapshots are confirmed and blocks expire, even if hostile members keep sending.
+//! Invariant: after [`ENFORCEMENT_DELAY`] in [`GroupSpace::Enforced`], a leader that orders more than a window and that
+//! share from any lane is suspected. So the reserves last until snapshots are confirmed and blocks expire, even if
+//! hostile members keep sending.
 //! Rationale: the group has no quorum without those members, and one of them is correct.
 //! Memory: one offset per lane.
 
 use std::time::Duration;
 
 use stockade_consensus::{LIMITED_BYTES_PER_S, Orderer};
+use stockade_sync::GroupSpace;
 use stockade_types::{Instant, LaneId, MemberSet, Membership, ReplicaId};
 
 /// The leader orders what was admitted before the members began to reply busy.
@@ -26,6 +28,7 @@ struct Baseline {
 #[derive(Default)]
 pub(crate) struct SpaceLimit {
     low_since: Option<Instant>,
+    enforced_since: Option<Instant>,
     baseline: Option<Baseline>,
     /// All members or none. A voter excuses delays from the start, before the leader limits the lanes.
     pub limited_members: MemberSet,
@@ -44,17 +47,19 @@ impl SpaceLimit {
         now: Instant,
         (id, membership): (ReplicaId, &Membership),
         orderer: &Orderer,
-        is_space_low: bool,
+        group_space: GroupSpace,
         is_lagging: bool,
     ) {
-        if !is_space_low {
+        if group_space == GroupSpace::Sufficient {
             return *self = Self::default();
         }
         let (duration, leader) = (now - *self.low_since.get_or_insert(now), orderer.get_leader(membership));
-        let is_draining = leader == id && duration < DRAIN_DURATION;
-        self.limited_members = if is_draining { MemberSet::EMPTY } else { membership.members };
+        let is_unlimited = leader == id && (duration < DRAIN_DURATION || group_space < GroupSpace::Limited);
+        self.limited_members = if is_unlimited { MemberSet::EMPTY } else { membership.members };
         self.exceeding_members = MemberSet::EMPTY;
-        if duration < ENFORCEMENT_DELAY || !orderer.has_anchor() {
+        self.enforced_since =
+            self.enforced_since.or(Some(now)).filter(|_| group_space == GroupSpace::Enforced);
+        if self.enforced_since.is_none_or(|since| now - since < ENFORCEMENT_DELAY) || !orderer.has_anchor() {
             return self.baseline = None;
         }
         let position = (membership.epoch.number, orderer.get_view());

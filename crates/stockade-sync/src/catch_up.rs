@@ -18,8 +18,8 @@ use crate::tuning::catch_up::{
     SIGNATURE_CHECKS_PER_S, SLOW_BLOCK_INTERVAL_MS,
 };
 use crate::{
-    BlockRepair, DamagedBlock, HistorySync, ServiceInput, ServiceOutput, SyncBlocker, SyncContext, SyncEvent,
-    SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
+    BlockRepair, DamagedBlock, GroupSpace, HistorySync, ServiceInput, ServiceOutput, SyncBlocker,
+    SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
     history::Backfill,
     recovery_claims::RecoveryClaims,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
@@ -74,7 +74,7 @@ pub struct CatchUp {
     backfill: Backfill,
     snapshot_interval_blocks: Option<u64>,
     certifier: Certifier,
-    is_group_space_low: bool,
+    group_space: GroupSpace,
     state_sync: StateSync,
     artifacts: ArtifactPool,
     divergence: DivergenceMonitor,
@@ -101,7 +101,7 @@ impl CatchUp {
             backfill: Backfill::default(),
             snapshot_interval_blocks: None,
             certifier: Certifier::default(),
-            is_group_space_low: false,
+            group_space: GroupSpace::Sufficient,
             state_sync: StateSync::default(),
             artifacts: ArtifactPool::new(replica),
             divergence: DivergenceMonitor::default(),
@@ -166,7 +166,12 @@ impl CatchUp {
 
     /// Returns whether `f + 1` members state that their disk space is low, as of the last tick.
     pub fn is_group_space_low(&self) -> bool {
-        self.is_group_space_low
+        self.group_space >= GroupSpace::Low
+    }
+
+    /// Returns how widely that is known.
+    pub fn get_group_space(&self) -> GroupSpace {
+        self.group_space
     }
 
     /// Returns whether the replica should output [`crate::ServiceOutput::CreateSnapshot`] for `block`, which it has
@@ -387,8 +392,7 @@ impl CatchUp {
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         let has_stored_blocks = self.backfill.has_stored_blocks(context.position.height);
         let output = self.state_sync.select_snapshot(context, &self.certifier, has_stored_blocks);
-        self.is_group_space_low =
-            self.certifier.count_low_space_members(newest.members) >= newest.thresholds.one_honest;
+        self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.divergence.compare_samples(context.peers, newest.thresholds);
         let status = self.build_status(newest.thresholds.one_honest);

@@ -40,7 +40,7 @@ const _: () = assert!(BATCH_PREFIX_BYTES + MAX_BATCH_BODY_BYTES < crate::MAX_PRO
 pub enum BatchKind {
     /// Concatenated messages. Main lane only.
     Messages,
-    /// One governance record. Main lane only.
+    /// One governance record. A correct member uses the bulk lane only while its main lane has a gap.
     Record,
     /// A part of a large message that the next batch continues. Bulk lane only.
     Fragment,
@@ -245,7 +245,9 @@ impl Batch {
             Err(BatchError::UnsupportedVersion(format_version))
         } else if body.len() > MAX_BATCH_BODY_BYTES {
             Err(BatchError::BodyTooLarge(body.len()))
-        } else if lane.is_bulk() != matches!(kind, BatchKind::Fragment | BatchKind::LastFragment) {
+        } else if kind != BatchKind::Record
+            && lane.is_bulk() != matches!(kind, BatchKind::Fragment | BatchKind::LastFragment)
+        {
             Err(BatchError::WrongLane { kind, lane })
         } else if sequence == 0 || sequence.max(offset) > i64::MAX as u64 {
             Err(BatchError::OutOfRange { sequence, offset })

@@ -4,6 +4,7 @@
 //! lost, repeated or reordered frame needs no special handling. [`ingress`] routes frames, and [`log`] follows the
 //! final blocks, snapshots and epochs.
 
+mod filler;
 mod ingress;
 mod log;
 mod reads;
@@ -152,9 +153,9 @@ impl Replica {
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
-        let (is_space_low, is_lagging) = (self.catch_up.is_group_space_low(), self.is_lagging());
+        let (group_space, is_lagging) = (self.catch_up.get_group_space(), self.is_lagging());
         let Group { id, membership, space_limit, .. } = &mut self.group;
-        space_limit.update_limits(now.instant, (*id, membership), &self.orderer, is_space_low, is_lagging);
+        space_limit.update_limits(now.instant, (*id, membership), &self.orderer, group_space, is_lagging);
         if self.group.learners != self.group.list_learners() {
             self.update_linked_members();
         }

@@ -346,22 +346,40 @@ fn rejoin_request_waits_for_the_sync_of_its_nonce() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn members_that_lost_an_unordered_batch_vote_until_their_lanes_restart() -> TestResult {
+/// Each of `damaged_hosts` loses a batch in its first `lane_count` lanes.
+fn check_lost_batches(damaged_hosts: &[usize], lane_count: usize) -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
-    for host in [2, 3] {
+    for &host in damaged_hosts {
         let mut state = simulation.get_disk(host).signing_state.clone().unwrap();
-        state.lane_tips[0] = seal_chain(&mut simulation, host, state.lane_tips[0], [16])[0].to_tip();
+        for tip in &mut state.lane_tips[..lane_count] {
+            *tip = seal_chain(&mut simulation, host, *tip, [16])[0].to_tip();
+        }
         simulation.write_disk(host, Vec::new(), state);
     }
     simulation.verify_recovery()?;
-    for host in [2, 3] {
+    for &host in damaged_hosts {
         save_message(&mut simulation, host)?;
         let state = simulation.get_disk(host).signing_state.as_ref().unwrap();
         assert!(state.incarnation > Some(0) && state.rejoin_nonce.is_none(), "{state:?}");
     }
     Ok(())
+}
+
+#[test]
+fn members_that_lost_an_unordered_batch_vote_until_their_lanes_restart() -> TestResult {
+    check_lost_batches(&[2, 3], 1)
+}
+
+#[test]
+fn lanes_restart_although_every_member_lost_an_unordered_batch() -> TestResult {
+    check_lost_batches(&[0, 1, 2, 3], 1)
+}
+
+#[test]
+#[should_panic(expected = "has no receipt")]
+fn lanes_restart_although_every_lane_lost_an_unordered_batch() {
+    check_lost_batches(&[0, 1, 2, 3], 2).unwrap();
 }
 
 /// Only host 6 has the proposals that the copy lacks, and it is unreachable when the leader starts.

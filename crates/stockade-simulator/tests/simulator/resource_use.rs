@@ -44,6 +44,7 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
         first_height: 1,
         takes_snapshots: true,
         is_space_low: false,
+        space_report: Default::default(),
         offers: vec![offer; 3],
     });
     let frame = create_control_frame(Control::Sync(inventory));

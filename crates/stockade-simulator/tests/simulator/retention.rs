@@ -4,7 +4,7 @@ use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
-    SyncFrame,
+    Admission, SyncFrame,
     wire::{Control, Frame},
 };
 use stockade_simulator::{
@@ -57,7 +57,7 @@ impl Strategy for IgnoreLowSpace {
     fn filter_input(&mut self, _: &mut Context, _: ReplicaId, frame: Bytes) -> Option<Bytes> {
         Some(edit_frame(frame, |frame| {
             if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = frame {
-                inventory.is_space_low = false;
+                (inventory.is_space_low, inventory.space_report) = Default::default();
             }
         }))
     }
@@ -112,4 +112,60 @@ fn leader_that_orders_filler_while_f_plus_one_members_have_low_space_is_replaced
 fn filler_uses_no_space_while_f_plus_one_members_have_low_space() {
     let (_, ordered_bytes) = measure_filler_at_low_space(3).unwrap();
     assert!(ordered_bytes < 10_000, "filler uses the reserves: ordered_bytes={ordered_bytes}");
+}
+
+/// The space of host 2 is low, and the hostile host 3 confirms a low space to `deceived_hosts` and denies it to the others.
+fn start_group_with_false_space_claims(deceived_hosts: &'static [HostId]) -> Result<Simulation, Violation> {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    simulation.mark_hostile(3);
+    FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = frame
+            && sender == 3
+        {
+            let is_deceived = deceived_hosts.contains(&receiver);
+            inventory.is_space_low = is_deceived;
+            (inventory.space_report.is_group_low, inventory.space_report.is_confirmed) =
+                (is_deceived, is_deceived);
+        }
+        true
+    });
+    [2, 3]
+        .into_iter()
+        .try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true }))?;
+    simulation.run_for(Duration::from_secs(1))?;
+    Ok(simulation)
+}
+
+/// Offers 1.5 MB per second to `entry` for 7 s, and returns the highest view.
+fn offer_load_beside_false_space_claims(
+    deceived_hosts: &'static [HostId],
+    entry: HostId,
+) -> Result<u64, Violation> {
+    let mut simulation = start_group_with_false_space_claims(deceived_hosts)?;
+    for _ in 0..350 {
+        offer_payload(&mut simulation, entry, 30_000);
+        simulation.run_for(Duration::from_millis(20))?;
+    }
+    Ok(get_highest_view(&simulation))
+}
+
+#[test]
+fn correct_leader_stays_if_only_the_voters_get_a_claim_of_low_space() -> TestResult {
+    assert_eq!(offer_load_beside_false_space_claims(&[1, 2], 0)?, 0);
+    Ok(())
+}
+
+#[test]
+fn correct_leader_stays_if_it_alone_gets_a_claim_of_low_space() -> TestResult {
+    assert_eq!(offer_load_beside_false_space_claims(&[0], 1)?, 0);
+    Ok(())
+}
+
+/// The members receive the same frames as if the space of both were low, in which case they must refuse.
+#[test]
+#[should_panic(expected = "a false claim of low space stops admission")]
+fn admits_messages_while_only_one_correct_member_has_low_space() {
+    let mut simulation = start_group_with_false_space_claims(&[0, 1, 2]).unwrap();
+    let admission = offer_payload(&mut simulation, 0, 100);
+    assert_eq!(admission, Admission::Admitted, "a false claim of low space stops admission");
 }

@@ -17,7 +17,7 @@ use stockade_types::{
     Digest, Instant, MAX_MEMBERS, MemberSet, Membership, ReplicaId, SecretKey, Signature, encode,
 };
 
-use super::{ServiceOutput, SnapshotId};
+use super::{GroupSpace, ServiceOutput, SnapshotId, SpaceReport, group_space::evaluate_claims};
 use crate::history::Availability;
 
 pub const MAX_HELD_SNAPSHOTS: usize = 3;
@@ -39,6 +39,7 @@ pub struct Inventory {
     pub takes_snapshots: bool,
     /// Whether the sender has only its reserve of disk space left.
     pub is_space_low: bool,
+    pub space_report: SpaceReport,
     pub offers: Vec<SnapshotOffer>,
 }
 
@@ -84,6 +85,7 @@ pub(crate) struct Certifier {
     first_height: u64,
     takes_snapshots: bool,
     is_space_low: bool,
+    space_report: SpaceReport,
     held: BTreeMap<SnapshotId, Standing>,
     /// Verified under `epoch`, for snapshots that are held or offered.
     signatures: BTreeMap<SnapshotId, BTreeMap<ReplicaId, Signature>>,
@@ -113,10 +115,18 @@ impl Certifier {
         }
     }
 
-    /// Counts this replica too, so that all members get the same result.
-    pub fn count_low_space_members(&self, members: MemberSet) -> usize {
-        (self.select_peers(|inventory| inventory.is_space_low) & members).len()
-            + usize::from(self.is_space_low)
+    /// Counts this replica too if it is a member, so that all members get the same result.
+    pub fn update_group_space(&mut self, membership: &Membership, replica: ReplicaId) -> GroupSpace {
+        let peer_claims = (self.inventories.iter())
+            .map(|(&peer, (inventory, _))| (peer, (inventory.is_space_low, inventory.space_report)));
+        let claims: Vec<_> = (peer_claims.chain([(replica, (self.is_space_low, self.space_report))]))
+            .filter_map(|(member, claim)| membership.members.contains(member).then_some(claim))
+            .collect();
+        let (report, state) = evaluate_claims(&claims, membership.thresholds);
+        if std::mem::replace(&mut self.space_report, report) != report {
+            self.informed = MemberSet::EMPTY;
+        }
+        state
     }
 
     pub fn add_snapshot(&mut self, id: SnapshotId) {
@@ -300,7 +310,10 @@ impl Certifier {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        let is_unused = self.held.is_empty() && self.first_height <= 1 && !self.is_space_low;
+        let is_unused = self.held.is_empty()
+            && self.first_height <= 1
+            && !self.is_space_low
+            && self.space_report == SpaceReport::default();
         (if is_unused { peers & self.select_peers(|_| true) } else { peers }) - self.informed
     }
 
@@ -321,6 +334,7 @@ impl Certifier {
             first_height: self.first_height,
             takes_snapshots: self.takes_snapshots,
             is_space_low: self.is_space_low,
+            space_report: self.space_report,
             offers: self.held.keys().map(|&id| self.create_offer(id)).collect(),
         }
     }

@@ -7,6 +7,7 @@ mod artifacts;
 mod certifier;
 mod divergence;
 mod download;
+mod group_space;
 mod kinds;
 mod manifest;
 #[cfg(test)]
@@ -21,6 +22,7 @@ pub use self::{
     artifacts::ArtifactContent,
     certifier::{Inventory, MAX_HELD_SNAPSHOTS, SnapshotOffer, SnapshotStanding},
     divergence::StateSample,
+    group_space::{GroupSpace, SpaceReport},
     kinds::*,
     manifest::*,
 };

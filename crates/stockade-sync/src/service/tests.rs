@@ -42,6 +42,7 @@ impl CertifierFixture {
                 first_height: 1,
                 takes_snapshots: true,
                 is_space_low: false,
+                space_report: Default::default(),
                 offers: Vec::clone(&offers),
             };
             certifier.handle_inventory(to_id(peer), inventory);

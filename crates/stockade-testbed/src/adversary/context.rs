@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use rand::{RngExt, rngs::Xoshiro256PlusPlus};
 use stockade_replica::{
-    Admission, Output, Protocol, Replica,
+    Output, Replica,
     wire::{Artifact, BatchRange, Control, Frame, Position, Status},
 };
 use stockade_types::{
@@ -176,7 +176,7 @@ impl Context {
         let lifetime_ms = self.membership.epoch.parameters.max_lifetime_ms / 6 * 5;
         let nonce: [u8; 16] = self.rng.random();
         Message::new(self.membership.group_id, &nonce, self.now.unix_ms + lifetime_ms, payload)
-            .is_ok_and(|message| self.replica.submit_message(self.now, message) == Admission::Admitted)
+            .is_ok_and(|message| self.replica.submit_filler(self.now, message))
     }
 }
 

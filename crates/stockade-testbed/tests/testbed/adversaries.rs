@@ -41,6 +41,22 @@ fn reports_a_strategy_that_no_member_carried_out() {
     assert_eq!(simulate_run(&scenario.unwrap(), RunKind::Attack).unwrap().missing_strategies, [1]);
 }
 
+/// The admission of clients would stop the filler below each `min_message_count`.
+#[test]
+fn filler_ignores_the_admission_limits_that_protect_other_members() {
+    for (settings, payload_bytes, min_message_count) in [
+        ("duration_s = 3", 2 << 20, 40.0),
+        ("duration_s = 3\nparameters.max_live_messages = 30000", 0, 22_000.0),
+    ] {
+        let strategy = format!("{{ name = 'filler', parameters = {{ payload_bytes = {payload_bytes} }} }}");
+        let message_count = simulate_attack(settings, &strategy).counters["0.filler.message_count"];
+        assert!(
+            message_count >= min_message_count,
+            "payload_bytes={payload_bytes}: message_count={message_count}"
+        );
+    }
+}
+
 #[test]
 fn names_an_unknown_strategy_or_parameter() {
     for (strategy, expected) in [

@@ -1,0 +1,58 @@
+//! Derives the group's state of disk space from the members' claims, which a hostile member can vary by receiver.
+//!
+//! Invariant: if one correct member is in a state, every correct member reaches the state before it within a one-way
+//! delay. So a correct leader limits the lanes wherever a voter enforces that, and every voter expects the limit
+//! wherever a correct leader applies it. If `f + 1` correct members are low, all reach the last state.
+//! Rationale: each claim is derived only from claims of the round before, so no state sustains itself.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::Thresholds;
+
+/// What a member has concluded from the inventories that it holds, its own included.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SpaceReport {
+    /// `f + 1` members state `is_space_low`.
+    pub is_group_low: bool,
+    /// A quorum states `is_group_low`.
+    pub is_confirmed: bool,
+}
+
+/// Each state includes the effects of the ones before it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum GroupSpace {
+    #[default]
+    Sufficient,
+    /// A correct member's space is low. The replica replies busy, and expects the leader to limit every lane.
+    Low,
+    /// As the leader, it limits every lane.
+    Limited,
+    /// It suspects a leader that exceeds the limit.
+    Enforced,
+}
+
+/// Returns the replica's next report and its state. `claims` has each member's `is_space_low` and report.
+pub(super) fn evaluate_claims(
+    claims: &[(bool, SpaceReport)],
+    thresholds: Thresholds,
+) -> (SpaceReport, GroupSpace) {
+    let count_reports =
+        |predicate: fn(&SpaceReport) -> bool| claims.iter().filter(|(_, report)| predicate(report)).count();
+    let report = SpaceReport {
+        is_group_low: claims.iter().filter(|(is_space_low, _)| *is_space_low).count()
+            >= thresholds.one_honest,
+        is_confirmed: count_reports(|report| report.is_group_low) >= thresholds.quorum,
+    };
+    let confirmed_count = count_reports(|report| report.is_confirmed);
+    let state = if confirmed_count >= thresholds.quorum {
+        GroupSpace::Enforced
+    } else if confirmed_count >= thresholds.one_honest {
+        GroupSpace::Limited
+    } else if report.is_group_low
+        || count_reports(|report| report.is_group_low || report.is_confirmed) >= thresholds.one_honest
+    {
+        GroupSpace::Low
+    } else {
+        GroupSpace::Sufficient
+    };
+    (report, state)
+}
