@@ -1,15 +1,16 @@
 """Checks the status page in Chromium and the alerts in Prometheus, against replica processes on loopback.
 
-It takes about six minutes and writes 2 GiB, so it is not part of CI. With `prometheus`, `chromium` and `chromedriver`
-on PATH, and pytest and selenium installed:
+Prometheus runs with every duration divided by TIME_DIVISOR; `alerts_test.yml` checks the rules with the shipped ones.
+It needs `prometheus`, `promtool`, `chromium` and `chromedriver` on PATH, and a test build, which accepts small disks:
 
-    cargo build --release && pytest deploy/test_monitoring.py
+    cargo test --workspace --no-run && pytest deploy/test_monitoring.py
 """
 
 import base64
 import http.server
 import json
 import os
+import re
 import shutil
 import signal
 import socket
@@ -25,9 +26,10 @@ from selenium import webdriver
 
 DEPLOY_DIRECTORY = Path(__file__).parent
 BINARY = os.environ.get(
-    "STOCKADE_TEST_BINARY", DEPLOY_DIRECTORY.parent / "target/release/stockade"
+    "STOCKADE_TEST_BINARY", DEPLOY_DIRECTORY.parent / "target/debug/stockade"
 )
-BASE_PORT = 12_400
+BASE_PORT = 8_800
+TIME_DIVISOR = 5
 PHONE_WIDTH = 375
 OPENER = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -69,7 +71,7 @@ def replicas(tmp_path):
     processes = []
     for replica in range(4):
         config = directory / f"replica-{replica}/config.toml"
-        config.write_text(f"max_disk_bytes = {512 << 20}\n{config.read_text()}")
+        config.write_text(f"max_disk_bytes = {32 << 20}\n{config.read_text()}")
         processes.append(subprocess.Popen([BINARY, "run", "--config", config]))
     yield processes
     for process in processes:
@@ -145,13 +147,19 @@ class HostileTarget(http.server.BaseHTTPRequestHandler):
         self.wfile.write("\n".join([*lines, ""]).encode())
 
 
+def scale_duration(match):
+    duration_ms = int(match[1]) * {"s": 1_000, "m": 60_000, "h": 3_600_000}[match[2]]
+    return f"{duration_ms // TIME_DIVISOR}ms"
+
+
 @pytest.fixture
 def list_group_alerts(tmp_path):
     """Runs the shipped configuration. The target of replica 3 is hostile."""
     hostile = http.server.ThreadingHTTPServer(("127.0.0.1", 0), HostileTarget)
     threading.Thread(target=hostile.serve_forever, daemon=True).start()
     for name in ("prometheus.yml", "alerts.yml"):
-        shutil.copy(DEPLOY_DIRECTORY / name, tmp_path)
+        text = (DEPLOY_DIRECTORY / name).read_text()
+        (tmp_path / name).write_text(re.sub(r"\b(\d+)([smh])\b", scale_duration, text))
     ports = [BASE_PORT, BASE_PORT + 1, BASE_PORT + 2, hostile.server_port]
     targets = [
         {
@@ -190,6 +198,11 @@ def list_group_alerts(tmp_path):
     hostile.shutdown()
 
 
+def test_rules_with_shipped_durations():
+    command = ["promtool", "test", "rules", "alerts_test.yml"]
+    subprocess.run(command, cwd=DEPLOY_DIRECTORY, check=True)
+
+
 def test_lost_member_stall_and_dead_replicas(
     replicas, wait_for_verdict, list_group_alerts
 ):
@@ -213,7 +226,7 @@ def test_lost_member_stall_and_dead_replicas(
 
 
 def test_full_disks(replicas, wait_for_verdict, list_group_alerts):
-    request = {"payload": base64.b64encode(bytes(2 << 20)).decode()}
+    request = {"payload": base64.b64encode(bytes(256 << 10)).decode()}
     for _ in range(2000):
         status, reply = send_request(BASE_PORT, "/v1/messages", request)
         if status != 200 and reply["error"].get("cause") == "disk_full":
