@@ -20,7 +20,7 @@ use crate::{
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// The retry interval doubles this often after admissions. Without backoff, duplicates keep a group saturated.
+/// With `has_retry_backoff`, the retry interval doubles this often after admissions.
 const MAX_RETRY_DOUBLINGS: u32 = 3;
 const MIN_LARGE_PAYLOAD_BYTES: usize = 16 << 10;
 
@@ -229,7 +229,9 @@ impl Simulation {
         match admission {
             _ if !self.hosts[host].is_honest => {}
             Admission::Admitted => {
-                if let Some(request) = self.clients.pending.get_mut(&request_index) {
+                if self.config.load.has_retry_backoff
+                    && let Some(request) = self.clients.pending.get_mut(&request_index)
+                {
                     let backoff = RETRY_INTERVAL * (1 << request.admission_count.min(MAX_RETRY_DOUBLINGS));
                     (request.next_retry, request.admission_count) =
                         (self.events.now + (backoff - RETRY_INTERVAL / 2), request.admission_count + 1);

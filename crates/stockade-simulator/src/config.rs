@@ -59,6 +59,7 @@ impl Config {
                 duplicate_probability: 0.0,
                 short_lifetime_probability: 0.0,
                 uses_hostile_entries: true,
+                has_retry_backoff: false,
             },
             retention: None,
             tick: Duration::from_micros(2500),
@@ -114,6 +115,8 @@ pub struct LoadConfig {
     /// Probability that a message expires within a second.
     pub short_lifetime_probability: f64,
     pub uses_hostile_entries: bool,
+    /// Without it, a client sends an admitted message to a further replica every second.
+    pub has_retry_backoff: bool,
 }
 
 pub(crate) fn draw_duration(rng: &mut fastrand::Rng, range: &RangeInclusive<Duration>) -> Duration {
