@@ -82,6 +82,7 @@ impl Governance {
         if header.states_current_rules() && !this.has_current_rules() {
             let state = Arc::make_mut(this);
             (state.rules_version, state.deadline_ms) = (RULES_VERSION, time_ms);
+            state.schedule.convert_version_1_backoffs(time_ms);
         }
         let mut is_evaluation_due = time_ms >= this.deadline_ms;
         if is_evaluation_due {

@@ -198,6 +198,14 @@ impl Schedule {
         (!is_redundant).then_some(()).ok_or(RecordError::Redundant)
     }
 
+    /// Keeps of each member's rejoins only what had an effect under rules version 1, which counted them without a cap.
+    pub fn convert_version_1_backoffs(&mut self, time_ms: u64) {
+        self.last_rejoins.retain(|_, last| {
+            last.repeat_count = last.repeat_count.min(VERSION_1_MAX_REJOIN_DOUBLINGS);
+            time_ms.saturating_sub(last.time_ms) <= VERSION_1_REJOIN_MEMORY_MS
+        });
+    }
+
     fn get_backoff_end_ms(&self, replica: ReplicaId, max_doublings: u32) -> u64 {
         self.last_rejoins.get(&replica).map_or(0, |last| {
             last.time_ms.saturating_add(BASE_REJOIN_BACKOFF_MS << last.repeat_count.min(max_doublings))

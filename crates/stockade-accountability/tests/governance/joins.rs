@@ -125,6 +125,25 @@ fn member_that_rejoins_whenever_it_may_causes_one_epoch_per_day() {
 }
 
 #[test]
+fn activation_of_the_current_rules_does_not_extend_a_backoff() {
+    // Rules version 1 wait for at most 640 s, and forget a rejoin after an hour.
+    for (idle_ms, rejoin_count, duration_ms) in [(0, 1, 650_000), (3_700_000, 2, 40_000)] {
+        let mut log = Log::with_version_1_rules(4);
+        while log.get_epoch().number < 16 {
+            log.append_rejoin(0);
+            log.advance_time(10_000);
+        }
+        log.time_ms += idle_ms;
+        log.activate_current_rules();
+        for index in 0..rejoin_count {
+            let nonce = Some(Digest([index; 32]));
+            run_processes(&mut log, &[(0, nonce)], duration_ms);
+            assert_eq!(log.get_member(0).rejoin_nonce, nonce, "idle_ms={idle_ms}, index={index}");
+        }
+    }
+}
+
+#[test]
 fn each_kind_of_request_counts_only_under_its_rules() {
     let mut log = Log::with_version_1_rules(4);
     for _ in 0..20 {
