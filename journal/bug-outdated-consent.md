@@ -14,8 +14,8 @@ Model testers of the core, of operations and of the protocol halted groups in fi
 only a request that was repeated with a block time after it became due, which an ended process cannot do. A request leaves only once its nonce is synced. A removal
 cancels open proposals, and approved learners cancel an older proposal of others; replaying the approvals does not revive either.
 
-**Cost.** A rejoin takes one more commit and up to 0.5 s. Operators repeat a proposal that a removal has overtaken. A process that ends within the second between its
-confirmation and the closing block still costs its member one more rejoin.
+**Cost.** A rejoin takes one more commit and up to 0.5 s. Operators repeat a proposal that a removal has overtaken. A process that ends between its
+confirmation and the closing block still costs its member one more rejoin. That takes a second, or 5 s while another request awaits its confirmation.
 
 **Tests.** `tests/governance/joins.rs`, `members_that_ran_without_their_disks_keep_voting_once_those_return`, `rejoin_request_waits_for_the_sync_of_its_nonce`,
 `learner_without_signing_state_votes_in_the_epoch_that_adds_it`.
