@@ -12,3 +12,4 @@ of hostile former members can still hide an epoch.
 
 **Test.** `member_that_missed_an_epoch_does_not_confirm_the_old_one`, `clock_that_is_behind_does_not_skip_the_epoch_check` and
 `test_negative_answers.py`.
+The 2 s are the expected failure `member_that_was_just_removed_does_not_confirm_a_result`.

@@ -11,5 +11,5 @@ behind four of them. Record digests, which only a backfill needs, now have their
 
 **Cost.** A peer that makes costly requests itself waits longer between them, and colluders can still slow a backfill.
 
-**Tests.** The two in `history_server.rs`, above all
+**Tests.** The three in `history_server.rs`, above all
 `colluders_with_costly_reads_leave_half_of_the_thread_to_other_peers`.

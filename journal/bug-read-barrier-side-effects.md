@@ -13,6 +13,7 @@ Model testers of the core, the clients and the operator's tools found these in t
 | `invalid` under an old `max_lifetime_ms` or service state | The verdict preceded the barrier | The message is judged again | `rejected_message_is_judged_again_after_its_barrier` |
 | `pending` for a pruned message | A retry counted before its admission | Only an admitted message overrides `pruned` | `pruned_history_never_yields_expired_for_a_lifetime_that_it_does_not_cover` |
 | `/v1/epochs` was empty at a cut-off replica | It had no barrier | It has one if it lacks `from_epoch` | The test of idle subscriptions |
+| `submit` exceeded `--timeout-s` by 2 s | Its search for later epochs had a fixed timeout | It takes at most 1/20 of the option | `timeout_of_submit_also_limits_the_search_for_later_epochs` |
 
 **Cost.** A query of a key that changes in every block takes about four commits. A caller that reads until a page is empty can follow a
 busy log without end. A service judges each rejected message twice.

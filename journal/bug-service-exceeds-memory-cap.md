@@ -10,3 +10,5 @@ instead would have added 1.9 GiB for 40 members, whatever the service registers.
 
 **Test.** `keeps_no_result_of_a_block_beyond_the_memory_limit`, `test_oversized_response_drops_only_its_results` and
 `kinds_beyond_the_memory_limit_are_refused`.
+Keeping a part of such a response needs a streaming decoder; the expected failure is
+`keeps_the_newest_results_of_a_block_beyond_the_memory_limit`.

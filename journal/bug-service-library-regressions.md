@@ -10,5 +10,5 @@ Found by a model tester of those fixes, before the release.
 | A temporary table within one message failed the block | It was refused. It is now dropped after the message | `test_temporary_table_lasts_for_one_message` |
 | With `PRAGMA user_version`, each snapshot made the next block sum all rows | The snapshot's connection wrote that pragma. Readers skip such pragmas | `test_snapshot_writes_nothing_to_the_database` |
 | `drain` of a learner always failed | Only members get the others' claims, and a learner needs none | `learner_can_be_drained` |
-| Two drains both failed beside a service outage | The decision to wait ignored members that lack a service | Only the tester's script |
-| `fleet keygen` refused a rotated key | It read only the fleet's group file, and now also reads the replica's | Only the tester's script |
+| Two drains both failed beside a service outage | The decision to wait ignored members that lack a service | `one_of_two_simultaneous_drains_succeeds_beside_a_service_outage` |
+| `fleet keygen` refused a rotated key | It read only the fleet's group file, and now also reads the replica's | `keygen_publishes_a_rotated_key_that_only_the_replicas_group_file_has` |

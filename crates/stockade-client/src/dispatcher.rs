@@ -338,8 +338,8 @@ impl Dispatcher {
         pending.attempt_count += 1;
         // Disseminating a large message takes up to about a microsecond per byte.
         let large_bytes = if pending.is_small() { 0 } else { message.get_encoding().len() };
-        // An attempt that is alone gets the time of the slowest upload that a replica accepts by default. A hedge
-        // would share the uplink, and make both time out.
+        // An attempt that is alone gets the time of an upload at 250 kB/s. A hedge would share the uplink, and
+        // slow both.
         let transfer_us = large_bytes as u64 * if is_first { 4 } else { 1 };
         let delay = self.selector.get_hedge_delay(replica) + Duration::from_micros(transfer_us);
         // Each unanswered hedge makes it likelier that the whole group is stalled.

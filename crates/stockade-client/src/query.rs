@@ -72,6 +72,9 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
         failure.kind == FailureKind::Behind
     }
 
+    /// Adjusts the query, before each round, to what the client has learned about the log.
+    fn prepare_round(&mut self, _group: &Group) {}
+
     /// Adjusts the query after a round without a result, and returns the pause before the next one.
     fn prepare_retry(&mut self, _claims: &[Self::Claim], _thresholds: &Thresholds) -> Duration {
         ROUND_DELAY
@@ -183,6 +186,7 @@ pub(crate) async fn run_query<Q: Query>(
     let (started_at, mut is_link_slow) = (Instant::now(), false);
     loop {
         let membership = group.get_membership();
+        query.prepare_round(group);
         let is_epoch_unchanged = || group.is_newest_epoch(&membership);
         let is_limited = Q::HAS_LARGE_ANSWERS && !is_link_slow;
         let hedging = Hedging {
@@ -212,7 +216,8 @@ pub(crate) async fn run_query<Q: Query>(
                     continue;
                 } else {
                     // Replaced members refuse calls, but can prove the epoch that names their successors.
-                    if failures.iter().any(ReplicaFailure::is_answer) {
+                    // Members also time out on a query that waits for a height which a recovery has abandoned.
+                    if failures.iter().any(|failure| failure.is_answer() || Q::is_transient(failure)) {
                         let _ = group.confirm_epoch(EPOCH_CHECK_LIFETIME).await;
                     }
                     let may_converge = !claims.is_empty() || failures.iter().any(Q::is_transient);

@@ -30,8 +30,20 @@ pub struct QueryResult {
 
 #[derive(Clone)]
 enum ServiceQuery {
-    MessageResult { index: u64 },
-    State { query: Bytes, min_height: u64, requested_height: u64, height_margin: u64 },
+    MessageResult {
+        index: u64,
+    },
+    State {
+        query: Bytes,
+        min_height: u64,
+        is_default_height: bool,
+        requested_height: u64,
+        height_margin: u64,
+    },
+}
+
+fn get_verified_height(group: &Group) -> u64 {
+    group.get_newest_summary().map_or(0, |summary| summary.height)
 }
 
 impl Query for ServiceQuery {
@@ -90,6 +102,16 @@ impl Query for ServiceQuery {
         )
     }
 
+    /// A recovery discards the verified blocks, and the log may now end below their height.
+    fn prepare_round(&mut self, group: &Group) {
+        if let Self::State { min_height, requested_height, is_default_height: true, .. } = self
+            && let verified_height = get_verified_height(group)
+            && verified_height < *min_height
+        {
+            (*min_height, *requested_height) = (verified_height, verified_height);
+        }
+    }
+
     /// A value that changes often differs between heights. A service below `min_height` answers at exactly it.
     fn prepare_retry(&mut self, claims: &[QueryResult], thresholds: &Thresholds) -> Duration {
         let Self::State { min_height, requested_height, height_margin, .. } = self else {
@@ -127,10 +149,12 @@ impl Client {
         query: impl Into<Bytes>,
         min_height: Option<u64>,
     ) -> Result<QueryResult, ClientError> {
-        let min_height = min_height.or_else(|| Some(self.group.get_newest_summary()?.height)).unwrap_or(0);
+        let is_default_height = min_height.is_none();
+        let min_height = min_height.unwrap_or_else(|| get_verified_height(&self.group));
         let query = ServiceQuery::State {
             query: query.into(),
             min_height,
+            is_default_height,
             requested_height: min_height,
             height_margin: MIN_HEIGHT_MARGIN,
         };

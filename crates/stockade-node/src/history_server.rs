@@ -209,11 +209,11 @@ mod tests {
     }
 
     /// Peer 0 has reads of 1 ms. Four colluders have reads of 300 ms, and queue each request only when it is due.
-    #[test]
-    fn colluders_with_costly_reads_leave_half_of_the_thread_to_other_peers() {
+    /// Returns the number of peer 0's reads in 60 s.
+    fn count_reads_beside_colluders(pause_factor: u32) -> usize {
         let (reads, receiver) = mpsc::channel();
         let mut now = Instant::default();
-        let mut server = ReadQueue::new(reads, THREADS[0].1, 1);
+        let mut server = ReadQueue::new(reads, pause_factor, 1);
         let (request, mut honest_count) = (SyncRequest::RetainedBlocks { height: 1, first_item: 0 }, 0);
         while now - Instant::default() < Duration::from_secs(60) {
             for peer in (0..5).map(ReplicaId::from_index) {
@@ -237,7 +237,20 @@ mod tests {
                 honest_count += usize::from(!is_hostile);
             }
         }
+        honest_count
+    }
+
+    #[test]
+    fn colluders_with_costly_reads_leave_half_of_the_thread_to_other_peers() {
+        let honest_count = count_reads_beside_colluders(THREADS[0].1);
         // One read per 10 ms, for half of the time.
         assert!(honest_count >= 3_000, "honest_count={honest_count}");
+    }
+
+    #[test]
+    fn colluders_with_costly_reads_leave_a_backfill_its_share() {
+        let honest_count = count_reads_beside_colluders(THREADS[1].1);
+        // One read per 40 ms, for 7/8 of the time.
+        assert!(honest_count >= 1_312, "honest_count={honest_count}");
     }
 }

@@ -97,3 +97,19 @@ def test_client_that_knows_a_lost_epoch_follows_the_recovery(create_group, tmp_p
         with contextlib.suppress(UnavailableError):
             client.refresh_epochs()
         assert client.group.last_recovery == (0, 0)
+
+
+def test_query_does_not_wait_for_abandoned_height(create_group, create_mocked_client, tmp_path):
+    def handle_query(forward, request, context):
+        while request.min_height >= lost_height and context.is_active():
+            time.sleep(0.02)
+        return pb.QueryResponse(height=request.min_height, result=b"value")
+
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    client = create_mocked_client({"Query": handle_query}, range(4), group, stall_timeout_s=1)
+    lost_height = client.submit_message(b"lost").height
+    recover_group(group, backup)
+    assert client.query_service(b"key").result == b"value"

@@ -86,6 +86,8 @@ pub struct Log {
     /// Added to the height of each replica's service. Each query first raises it by `blocks_per_query`.
     service_height: u64,
     pub blocks_per_query: u64,
+    /// Whether a query whose `min_height` is above the log stays unanswered.
+    pub is_query_height_limited: bool,
 }
 
 impl Log {
@@ -487,6 +489,10 @@ impl Stockade for MockReplica {
         self.check_refusal()?;
         let (proto::QueryRequest { query, min_height }, behavior) =
             (request.into_inner(), self.log.lock().unwrap().behaviors[self.index]);
+        let is_above_log = |log: &Log| log.is_query_height_limited && min_height > log.blocks.len() as u64;
+        if is_above_log(&self.log.lock().unwrap()) {
+            std::future::pending::<()>().await;
+        }
         let applied_height = {
             let mut log = self.log.lock().unwrap();
             log.service_height += log.blocks_per_query;
@@ -532,6 +538,7 @@ impl MockGroup {
             commit_latency: Duration::ZERO,
             service_height: 0,
             blocks_per_query: 0,
+            is_query_height_limited: false,
         };
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));

@@ -1,5 +1,7 @@
 //! A client that keeps running across a recovery from backups.
 
+use std::time::Duration;
+
 use stockade_client::{ClientConfig, ClientError};
 
 use crate::{
@@ -60,4 +62,16 @@ async fn subscription_checks_a_block_that_is_far_below_the_closing_block() {
         let error = ClientError::HistoryReplaced { height: 2, next_index: 2 };
         assert_eq!(result, if is_replaced { Err(error) } else { Ok(3) });
     }
+}
+
+#[tokio::test]
+async fn query_does_not_wait_for_a_height_that_a_recovery_has_abandoned() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().is_query_height_limited = true;
+    (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(2), ..Default::default() });
+    client.read_messages(7, 1).await.unwrap();
+    group.lock_log().recover_from_height(1);
+    assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
 }

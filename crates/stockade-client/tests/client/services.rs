@@ -60,3 +60,22 @@ async fn silent_member_does_not_delay_a_refusal() {
     let result = tokio::time::timeout(Duration::from_secs(60), client.wait_for_result(7)).await;
     assert!(matches!(result, Ok(Err(ClientError::Pruned(_)))), "{result:?}");
 }
+
+/// One epoch check serves the answers of the next 2 s. A pause of the test can exceed that, so it has several attempts.
+#[tokio::test]
+#[should_panic(expected = "the client counts a removed member")]
+async fn member_that_was_just_removed_does_not_confirm_a_result() {
+    for _ in 0..5 {
+        let group = MockGroup::start(&[]);
+        let client = group.create_client(ClientConfig::default());
+        client.wait_for_result(7).await.unwrap();
+        group.lock_log().replace_last_member();
+        let (hostile, unavailable) = (Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Unavailable));
+        group.lock_log().behaviors = [hostile, unavailable, Behavior::Honest, hostile, Behavior::Honest];
+        assert_eq!(
+            client.wait_for_result(7).await.unwrap(),
+            "result 7",
+            "the client counts a removed member"
+        );
+    }
+}

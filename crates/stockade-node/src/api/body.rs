@@ -27,6 +27,10 @@ use super::{
 /// Charged per request, for its headers, task and decoder buffer.
 pub(super) const REQUEST_OVERHEAD_BYTES: usize = 8 << 10;
 
+/// Each received byte extends the timeout of an upload by this, so one of 100 kB/s or more never times out. An
+/// upload holds its charge for a whole timeout without sending anything, so this makes that no cheaper.
+const TIMEOUT_EXTENSION_PER_BYTE: Duration = Duration::from_micros(10);
+
 struct Unconsumed {
     /// Covers `received_bytes`, or the declared length of what is being received if that is larger.
     charge: Charge,
@@ -66,7 +70,8 @@ impl BodyMeter {
 
 impl Unconsumed {
     fn add_received(&mut self, byte_count: usize, timeout: Duration) -> Result<(), ApiError> {
-        self.deadline.get_or_insert_with(|| Instant::now() + timeout);
+        *self.deadline.get_or_insert_with(|| Instant::now() + timeout) +=
+            TIMEOUT_EXTENSION_PER_BYTE * byte_count as u32;
         self.received_bytes += byte_count;
         self.charge.try_raise_to(self.received_bytes, 100)
     }
@@ -133,7 +138,9 @@ impl Body for RequestBody {
                 let timeout_ms = this.timeout.as_millis();
                 ApiError::new(
                     ErrorCode::Busy,
-                    format!("the request is incomplete after request_timeout_ms = {timeout_ms}"),
+                    format!(
+                        "the request is incomplete after request_timeout_ms = {timeout_ms}, plus 1 s per 100 kB received"
+                    ),
                 )
             }
         };

@@ -33,7 +33,7 @@ impl From<ServiceCallError> for ApiError {
             ServiceCallError::Unsupported(_) => ErrorCode::NotFound,
             ServiceCallError::ResultDropped { .. } => ErrorCode::Pruned,
             ServiceCallError::TooLarge { .. } => ErrorCode::TooLarge,
-            ServiceCallError::QueueFull { .. } => ErrorCode::Busy,
+            ServiceCallError::QueueFull { .. } | ServiceCallError::HeightPassed { .. } => ErrorCode::Busy,
             ServiceCallError::InvalidQuery(_) => ErrorCode::Invalid,
         };
         Self::new(code, error)
@@ -68,8 +68,8 @@ impl Api {
                 ApiError::at_limit("client_max_in_flight_bytes", self.config.client_max_in_flight_bytes)
             })?;
         let _charge = client.in_flight_bytes.try_charge(QUERY_CHARGE_BYTES)?;
-        let min_height = min_height.max(complete_height).max(self.get_delivered_height());
-        let answer = gateway.query_state(query, min_height).await?;
+        let log_height = complete_height.max(self.get_delivered_height());
+        let answer = gateway.query_state(query, min_height.max(log_height), min_height >= log_height).await?;
         client.unsent_bytes.check_shared_room(answer.result.len())?;
         client.unsent_bytes.check_room(0, 100).map(|()| answer)
     }

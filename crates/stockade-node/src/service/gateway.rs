@@ -26,6 +26,8 @@ pub(crate) enum ServiceCallError {
     TooLarge { name: &'static str, limit_bytes: usize },
     #[error("{limit} queries are already waiting for the service")]
     QueueFull { limit: usize },
+    #[error("the service passed min_height {min_height} before it had time for this query")]
+    HeightPassed { min_height: u64 },
     #[error("{0}")]
     InvalidQuery(String),
 }
@@ -83,17 +85,19 @@ impl ServiceGateway {
         tokio::time::timeout(CALL_TIMEOUT, wait).await.map_err(create_error)?
     }
 
+    /// With `is_exact`, a service that is below `min_height` answers at that height or not at all.
     pub async fn query_state(
         &self,
         query: Bytes,
         min_height: u64,
+        is_exact: bool,
     ) -> Result<ServiceAnswer, ServiceCallError> {
         if query.len() > MAX_QUERY_BYTES {
             return Err(ServiceCallError::TooLarge { name: "query", limit_bytes: MAX_QUERY_BYTES });
         }
         self.check_state(|_| false)?;
         let (reply, answer) = oneshot::channel();
-        lock(&self.0.queries).push_query(PendingQuery { query, min_height, reply })?;
+        lock(&self.0.queries).push_query(PendingQuery { query, min_height, is_exact, reply })?;
         self.0.wake_applier();
         let answer = tokio::time::timeout(CALL_TIMEOUT, answer).await.ok().and_then(Result::ok);
         self.check_state(|_| false)?;

@@ -16,13 +16,15 @@ use super::{ServiceAnswer, ServiceCallError};
 const MAX_QUEUED_QUERIES: usize = 256;
 /// The time for which queries can run without a pause after an idle period, doubled.
 const BURST_DURATION: Duration = Duration::from_millis(100);
-/// The same for queries that have waited for the applied height, since a pause would answer them above it.
+/// The same for queries that have waited for the applied height, since a pause would miss that height.
 const EXACT_BURST_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Debug)]
 pub(super) struct PendingQuery {
     pub query: Bytes,
     pub min_height: u64,
+    /// Whether the client chose `min_height`, and so relies on an answer at it if the service is still below.
+    pub is_exact: bool,
     pub reply: oneshot::Sender<Result<ServiceAnswer, ServiceCallError>>,
 }
 
@@ -52,9 +54,16 @@ impl QueryQueue {
         self.repaid_at.map_or(Duration::ZERO, |at| at.saturating_duration_since(now + BURST_DURATION))
     }
 
-    /// Returns the oldest query that the state at `height` can answer.
+    /// Returns the oldest query that the state at `height` can answer, and refuses those whose exact height has passed.
     pub fn pop_query(&mut self, now: Instant, height: u64) -> Option<PendingQuery> {
         self.height = Some(height);
+        let is_missed = |(query, is_early): &(PendingQuery, bool)| {
+            *is_early && query.is_exact && query.min_height < height
+        };
+        while let Some(index) = self.queries.iter().position(is_missed) {
+            let (PendingQuery { min_height, reply, .. }, _) = self.queries.remove(index)?;
+            reply.send(Err(ServiceCallError::HeightPassed { min_height })).ok();
+        }
         let pause = self.get_pause(now);
         let is_due = |(query, is_early): &(PendingQuery, bool)| {
             let is_exact = *is_early && query.min_height == height;
@@ -78,7 +87,7 @@ mod tests {
     fn slow_query_pauses_later_ones_for_as_long_as_it_ran() {
         let (mut queue, start, (reply, _receiver)) =
             (QueryQueue::default(), Instant::now(), oneshot::channel());
-        queue.push_query(PendingQuery { query: Bytes::new(), min_height: 5, reply }).unwrap();
+        queue.push_query(PendingQuery { query: Bytes::new(), min_height: 5, is_exact: true, reply }).unwrap();
         let duration = Duration::from_secs(1);
         queue.charge_time(start, duration);
         assert!(queue.pop_query(start + duration * 3 / 2, 5).is_none());
@@ -93,7 +102,9 @@ mod tests {
         assert!(queue.pop_query(now, 4).is_none());
         let push_query = |_| {
             let (reply, receiver) = oneshot::channel();
-            queue.push_query(PendingQuery { query: Bytes::new(), min_height: 5, reply }).unwrap();
+            queue
+                .push_query(PendingQuery { query: Bytes::new(), min_height: 5, is_exact: true, reply })
+                .unwrap();
             receiver
         };
         let _receivers: Vec<_> = (0..100).map(push_query).collect();
@@ -103,5 +114,21 @@ mod tests {
             (now, answer_count) = (now + duration, answer_count + 1);
         }
         assert_eq!(answer_count, 21);
+    }
+
+    #[test]
+    fn query_for_an_exact_height_is_refused_instead_of_answered_above_it() {
+        let (mut queue, start) = (QueryQueue::default(), Instant::now());
+        assert!(queue.pop_query(start, 4).is_none());
+        let [mut exact_receiver, _other_receiver] = [true, false].map(|is_exact| {
+            let (reply, receiver) = oneshot::channel();
+            queue.push_query(PendingQuery { query: Bytes::new(), min_height: 5, is_exact, reply }).unwrap();
+            receiver
+        });
+        queue.charge_time(start, Duration::from_secs(2));
+        assert!(queue.pop_query(start + Duration::from_secs(2), 5).is_none());
+        let later = start + Duration::from_secs(4);
+        assert!(queue.pop_query(later, 6).is_some_and(|query| !query.is_exact));
+        assert_eq!(exact_receiver.try_recv(), Ok(Err(ServiceCallError::HeightPassed { min_height: 5 })));
     }
 }

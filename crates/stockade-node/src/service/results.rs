@@ -158,4 +158,16 @@ mod tests {
         assert!(log.charged_bytes <= MAX_STORED_BYTES);
         assert_eq!(log.find_result(299), Some(Err(ServiceCallError::ResultDropped { index: 299 })));
     }
+
+    /// The replica does not even read such a response of a service in another process.
+    #[test]
+    #[should_panic(expected = "the newest result is dropped")]
+    fn keeps_the_newest_results_of_a_block_beyond_the_memory_limit() {
+        let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
+        let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];
+        let block =
+            ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas: Vec::new() };
+        log.append_block(&block, &vec![result; 300]);
+        assert!(matches!(log.find_result(299), Some(Ok(_))), "the newest result is dropped");
+    }
 }

@@ -34,3 +34,14 @@ fn saves_messages_at_a_round_trip_above_two_seconds() -> TestResult {
     config.network.round_trip = Duration::from_millis(2_100)..=Duration::from_millis(2_100);
     save_message(&mut Simulation::start(config)?, 1).map(drop)
 }
+
+#[test]
+#[should_panic(expected = "no message is saved")]
+fn saves_messages_at_a_round_trip_above_four_seconds() {
+    let mut config = create_idle_config(4);
+    config.network.round_trip = Duration::from_millis(4_500)..=Duration::from_millis(4_500);
+    let mut simulation = Simulation::start(config).unwrap();
+    let request_index = submit_payload(&mut simulation, 1, 16);
+    simulation.run_for(Duration::from_secs(90)).unwrap();
+    assert!(simulation.get_completion(request_index).is_some(), "no message is saved");
+}

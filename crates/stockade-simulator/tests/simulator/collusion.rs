@@ -3,9 +3,12 @@
 use std::{cell::Cell, rc::Rc, time::Duration};
 
 use bytes::Bytes;
-use stockade_replica::wire::{Control, Frame, SuspicionKind, list_batches};
+use stockade_replica::{
+    SyncFrame,
+    wire::{Control, Frame, SuspicionKind, list_batches},
+};
 use stockade_simulator::{
-    Simulation, Violation,
+    Fault, Simulation, Violation,
     adversaries::{Context, Strategy},
 };
 use stockade_types::{Batch, ReplicaId};
@@ -103,4 +106,31 @@ fn lane_keeps_its_rate_under_a_leader_that_orders_only_its_overdue_batches() -> 
     let latency = measure_save_latency(&mut simulation, VICTIM)?;
     assert!(latency < Duration::from_secs(2), "latency={latency:?}");
     Ok(())
+}
+
+/// Host 3 has space, so hosts 0, 2 and 3 could go on. Its claim equals that of a correct member with little space.
+#[test]
+#[should_panic(expected = "false claims of low space stop submissions")]
+fn saves_messages_beside_one_low_disk_and_f_false_claims_of_low_space() {
+    let mut config = create_idle_config(4);
+    let claim_low_space = |_: &Context, _, mut frame| {
+        if let Frame::Control { body: Control::Sync(SyncFrame::Inventory(inventory)), .. } = &mut frame {
+            inventory.is_space_low = true;
+        }
+        vec![frame]
+    };
+    config.retention = Some(stockade_simulator::RetentionConfig {
+        snapshot_interval_blocks: 8,
+        duration: Duration::from_secs(3_600),
+        service_bytes: 1_000,
+    });
+    config.adversaries.insert(3, create_editor(claim_low_space));
+    let mut simulation = start_steady_group(config).unwrap();
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    save_message(&mut simulation, 0).unwrap();
+    simulation.apply_fault(Fault::SetSpaceLow { host: 1, is_low: true }).unwrap();
+    simulation.run_for(Duration::from_secs(3)).unwrap();
+    let request_index = submit_payload(&mut simulation, 0, 16);
+    simulation.run_for(Duration::from_secs(20)).unwrap();
+    assert!(simulation.get_completion(request_index).is_some(), "false claims of low space stop submissions");
 }

@@ -208,6 +208,33 @@ fn refuses_a_plan_that_the_members_could_not_run() {
     assert_command_fails(&path, &format_step("sign", 0, "backup"), "exceeds this replica's limits");
 }
 
+#[test]
+fn refuses_a_backup_into_a_locked_directory_and_a_plan_with_a_learner() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"first"));
+    stop_all(&mut group);
+    fs::create_dir(path.join("backup")).unwrap();
+    let directory = fs::File::open(path.join("backup")).unwrap();
+    directory.lock().unwrap();
+    let create = "backup create --config replica-0/config.toml --output-directory backup";
+    assert_command_fails(&path, create, "another command is writing to it");
+    assert_eq!(fs::read_dir(path.join("backup")).unwrap().count(), 0);
+    directory.unlock().unwrap();
+    run_command(&path, create);
+
+    let key = run_command(&path, "keygen --output-file learner.key");
+    let member = format!("4,{},127.0.0.1:1,127.0.0.1:2", key.trim());
+    let plan = format!("recovery plan --group group.toml {PLAN_OPTIONS} backup");
+    assert_command_fails(
+        &path,
+        &format!("{plan} --add-learner {member}"),
+        "--add-learner needs a running group",
+    );
+    assert!(!path.join("recovery.plan").exists());
+    run_command(&path, &format!("{plan} --add {member}"));
+}
+
 /// Replica 3 is down while the others recover from an older backup. With `has_damaged_block`, damage sets its start
 /// back to a height that the recovery keeps.
 fn check_missed_recovery(has_lost_epoch: bool, has_damaged_block: bool) {

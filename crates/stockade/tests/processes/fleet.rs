@@ -295,6 +295,35 @@ fn another_hosts_name_changes_no_key_and_no_certificate() {
 }
 
 #[test]
+fn keygen_publishes_a_rotated_key_that_only_the_replicas_group_file_has() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    for role in ["monitor", "write"] {
+        let options =
+            format!("--authority-directory private --name {role} --role {role} --output-directory {role}");
+        run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    }
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    let profile = "--profile write/profile.toml";
+    let key = run_command(path, "keygen --output-file new.key").trim().to_owned();
+    let propose = format!("member propose --config state/host0/orders/config.toml --rekey 3,{key} {profile}");
+    let id = run_json_command(path, &propose)["id"].as_str().unwrap().to_owned();
+    fleet.stop_host(3);
+    for host in 1..3 {
+        run_command(
+            path,
+            &format!("member approve --force --config state/host{host}/orders/config.toml {id} {profile}"),
+        );
+    }
+    fs::rename(path.join("new.key"), path.join("state/host3/orders/replica.key")).unwrap();
+    assert_command_fails(path, &format!("fleet keygen {MANIFEST} --host host3"), "stockade group update");
+    let update = &format!("group update --group state/host3/orders/group.toml {profile}");
+    wait_until("the epoch is stored", || run_json_command(path, update)["epoch"] == 1);
+    assert_eq!(fleet.run_on_host("keygen", 3)["instances"]["orders"]["public_key"], key);
+}
+
+#[test]
 fn a_restored_key_gets_no_voting_disk_in_place_of_a_new_one() {
     let fleet = Fleet::install();
     let (path, key) = (fleet.get_path(), fleet.read_file("state/host0/orders/replica.key"));

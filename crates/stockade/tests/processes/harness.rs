@@ -66,20 +66,21 @@ pub fn wait_until(description: &str, mut is_met: impl FnMut() -> bool) {
 /// connection takes one while its replica is down. A listener on the next port reserves them against concurrent
 /// tests until this process ends.
 pub fn reserve_base_port() -> u16 {
-    const PORT_COUNT: u16 = 2 * REPLICA_COUNT as u16;
+    reserve_ports(9_000..12_000, 2 * REPLICA_COUNT as u16)
+}
+
+/// Returns the first of `port_count` reserved ports. Each `port_count` needs its own `search_range`.
+pub fn reserve_ports(search_range: std::ops::Range<u16>, port_count: u16) -> u16 {
     let is_free =
         |port| TcpListener::bind(("127.0.0.1", port)).is_ok() && UdpSocket::bind(("127.0.0.1", port)).is_ok();
     let reserve_range = |base_port| {
-        let reservation = TcpListener::bind(("127.0.0.1", base_port + PORT_COUNT)).ok()?;
-        (base_port..base_port + PORT_COUNT).all(is_free).then(|| {
+        let reservation = TcpListener::bind(("127.0.0.1", base_port + port_count)).ok()?;
+        (base_port..base_port + port_count).all(is_free).then(|| {
             std::mem::forget(reservation);
             base_port
         })
     };
-    (9_000..12_000)
-        .step_by(usize::from(PORT_COUNT) + 1)
-        .find_map(reserve_range)
-        .expect("no port range is free")
+    search_range.step_by(usize::from(port_count) + 1).find_map(reserve_range).expect("no port range is free")
 }
 
 pub fn create_request(payload: &[u8]) -> Value {

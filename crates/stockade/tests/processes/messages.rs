@@ -2,12 +2,14 @@
 
 use std::{
     fs,
-    time::{Duration, SystemTime},
+    net::TcpListener,
+    time::{Duration, Instant, SystemTime},
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use nix::sys::signal::Signal;
 use serde_json::{Value, json};
+use stockade_client::{Client, ClientConfig, ClientError, SubmitOptions};
 use stockade_types::MAX_PAYLOAD_BYTES;
 
 use crate::harness::{
@@ -123,4 +125,37 @@ fn commands_submit_read_and_verify_a_message() {
         write_document(&document);
         assert_command_fails(path, verify, expected);
     }
+}
+
+/// The search for later epochs may otherwise take 2 s. One attempt within that time suffices on a loaded machine.
+#[test]
+fn timeout_of_submit_also_limits_the_search_for_later_epochs() {
+    let group = Group::initialize("");
+    let _silent_listeners =
+        [0, 1, 2, 3].map(|replica| TcpListener::bind(("127.0.0.1", group.base_port + replica)).unwrap());
+    let is_within_timeout = |_| {
+        let started_at = Instant::now();
+        assert_command_fails(group.get_path(), "submit --group group.toml --timeout-s 0.1 text", "--nonce");
+        started_at.elapsed() < Duration::from_secs(2)
+    };
+    assert!((0..10).any(is_within_timeout));
+}
+
+/// `create_message` is synchronous, and the expiry is part of the message's id.
+#[tokio::test]
+#[should_panic(expected = "the expiry follows the group file's max_lifetime_ms")]
+async fn first_message_of_a_client_is_valid_after_the_lifetime_was_lowered() {
+    let group = Group::start("");
+    let client = Client::new(group.read_epochs(), ClientConfig::default());
+    group.adopt_changes("--parameter max_lifetime_ms=10000", 3);
+    wait_until("every replica has the new epoch", || {
+        (0..REPLICA_COUNT).all(|replica| group.get(replica, "/v1/status").1["epoch"] == 1)
+    });
+    let result =
+        client.submit_message(client.create_message(b"first").unwrap(), SubmitOptions::default()).await;
+    assert!(
+        !matches!(result, Err(ClientError::Invalid(_))),
+        "the expiry follows the group file's max_lifetime_ms: {result:?}"
+    );
+    result.unwrap();
 }

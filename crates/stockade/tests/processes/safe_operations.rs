@@ -70,6 +70,44 @@ fn drain_is_not_safe_while_the_others_lack_their_services() {
     run_command(path, "drain --config replica-2/config.toml --timeout-s 60");
 }
 
+/// Of seven members, two could stop if replica 6 had its service.
+#[test]
+fn one_of_two_simultaneous_drains_succeeds_beside_a_service_outage() {
+    let group = Group::new();
+    let path = group.get_path();
+    let base_port = crate::harness::reserve_ports(8_600..8_900, 14);
+    run_command(
+        path,
+        &format!(
+            "init --replicas 7 --output-directory . --base-port {base_port} --set service.socket_path=service.sock"
+        ),
+    );
+    for replica in 0..6 {
+        let config_path = path.join(format!("replica-{replica}/config.toml"));
+        let config = fs::read_to_string(&config_path).unwrap();
+        fs::write(config_path, config.replace("socket_path = \"service.sock\"", "")).unwrap();
+    }
+    let start_command = |arguments: &str, replica: usize| {
+        let mut command =
+            create_command(path, &format!("{arguments} --config replica-{replica}/config.toml"));
+        command.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap()
+    };
+    let replicas: Vec<_> =
+        (0..7).map(|replica| start_command("run --stop-on-stdin-close", replica)).collect();
+    wait_until("every member votes", || {
+        [2, 3].into_iter().all(|replica| {
+            let arguments = format!("peers --json --group group.toml --replica {replica}");
+            let output = create_command(path, &arguments).output().unwrap();
+            let report: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap_or_default();
+            (0..6).all(|peer| report["peers"][peer]["is_voting"] == true)
+        })
+    });
+    let drains = [2, 3].map(|replica| start_command("drain --timeout-s 15", replica));
+    let results = drains.map(|mut child| child.wait().unwrap().success());
+    assert_eq!(results.iter().filter(|is_safe| **is_safe).count(), 1, "{results:?}");
+    replicas.into_iter().for_each(|mut child| _ = child.wait().unwrap());
+}
+
 #[test]
 fn learner_can_be_drained() {
     let group = Group::start("");

@@ -198,11 +198,12 @@ class Client:
         """
         if not isinstance(query, bytes):
             raise InvalidQueryError(f"query must be bytes, not {type(query).__name__}")
+        is_default_height = min_height is None
         if min_height is None:
             summary = self._connections.newest_summary
             min_height = summary.height if summary else 0
         check_range("min_height", min_height, 0, 2**63)
-        return self._run_query(StateQuery(query, min_height))
+        return self._run_query(StateQuery(query, min_height, is_default_height))
 
     def refresh_epochs(self) -> int:
         """Fetch the epochs that the reachable members know, and return the newest number."""

@@ -62,6 +62,9 @@ class Query(ABC, Generic[T, Claim]):
         """Return the number of claims that ends a round without a result."""
         return epoch.get_quorum()
 
+    def prepare_round(self, connections: Connections) -> None:
+        """Adjust the query, before each round, to what the client has learned about the log."""
+
     def prepare_retry(self, claims: list[Claim], epoch: Epoch) -> float:
         """Adjust the query after a round without a result, and return the pause before the next one."""
         return RETRY_DELAY_S
@@ -87,6 +90,7 @@ class QueryRun(Generic[T, Claim]):
         connections = self._connections
         while time.monotonic() < self._deadline:
             epoch = connections.group.get_newest_epoch()
+            self._query.prepare_round(connections)
             result = self._run_round(epoch)
             if isinstance(result, Proven):
                 return result.value

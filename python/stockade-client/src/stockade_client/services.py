@@ -57,9 +57,9 @@ class MessageResultQuery(ServiceQuery):
 
 
 class StateQuery(ServiceQuery):
-    def __init__(self, query: bytes, min_height: int) -> None:
+    def __init__(self, query: bytes, min_height: int, is_default_height: bool) -> None:
         self.description = f"service query at min_height {min_height}"
-        self._query, self._min_height = query, min_height
+        self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
         self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
 
     def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
@@ -68,6 +68,12 @@ class StateQuery(ServiceQuery):
         if response.height < request.min_height:
             raise ReplicaError("behind", f"the answer's height {response.height} is below {request.min_height}")
         return QueryResult(response.result, response.height)
+
+    def prepare_round(self, connections: Connections) -> None:
+        """A recovery discards the verified blocks, and the log may now end below their height."""
+        verified_height = summary.height if (summary := connections.newest_summary) else 0
+        if self._is_default_height and verified_height < self._min_height:
+            self._min_height = self._requested_height = verified_height
 
     def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
         """A value that changes often differs between heights. Services below min_height answer at exactly it."""

@@ -32,9 +32,11 @@ from .receipts import ProvenBlock, Receipt
 
 # A replica answers outcome_unknown after 10 s by default.
 ATTEMPT_TIMEOUT_S = 15.0
+# Added to it, as a replica extends the timeout of an upload.
+ATTEMPT_TIMEOUT_S_PER_BYTE = 1e-5
 # Added to hedge_delay_s, for the upload and the dissemination of a chunk.
 TRANSFER_S_PER_BYTE = 1e-6
-# Replaces it for an attempt that is alone, and allows the slowest upload of 2 MiB that a replica accepts by default.
+# Replaces it for an attempt that is alone, and allows an upload at 250 kB/s.
 # The bytes of a cancelled hedge stay in the socket buffers, so later attempts cannot recover from an early one.
 FIRST_TRANSFER_S_PER_BYTE = 4e-6
 MAX_RETRY_AFTER_S = 2.0
@@ -153,15 +155,16 @@ class ChunkSubmission:
         if self._retry_times.get(replica, 0.0) > now:
             return self._retry_times[replica]
         self._retry_times[replica] = now + RETRY_DELAY_S
+        byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
+        timeout_s = ATTEMPT_TIMEOUT_S + byte_count * ATTEMPT_TIMEOUT_S_PER_BYTE
         try:
-            call = self._connections.start_submission(replica, self._encode_batches(), ATTEMPT_TIMEOUT_S)
+            call = self._connections.start_submission(replica, self._encode_batches(), timeout_s)
         except ReplicaError as error:
             self._record_failure(replica, error)
             return now
         stream = Stream(replica, call, self._events)
         self._attempts[stream], self._attempt_epochs[stream] = set(self._pending), self._epoch
         # Concurrent attempts share the uplink, so a hedge gets twice the time of a transfer.
-        byte_count = sum(len(self._messages[tag].payload) for tag in self._pending)
         transfer_s = byte_count * (2 * TRANSFER_S_PER_BYTE if active else FIRST_TRANSFER_S_PER_BYTE)
         self._hedge_time = now + self._options.hedge_delay_s + transfer_s
         return now

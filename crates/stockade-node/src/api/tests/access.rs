@@ -186,7 +186,11 @@ async fn requests_of_a_monitor_take_no_room_from_submissions() {
         }
     };
     assert!(refusal.message().contains("limit max_in_flight_bytes"), "{refusal}");
-    assert_eq!(probe_access(&mut create_tls_stub(&server, &own, Some(&writer))).await, [None; 3]);
+    let mut stub = create_tls_stub(&server, &own, Some(&writer));
+    assert_eq!(probe_access(&mut stub).await, [None; 3]);
+    // The reserve covers only requests of up to 1/64 of the limit.
+    let submission = proto::Submission { payload: vec![0; 200_000].into(), ..Default::default() };
+    stub.submit(submission).await.unwrap();
 }
 
 #[tokio::test]

@@ -26,6 +26,18 @@ async fn incomplete_headers_and_bodies_time_out() {
     assert_eq!((status, reply.to_string().contains("request_timeout_ms = 500")), (429, true));
 }
 
+#[tokio::test]
+async fn upload_that_makes_progress_may_exceed_the_request_timeout() {
+    let server = TestServer::start(ApiConfig { request_timeout_ms: 1_000, ..ApiConfig::default() });
+    let body = create_body(&vec![0; MAX_PAYLOAD_BYTES], 0, LATE_EXPIRY_MS);
+    let mut upload = start_upload(&server, 1, body.len()).await.unwrap();
+    for part in body.as_bytes().chunks(body.len().div_ceil(8)) {
+        upload.write_all(part).await.unwrap();
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    assert_eq!(read_response(upload).await.0, 200);
+}
+
 /// Sends the head of an upload, and returns its connection if the server asks for the body.
 async fn start_upload(server: &TestServer, host: u8, size_bytes: usize) -> Option<TcpStream> {
     let mut upload = server.connect_from(host).await;
