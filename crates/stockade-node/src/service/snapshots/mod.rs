@@ -1,12 +1,14 @@
 //! The thread that writes and deletes snapshots.
 //!
-//! Invariant: a failure loses only derived data, so it is logged and the replica continues.
-//! Memory: one snapshot in creation, and the replica's window of downloaded chunks.
+//! Invariant: a failure loses only derived data, so it is logged and the replica continues. A snapshot's signatures
+//! cannot be derived, so their write is repeated until it succeeds.
+//! Memory: one snapshot in creation, a standing per held snapshot, and the replica's window of downloaded chunks.
 
 mod retention;
 mod store;
 
 use std::{
+    collections::BTreeMap,
     io::{self, Read},
     sync::{
         Arc,
@@ -16,7 +18,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{ServiceInput, ServiceOutput, write_replica_state};
+use stockade_replica::{ServiceInput, ServiceOutput, SnapshotId, SnapshotStanding, write_replica_state};
 use stockade_storage::Reader;
 use stockade_types::Checkpoint;
 
@@ -28,6 +30,7 @@ use crate::driver::Notifier;
 
 /// Storage makes a delivered block readable within milliseconds, unless the disk has stalled.
 const STORAGE_TIMEOUT: Duration = Duration::from_secs(10);
+const STANDING_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 type ServiceBytes = Option<Box<dyn Read + Send>>;
 
@@ -46,7 +49,7 @@ impl SnapshotJobs {
     /// Starts the thread, which ends when the last clone is dropped.
     pub fn start(store: Arc<SnapshotStore>, reader: Reader, notifier: Notifier) -> io::Result<Self> {
         let ((sender, jobs), is_creating) = (mpsc::channel(), Arc::<AtomicBool>::default());
-        let worker = Worker { store, reader, notifier, download: None };
+        let worker = Worker { store, reader, notifier, download: None, unwritten_standings: BTreeMap::new() };
         let flag = is_creating.clone();
         spawn_thread("snapshots", move || worker.run_jobs(&jobs, &flag))?;
         Ok(Self { sender, is_creating })
@@ -73,11 +76,12 @@ struct Worker {
     reader: Reader,
     notifier: Notifier,
     download: Option<PartialSnapshot>,
+    unwritten_standings: BTreeMap<SnapshotId, SnapshotStanding>,
 }
 
 impl Worker {
     fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, is_creating: &AtomicBool) {
-        for job in jobs {
+        while let Some(job) = self.receive_job(jobs) {
             match job {
                 Job::Create(checkpoint, service_state) => {
                     if let Err(error) = self.create_snapshot(&checkpoint, service_state) {
@@ -96,6 +100,20 @@ impl Worker {
         }
     }
 
+    /// Repeats the failed writes of standings while it waits.
+    fn receive_job(&mut self, jobs: &mpsc::Receiver<Job>) -> Option<Job> {
+        loop {
+            self.unwritten_standings.retain(|_, standing| self.store.write_standing(standing).is_err());
+            if self.unwritten_standings.is_empty() {
+                return jobs.recv().ok();
+            }
+            match jobs.recv_timeout(STANDING_RETRY_INTERVAL) {
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                result => return result.ok(),
+            }
+        }
+    }
+
     fn create_snapshot(&self, checkpoint: &Checkpoint, service_state: ServiceBytes) -> io::Result<()> {
         let started_at = Instant::now();
         self.reader.wait_for_height(checkpoint.height, STORAGE_TIMEOUT);
@@ -109,10 +127,15 @@ impl Worker {
 
     fn execute_output(&mut self, output: ServiceOutput) -> io::Result<()> {
         match output {
-            ServiceOutput::DeleteSnapshot(id) => self.store.delete_snapshot(id),
+            ServiceOutput::DeleteSnapshot(id) => {
+                self.unwritten_standings.remove(&id);
+                self.store.delete_snapshot(id);
+            }
             ServiceOutput::StoreStanding(standing) => {
+                self.unwritten_standings.remove(&standing.offer.id);
                 if let Err(error) = self.store.write_standing(&standing) {
-                    tracing::warn!(height = standing.offer.id.height, %error, "cannot store a snapshot's signatures");
+                    tracing::warn!(height = standing.offer.id.height, %error, "cannot store a snapshot's signatures yet");
+                    self.unwritten_standings.insert(standing.offer.id, standing);
                 }
             }
             ServiceOutput::OpenDownload(manifest) => {
@@ -137,5 +160,47 @@ impl Worker {
             _ => {}
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use stockade_storage::StorageConfig;
+    use stockade_types::{Digest, PublicKey, encode};
+
+    use super::*;
+
+    #[test]
+    fn repeats_the_failed_write_of_a_standing() {
+        let directory = tempfile::tempdir().unwrap();
+        let config = StorageConfig::new(directory.path(), Digest::ZERO, PublicKey([0; 32]));
+        let storage = stockade_storage::open(&config, drop).unwrap();
+        let store = Arc::new(SnapshotStore::open(directory.path().join(SNAPSHOT_DIRECTORY)).unwrap());
+        let manifest = store.create_snapshot(64, |output| output.write_all(b"replica").map(|()| 0), None);
+        let (sender, notifications) = mpsc::channel();
+        let notifier = Notifier { sender, waker: Arc::default(), latencies: Default::default() };
+        let jobs = SnapshotJobs::start(store.clone(), storage.reader, notifier).unwrap();
+
+        // A directory in place of the temporary file makes the write fail.
+        let temporary_path = directory.path().join(SNAPSHOT_DIRECTORY).join("new.standing");
+        fs::create_dir(&temporary_path).unwrap();
+        let (signature_count, certified_tag) = (0u32, 1u8);
+        let encoding = encode(&(manifest.unwrap().compute_id(), signature_count, certified_tag));
+        jobs.execute_output(ServiceOutput::StoreStanding(borsh::from_slice(&encoding).unwrap()));
+        // The notification of the next job shows that the write has been attempted.
+        jobs.execute_output(ServiceOutput::FinishDownload);
+        notifications.recv().unwrap();
+        let is_stored =
+            || matches!(store.describe_snapshots().unwrap()[..], [ServiceInput::StandingLoaded(_)]);
+        assert!(!is_stored());
+
+        fs::remove_dir(&temporary_path).unwrap();
+        let deadline = Instant::now() + Duration::from_secs(30);
+        while !is_stored() {
+            assert!(Instant::now() < deadline, "the write of the standing is not repeated");
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }
