@@ -13,8 +13,7 @@ attest it. `stockade verify` refuses evidence that rests on a retired key agains
 **Cost.** The headers of a closed epoch are fetched twice, or three times beyond 500,000 blocks. A client makes one call per member for each such certificate.
 
 **Not fixed.** Offline, the present documents do not show when a signature was made. Receipts of such an epoch and evidence against a removed member still verify, with the retired
-signers named. A client that sees more than `f` current keys knows that a correct member voted to commit the block; retired keys could still complete the certificate
-of a block that a view change then dropped.
+signers named. `bug-retired-key-completes-dropped-block.md` covers certificates that more than `f` current keys attest.
 
 A second model tried to refute this, and could not for receipts and evidence in their present form. Larger documents would do: the hash chain from a receipt's
 block, or from the block that ordered the evidence, to a closing header in the verifier's group file. Holders would have to fetch it after the epoch closes.

@@ -155,6 +155,17 @@ impl EpochChain {
         current.len() <= membership.thresholds.max_faulty
     }
 
+    /// Returns whether `certificate` has a quorum only with retired keys. They could have completed the commit votes for a
+    /// block that a view change dropped.
+    pub fn needs_retired_keys(&self, certificate: &Certificate) -> bool {
+        let epoch = certificate.block.epoch;
+        let closed_membership = self.get_membership(epoch).filter(|_| epoch < self.get_newest().epoch.number);
+        closed_membership.is_some_and(|membership| {
+            let signers: MemberSet = certificate.signatures.iter().map(|vote| vote.signer).collect();
+            (signers - self.get_retired_members(epoch)).len() < membership.thresholds.quorum
+        })
+    }
+
     /// Fails if a known closing block contradicts the newest block of a log that has reached `delivered_epochs`.
     pub fn check_log_end(
         &self,

@@ -219,7 +219,8 @@ fn verify_receipt(
     let certificate = &receipt.proof.certificate;
     let retired_signers: Vec<_> = (certificate.signatures.iter().map(|vote| vote.signer))
         .filter(|&signer| {
-            epochs.rests_on_retired_keys(certificate) && epochs.get_retired_members(epoch).contains(signer)
+            (epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate))
+                && epochs.get_retired_members(epoch).contains(signer)
         })
         .collect();
     let text = format!(

@@ -2,11 +2,14 @@
 
 import json
 import struct
+from contextlib import suppress
 from hashlib import sha256
 
+import grpc
+import pytest
 from nacl.signing import SigningKey
 
-from stockade_client import Client, Group, verify_receipt
+from stockade_client import Client, Group, UnavailableError, verify_receipt
 from stockade_client import stockade_pb2 as pb
 from stockade_client.codec import SUMMARY_LAYOUT
 from stockade_client.hashing import COMMIT_DOMAIN, SUMMARY_DOMAIN
@@ -44,6 +47,15 @@ def forge_receipt(group_id, keys, message_id):
     return struct.pack("<H32sQII", 1, message_id, 0, 0, 1) + summary + certificate
 
 
+def sign_receipt(group_id, keys, receipt):
+    """Replace the signatures of a `receipt` of epoch 0 by those of `keys`."""
+    vote_count = next(count for count in (3, 4) if receipt[: -66 * count].endswith(struct.pack("<I", count)))
+    prefix = receipt[: -66 * vote_count - 4] + struct.pack("<I", len(keys))
+    block, summary_digest = prefix[-92:-36], prefix[-36:-4]
+    statement = COMMIT_DOMAIN + struct.pack("<H32s", 1, group_id) + block + b"\x01" + summary_digest
+    return prefix + b"".join(bytes([signer, 1]) + key.sign(statement).signature for signer, key in keys.items())
+
+
 def test_certificate_of_retired_keys_needs_confirmation_by_current_members(create_mocked_client, create_group):
     group = create_group()
     group.start_replicas()
@@ -61,3 +73,48 @@ def test_certificate_of_retired_keys_needs_confirmation_by_current_members(creat
     client = create_mocked_client(handlers, group=group)
     assert client.lookup_message(unsaved) is None
     assert [message.payload for message in client.read_messages(0)] == [b"genuine"]
+
+
+def refuse_as_pruned(forward, request, context):
+    context.set_trailing_metadata([("stockade-error-code", "pruned")])
+    context.abort(grpc.StatusCode.OUT_OF_RANGE, "pruned")
+
+
+@pytest.fixture
+def look_up_after_one_rotation(create_group, create_mocked_client):
+    """Return a function that looks a message up while `pruned_replicas` serve a receipt that needs a retired key.
+
+    The forged receipt has hostile member 0, a commit vote of member 2 for a dropped block, and the retired key.
+    """
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        saved, unsaved = client.create_message(b"genuine"), client.create_message(b"dropped")
+        genuine = client.submit_message(saved).to_bytes()
+    keys = {replica: read_key(group, replica) for replica in (0, 2, 3)}
+    rotate_key(group, 3)
+    epochs = Group.read_file(group.group_file)
+    cases = {
+        True: (saved, sign_receipt(epochs.group_id, keys, genuine)),
+        False: (unsaved, forge_receipt(epochs.group_id, keys, unsaved.compute_id(epochs.group_id))),
+    }
+
+    def look_up(is_genuine, pruned_replicas):
+        message, receipt = cases[is_genuine]
+        verify_receipt(epochs, receipt, message)
+        response = pb.LookupResponse(state=pb.MESSAGE_STATE_SAVED, receipt=receipt)
+        handlers = {"Lookup": lambda *_: response, "GetBlock": refuse_as_pruned}
+        return create_mocked_client(handlers, pruned_replicas, group).lookup_message(message)
+
+    return look_up
+
+
+def test_certificate_that_one_retired_key_completes_needs_confirmation_unless_pruned(look_up_after_one_rotation):
+    assert look_up_after_one_rotation(is_genuine=False, pruned_replicas=[0]) is None
+    assert look_up_after_one_rotation(is_genuine=True, pruned_replicas=range(4)).index == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member can confirm a block that a quorum has pruned")
+def test_refuses_dropped_block_that_a_retired_key_completes_after_pruning(look_up_after_one_rotation):
+    with suppress(UnavailableError):
+        assert look_up_after_one_rotation(is_genuine=False, pruned_replicas=range(4)) is None

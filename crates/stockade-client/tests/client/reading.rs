@@ -127,7 +127,6 @@ async fn certificate_of_retired_keys_needs_confirmation_by_current_members() {
 /// The certificate has the vote of hostile member 0, the commit vote of member 1 for a block that a view change
 /// dropped, and a later signature with the retired key of member 2.
 #[tokio::test]
-#[should_panic(expected = "the client returned a message of a dropped block")]
 async fn refuses_a_dropped_block_whose_certificate_one_retired_key_completes() {
     let (group, expected) = start_with_history(&[
         Behavior::ForgeFirstBlock,

@@ -346,9 +346,10 @@ class Connections:
         with self._certificate_lock:
             if self._cached_recovery != self.group.last_recovery:
                 self._certificates, self._newest_position, self._cached_recovery = {}, None, self.group.last_recovery
-        if self.group.rests_on_retired_keys(certificate) and key not in self._certificates:
+        is_attested = not self.group.rests_on_retired_keys(certificate)
+        if (not is_attested or self.group.needs_retired_keys(certificate)) and key not in self._certificates:
             self.group.verify_certificate(certificate)
-            self._confirm_summary(summaries[-1])
+            self._confirm_summary(summaries[-1], is_attested)
         # Threads that receive one block together wait for the first one's check.
         with self._certificate_lock:
             if self.is_abandoned(position):
@@ -364,8 +365,11 @@ class Connections:
                 self._newest_position = position
         return summaries, block_proof, certificate.epoch
 
-    def _confirm_summary(self, summary: Summary) -> None:
-        """Raise ReplicaError unless f + 1 members of the newest epoch return `summary` for its height."""
+    def _confirm_summary(self, summary: Summary, is_attested: bool) -> None:
+        """Raise ReplicaError unless f + 1 members of the newest epoch return `summary` for its height.
+
+        If a correct member has attested it, a quorum that has either returned or pruned the block also suffices.
+        """
         epoch, timeout_s = self.group.get_newest_epoch(), self.options.stall_timeout_s
 
         def fetch_summary(replica: int) -> Summary:
@@ -373,12 +377,13 @@ class Connections:
             response = self.call_method(replica, "GetBlock", request, pb.BlockResponse, timeout_s)
             return decode_block_proof(response.block_proof)[0][0]
 
-        calls, deadline, confirmation_count = CallSet(fetch_summary), time.monotonic() + timeout_s, 0
+        calls, deadline, confirmation_count, pruned_count = CallSet(fetch_summary), time.monotonic() + timeout_s, 0, 0
         for member in epoch.members:
             calls.start_call(member.replica)
         while calls.open_count and (received := calls.receive_result(deadline - time.monotonic())):
             confirmation_count += received[1] == summary
-            if confirmation_count > epoch.get_max_faulty():
+            pruned_count += is_attested and isinstance(received[1], ReplicaError) and received[1].code == "pruned"
+            if confirmation_count > epoch.get_max_faulty() or confirmation_count + pruned_count >= epoch.get_quorum():
                 return
         raise ReplicaError(
             "invalid_proof",

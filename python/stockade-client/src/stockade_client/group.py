@@ -184,13 +184,22 @@ class Group:
 
     def rests_on_retired_keys(self, certificate: Certificate) -> bool:
         """Return whether retired keys and the hostile members alone could have attested the certificate's summary."""
-        newest = self.get_newest_epoch()
-        if certificate.epoch >= newest.number:
+        if certificate.epoch >= self.get_newest_epoch().number:
             return False
-        epoch, current_keys = self._epochs[certificate.epoch][0], {member.public_key for member in newest.members}
-        current = {member.replica for member in epoch.members if member.public_key in current_keys}
+        epoch = self._epochs[certificate.epoch][0]
         attesters = {signer for signer, attests_summary, _ in certificate.votes if attests_summary}
-        return len(attesters & current) <= epoch.get_max_faulty()
+        return len(attesters & self._list_members_with_current_keys(epoch)) <= epoch.get_max_faulty()
+
+    def needs_retired_keys(self, certificate: Certificate) -> bool:
+        """Return whether retired keys complete the quorum, as they could for a block that a view change dropped."""
+        if certificate.epoch >= self.get_newest_epoch().number:
+            return False
+        epoch, signers = self._epochs[certificate.epoch][0], {signer for signer, _, _ in certificate.votes}
+        return len(signers & self._list_members_with_current_keys(epoch)) < epoch.get_quorum()
+
+    def _list_members_with_current_keys(self, epoch: Epoch) -> set[int]:
+        current_keys = {member.public_key for member in self.get_newest_epoch().members}
+        return {member.replica for member in epoch.members if member.public_key in current_keys}
 
     def verify_block_proof(self, block_proof: bytes) -> list[Summary]:
         """Verify an encoded BlockProof, and return its summaries in order of height. There is at least one."""
