@@ -289,7 +289,15 @@ fn create_run_report(
     let entries: std::collections::BTreeSet<_> =
         run.groups.iter().flat_map(|group| group.load.entries.keys()).collect();
     let machine = MachineReport::new(scenario, &run.hosts);
-    let invalid_causes = validity::find_invalid_causes(scenario, kind, &machine, &run.groups);
+    let mut invalid_causes = validity::find_invalid_causes(scenario, kind, &machine, &run.groups);
+    let has_limits =
+        kind == RunKind::Attack && scenario.expect.check_performance && !scenario.windows.is_empty();
+    if has_limits && comparisons().next().is_none() {
+        invalid_causes.push(
+            "no window was compared; leave time between warmup_s and the attack, or add a baseline run"
+                .into(),
+        );
+    }
     let timeline = run.bin_edges_s.windows(2).map(|edges_s| {
         let interval = Interval { start_s: edges_s[0], end_s: edges_s[1] };
         IntervalReport {

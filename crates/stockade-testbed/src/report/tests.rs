@@ -313,3 +313,10 @@ fn recovery_compares_a_replaced_leader_with_the_group_and_every_other_entry_with
         );
     }
 }
+
+#[test]
+fn an_attack_without_a_reference_is_invalid() {
+    let scenario = Scenario::from_toml(SCENARIO, &[]).unwrap();
+    let report = Report::create(&scenario, vec![create_run(&scenario, RunKind::Attack, |_, _| 200)]).unwrap();
+    assert!(render_text(&report).contains("no window was compared") && !report.is_valid());
+}
