@@ -128,3 +128,21 @@ fn postpones_pruning_while_the_read_of_an_unordered_batch_fails() {
         assert!(fixture.recovered.batches.contains(&batch));
     }
 }
+
+/// A start cannot tell a bad sector from an outage. It would survive this sector as damage, if it read as zeros.
+#[test]
+#[should_panic(expected = "one unreadable sector fails every start")]
+fn starts_with_a_permanently_unreadable_sector_in_the_log() {
+    let (history, directory) = (History::generate(1, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let newest_segment = list_paths(&directory.path().join("log")).pop().unwrap();
+    let has_started = (0..3).any(|_| {
+        let bad_path = newest_segment.clone();
+        let is_failing = move |path: &Path, offsets: Range<u64>| {
+            path == bad_path && offsets.contains(&(crate::commit::COMMIT_AREA_BYTES as u64))
+        };
+        run_with_failing_reads(is_failing, || Fixture::open(&config)).is_ok()
+    });
+    assert!(has_started, "one unreadable sector fails every start");
+}

@@ -82,15 +82,35 @@ fn operators_reinstate_rekey_add_and_remove_members() {
     group.read_common_log(3);
 }
 
-#[test]
-fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
+/// Returns a running group in which the last `COUNT` members advertise the returned sockets.
+fn start_group_with_wrong_addresses<const COUNT: usize>() -> (Group, [UdpSocket; COUNT]) {
     let group = Group::start("");
-    let silent_sockets = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let silent_sockets = [(); COUNT].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let epochs = group.read_epochs();
-    for (member, socket) in epochs.get_newest().epoch.members[2..].iter().zip(&silent_sockets) {
+    for (member, socket) in epochs.get_newest().epoch.members[4 - COUNT..].iter().zip(&silent_sockets) {
         let addresses = format!("{},{}", socket.local_addr().unwrap(), member.api_address);
         group.adopt_changes(&format!("--address {},{addresses}", member.replica), 3);
     }
+    (group, silent_sockets)
+}
+
+/// The change is adopted although nobody has reached the new addresses, and only the old links keep the quorum.
+#[test]
+#[should_panic(expected = "the group has no quorum after the restart")]
+fn group_survives_a_restart_after_its_members_advertised_wrong_addresses() {
+    let (mut group, _silent_sockets) = start_group_with_wrong_addresses::<4>();
+    (0..4).for_each(|replica| _ = group.stop_replica(replica, Signal::SIGINT));
+    (0..4).for_each(|replica| group.start_replica(replica));
+    let is_ready = (0..100).any(|_| {
+        std::thread::sleep(std::time::Duration::from_millis(100));
+        (0..4).any(|replica| group.get(replica, "/readyz").0 == 200)
+    });
+    assert!(is_ready, "the group has no quorum after the restart");
+}
+
+#[test]
+fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
+    let (group, _silent_sockets) = start_group_with_wrong_addresses::<2>();
     let expected = "members 2, 3 do not answer at their advertised peer addresses";
     wait_until("replica 0 warns", || group.get(0, "/v1/status").1["warnings"].to_string().contains(expected));
     let report = run_command(group.get_path(), "doctor --group group.toml");
