@@ -324,3 +324,34 @@ fn member_that_missed_a_recovery_stops_although_damage_sets_it_back_to_a_kept_he
 fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() {
     check_missed_recovery(true, true);
 }
+
+/// Open, see `journal/bug-lost-batch-blocks-catch-up.md`.
+#[test]
+#[should_panic(expected = "the empty member does not pass the block whose batch is lost")]
+fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
+    let (mut group, payload) =
+        (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
+    let get_height = |group: &Group, replica| group.get(replica, "/v1/status").1["height"].as_u64();
+    let lost_height = group.save_message(0, &create_request(payload))["height"].as_u64();
+    let later_height = group.save_message(0, &create_request(b"later"))["height"].as_u64();
+    wait_until("the blocks are synced", || get_height(&group, 0) > later_height.map(|height| height + 1));
+    stop_all(&mut group);
+    assert!(damage_pattern(&group, 0, payload) > 0);
+    (1..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
+    assert_command_fails(group.get_path(), arguments, "usable except for damage");
+    run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} damaged"));
+    complete_recovery(&group, "damaged");
+    delete_data(&group, 3);
+    (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
+
+    wait_until("the group makes blocks", || get_height(&group, 0) > later_height.map(|height| height + 8));
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(5);
+    while get_height(&group, 3) <= lost_height {
+        assert!(
+            std::time::Instant::now() < deadline,
+            "the empty member does not pass the block whose batch is lost"
+        );
+        std::thread::sleep(std::time::Duration::from_millis(20));
+    }
+}
