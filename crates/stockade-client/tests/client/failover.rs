@@ -5,6 +5,7 @@ use std::time::Duration;
 use stockade_client::{Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode};
 use stockade_types::testing::TestGroup;
 use tokio::{
+    io::{AsyncReadExt, copy},
     net::{TcpListener, TcpSocket, TcpStream},
     time::{sleep, timeout},
 };
@@ -178,4 +179,25 @@ async fn hedge_waits_for_the_slowest_upload_of_a_large_message() {
     let message = client.create_message(&vec![0; 2 << 20]).unwrap();
     client.submit_message(message, Default::default()).await.unwrap_err();
     assert_eq!(group.lock_log().submission_counts.iter().sum::<usize>(), 1);
+}
+
+/// Each proxy accepts one connection, and delays the rest of an upload and the pings behind it, as a slow link does.
+#[tokio::test]
+async fn connection_survives_a_ping_that_waits_behind_an_upload() {
+    let mut group = MockGroup::start(&[]);
+    for address in group.api_addresses.values_mut() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let target = std::mem::replace(address, listener.local_addr().unwrap().to_string());
+        tokio::spawn(async move {
+            let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+            drop(listener);
+            let (mut replica_reader, mut replica_writer) = TcpStream::connect(target).await?.into_split();
+            tokio::spawn(async move { copy(&mut replica_reader, &mut client_writer).await });
+            copy(&mut (&mut client_reader).take(10_000), &mut replica_writer).await?;
+            sleep(Duration::from_secs(12)).await;
+            copy(&mut client_reader, &mut replica_writer).await
+        });
+    }
+    let client = group.create_client(ClientConfig::default());
+    client.submit_message(client.create_message(&[0; 20_000]).unwrap(), Default::default()).await.unwrap();
 }
