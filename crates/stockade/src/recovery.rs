@@ -261,8 +261,13 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let damage = describe_damage(&backup.verify()?);
     let outcome = apply_plan(&recovery, &backup, &member)?;
     let (epochs, replica) = (recovery.get_epochs().clone(), member.replica);
-    let (epoch, digest) = (epochs.get_newest().epoch.number, epochs.get_newest().epoch_digest);
-    if member.known_epochs.get_membership(epoch).is_none_or(|known| known.epoch_digest != digest) {
+    let epoch = epochs.get_newest().epoch.number;
+    // Two plans from one backup can give the same epoch, with different closing headers.
+    let list_closing_headers = |epochs: &EpochChain| {
+        let proofs = epochs.get_proofs().iter().take(epoch as usize);
+        proofs.map(|proof| proof.closing_header.compute_digest()).collect::<Vec<_>>()
+    };
+    if list_closing_headers(&member.known_epochs) != list_closing_headers(&epochs) {
         let path = fs::canonicalize(&config.group_file)?;
         replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
     }

@@ -151,6 +151,23 @@ fn recovers_from_an_old_backup_and_reports_what_is_lost() {
 }
 
 #[test]
+fn members_start_after_a_second_recovery_from_one_backup() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    group.save_message(0, &create_request(b"kept"));
+    back_up_replica(&group, 0, "old");
+    for options in ["", "--discard-later-epochs"] {
+        stop_all(&mut group);
+        (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+        let arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} old {options}");
+        run_command(group.get_path(), arguments.trim_end());
+        let end_index = complete_recovery(&group, "old")["end_index"].clone();
+        fs::remove_file(group.get_path().join("recovery.plan")).unwrap();
+        group.start_all();
+        assert_eq!(group.save_message(2, &create_request(b"new"))["index"], end_index);
+    }
+}
+
+#[test]
 fn restores_one_replica_and_rotates_a_key_without_a_download() {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();
