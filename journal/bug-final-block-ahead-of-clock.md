@@ -1,18 +1,22 @@
 # Members refused the successors of a final block that was ahead of their clocks
 
 Found by a model's review. With one honest clock seconds ahead, a hostile leader and its colluders can finalize a block at that
-time. The other members then refused every later timestamp for up to 14 s. It was not shown on real processes.
+time. The other members then refused every later timestamp for up to 14 s. A model tester of the core showed a stop of 77 s after
+three of four clocks had run 90 s ahead.
 
 **Cause.** The highest acceptable timestamp followed only the clocks, and block time never goes back.
 
-**Fix.** It is at least the final block's timestamp, plus the time since then.
+**Fix.** It is at least the timestamp of the final block, or of the certified block that starts the view, plus the time since then.
+That ceiling falls by 1/32 of the elapsed time, and stays within 15 s of block time, so no leader can increase the lead. Complaints
+and both clients' expiries count from block time if that is later than the clock. A client learns it from a verified block or from
+`expired`, and `stockade submit` retries with the later expiry.
 
-**Open.** A lead of more than 15 s, which takes more than `f` wrong clocks, still stops the group; a model tester of the core
-showed 77 s for 90 s. `expired` is final, so no message that expires before block time may be saved. Accepting such blocks would
-save the messages whose expiry is after block time.
+**Cost.** A group under load loses only 1/16 of the elapsed time from its lead, where the stopped group lost all of it. Meanwhile its
+capacity is at most 15/16 of the usual one.
 
-A second model tried to refute that the stop is unavoidable, and succeeded. Voters could accept a timestamp that gains less than the elapsed time on the final
-one, whatever their clocks say. A message with a lifetime above the lead, as in the expected failure, or with an expiry computed from block time would then be
-saved, and the others would get `expired` at once. Only those others cannot be saved. That was not built.
+**Open.** A message whose caller computes its expiry from a correct clock gets `expired` while the lead exceeds its lifetime, and so do a
+client's first messages. `expired` is final, so no message that expires before block time may be saved. Not following a forward step of the
+clocks would avoid the lead, but would hold block time back after the hosts were suspended, or their clocks were rightly stepped. That was not built.
 
-**Tests.** `accepts_block_time_that_continues_a_final_lead_and_no_larger_lead`; the open case is the expected failure in `block_time.rs`.
+**Tests.** `block_time.rs` in the simulator, which has the open case as an expected failure, the tests of `group_clock.rs`, and
+`expiry_counts_from_...` in both clients.

@@ -5,17 +5,20 @@ when the leader started, so the leader signed their heights again.
 
 **Cause.** A start can wait for only `q - 1` answers. Among honest members, a proposal is the only statement that conflicts when it is signed again.
 
-**Fix.** In a view that it may have led before its start, a replica proposes only once every other member has answered. A late answer with a forgotten proposal
-makes it rejoin.
+**Fix.** A replica never proposes in a view that it may have led before its start, also on a disk that has never voted. Such a view needed the reports of `q - 1`
+others. The replica takes the highest view that more than `n - q` members may have entered, and counts those that it has not heard.
 
-**Cost.** A leader that restarts while another member is down is replaced after the usual timeout.
+Two earlier versions failed. The first barred every view of an epoch with a pending successor, which halted a restarted group. The second proposed once every
+member had answered, and a model's review showed that this trusts a hostile witness.
 
-**Not fixed.** The view is taken from `f + 1` members, since the claims of `f` could keep every restarted member from leading. So a view that at most `f` of the
-answering members had entered is not covered. Neither is a copy from before the first start, which looks like a new member's disk, nor a hostile witness.
+**Cost.** A leader that restarts is replaced after the usual timeout, also when the whole group restarts.
 
-A second model tried to refute the claim that such a start looks like a plain restart. It holds only for a rollback of the whole device. A file copy has another
-inode and birth time, which the signing state could record; moving more than `f` data directories would then need an override. A leader that never proposes in a
-view that it may have led also needs no honest witness, for one view change per restart. Neither was built.
+**Not fixed.** Two starts still look like harmless ones. In one, `f` hostile reporters conceal a view that only `f` honest members have entered; believing `f`
+members would let them keep every restarted member from leading. In the other, the copy is from before the first start, no block is final, and no answering member
+has seen a signature of the key.
 
-**Tests.** `leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered`. A first version of the fix barred every view of an epoch with a pending
-successor, which halted a restarted group: `pending_epoch_closes_after_a_restart_of_all_members_but_one`.
+A file copy has another inode and birth time, which storage could record. That would cover both, except after a rollback of the whole device. A group whose
+directories were all moved would then have no leader while `f` members are down, unless the members told each other of the move. That was not built.
+
+**Tests.** Those named `leader_on_...` in the simulator's `power_loss.rs`, two of which are expected failures, and
+`pending_epoch_closes_after_a_restart_of_all_members_but_one`.

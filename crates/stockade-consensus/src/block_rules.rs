@@ -7,7 +7,8 @@ use stockade_types::{
 
 use crate::{LedgerState, tuning::*};
 
-/// A voter prepares a block only if its timestamp is within this distance of the voter's clock.
+/// A voter prepares a block only if its timestamp is within this distance of the voter's clock, or of a block time that is
+/// ahead of that clock.
 pub const MAX_CLOCK_SKEW_MS: u64 = 15_000;
 /// The group may order this much of its capacity at once.
 const CAPACITY_BURST_MS: u64 = 100;

@@ -2,6 +2,7 @@
 //!
 //! Invariant: `f` members cannot move a bound beyond the clock of an honest member. A leader whose clock is the
 //! median of the honest ones is always within the bounds of every voter.
+//! Invariant: block time that is already ahead of the bounds may continue, but the ceiling on its lead only falls.
 //! Rationale: each time is kept as an offset in milliseconds from the monotonic clock, so a step of the local wall
 //! clock does not move it.
 
@@ -28,6 +29,8 @@ pub struct GroupClock {
     range: Option<RangeInclusive<i128>>,
     correction: i128,
     ceiling: i128,
+    /// The timestamp that every further block must exceed.
+    block_time_ms: u64,
     updated_at: Instant,
 }
 
@@ -39,13 +42,14 @@ fn to_clock_offset(instant: Instant, unix_ms: u64) -> i128 {
 impl GroupClock {
     /// `block_time_ms` is the timestamp of the newest final block.
     pub fn new(now: Now, block_time_ms: u64) -> Self {
-        let ceiling = to_clock_offset(now.instant, block_time_ms);
-        Self { range: None, correction: 0, ceiling, updated_at: now.instant }
+        let ceiling = to_clock_offset(now.instant, block_time_ms) - MAX_LEAD_MS;
+        Self { range: None, correction: 0, ceiling, block_time_ms, updated_at: now.instant }
     }
 
-    /// Block time never goes back, so the successors of a final block must be acceptable even if this replica would have
-    /// refused that block. They gain no further lead.
+    /// Block time never goes back, so the successors of a certified block must be acceptable even if this replica would
+    /// have refused that block. They gain no further lead.
     pub fn record_block_time(&mut self, now: Now, block_time_ms: u64) {
+        self.block_time_ms = block_time_ms;
         self.ceiling = self.ceiling.max(to_clock_offset(now.instant, block_time_ms) - MAX_LEAD_MS);
     }
 
@@ -73,8 +77,15 @@ impl GroupClock {
         }
         let decayed = self.ceiling - elapsed.as_millis() as i128 / CEILING_DECAY_DIVISOR;
         let high = self.range.as_ref().map_or(own, |range| own.max(*range.end()));
-        self.ceiling = decayed.max(high).min(own + i128::from(MAX_CLOCK_SKEW_MS));
+        // The clocks of other members raise the ceiling only within the skew, whatever the block time is.
+        let high = high.min(own + i128::from(MAX_CLOCK_SKEW_MS) - MAX_LEAD_MS);
+        let limit = to_clock_offset(now.instant, self.get_max_timestamp_ms(now)) - MAX_LEAD_MS;
+        self.ceiling = decayed.max(high).min(limit);
         self.updated_at = now.instant;
+    }
+
+    fn get_max_timestamp_ms(&self, now: Now) -> u64 {
+        now.unix_ms.max(self.block_time_ms).saturating_add(MAX_CLOCK_SKEW_MS)
     }
 
     /// Returns by how much the own clock is ahead of the group's range; negative if it is behind.
@@ -101,7 +112,8 @@ impl GroupClock {
     /// Returns whether a block may be prepared without the endorsement of other members.
     pub fn is_timestamp_acceptable(&self, now: Now, timestamp_ms: u64) -> bool {
         let ceiling = self.ceiling.max(to_clock_offset(now.instant, now.unix_ms));
-        timestamp_ms.abs_diff(now.unix_ms) <= MAX_CLOCK_SKEW_MS
+        (now.unix_ms.saturating_sub(MAX_CLOCK_SKEW_MS)..=self.get_max_timestamp_ms(now))
+            .contains(&timestamp_ms)
             && to_clock_offset(now.instant, timestamp_ms) <= ceiling + MAX_LEAD_MS
     }
 
@@ -125,5 +137,18 @@ mod tests {
         clock.record_block_time(get_time(0), 110_000);
         let is_acceptable = |timestamp_ms| clock.is_timestamp_acceptable(get_time(40), timestamp_ms);
         assert_eq!([110_038, 110_100].map(is_acceptable), [true, false]);
+    }
+
+    #[test]
+    fn lead_beyond_the_skew_continues_and_a_lost_lead_is_regained_only_within_the_skew() {
+        let get_time =
+            |elapsed_ms: u64| Now { instant: Instant(1_000 * elapsed_ms), unix_ms: 100_000 + elapsed_ms };
+        let mut clock = GroupClock::new(get_time(0), 190_000);
+        let is_acceptable = |timestamp_ms| clock.is_timestamp_acceptable(get_time(40), timestamp_ms);
+        assert_eq!([190_038, 190_100].map(is_acceptable), [true, false]);
+        clock.update_bounds(get_time(60_000), &Peers::default(), Thresholds::from_member_count(4));
+        clock.record_block_time(get_time(60_000), 205_000);
+        let is_acceptable = |timestamp_ms| clock.is_timestamp_acceptable(get_time(60_000), timestamp_ms);
+        assert_eq!([205_000, 205_001].map(is_acceptable), [true, false]);
     }
 }

@@ -6,8 +6,8 @@
 //! a restart during the rejoin does not cost another rate-limited epoch change.
 //! Those members need not hold the newest batches, so a start may sign a sequence again. Its own start id keeps the
 //! two batches from being a proof.
-//! Nor need they hold the newest proposal. So in a view that it may have led before the start, the replica proposes only
-//! once every other member has answered. Other votes repeat an honest leader's digest, and so are no proof either.
+//! Nor need they hold the newest proposal. So the replica never proposes in a view that it may have led before the
+//! start. Other votes repeat an honest leader's digest, and so are no proof either.
 //! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
 
 use stockade_consensus::{Orderer, select_largest};
@@ -42,10 +42,15 @@ pub(crate) enum RoleStep {
 }
 
 /// The views in which the key may have proposed before the start. Later ones remain open, so a leader is always found.
+/// Each view is stated with its epoch.
 #[derive(Clone, Copy, Debug)]
 struct UnconfirmedViews {
-    /// With its epoch. Every earlier view counts too.
-    highest_view: (u64, u64),
+    /// Above the first view of epoch 0 if nothing shows that the group has run before.
+    lowest_view: (u64, u64),
+    /// The view in which the replica became a voter.
+    own_view: (u64, u64),
+    /// The lowest result of [`find_highest_started_view`] so far.
+    highest_started_view: (u64, u64),
     /// Its first view needs no leave votes, so the members that answered need not have entered it.
     pending_epoch: Option<u64>,
 }
@@ -57,7 +62,7 @@ pub(crate) struct SigningGuard {
     /// What the disk is known to have signed: its state at the start, or nothing while it rejoins.
     initial_state: SigningState,
     answered: MemberSet,
-    /// `None` once every member has answered.
+    /// `None` until the replica votes, and in an incarnation that this process has requested.
     unconfirmed_views: Option<UnconfirmedViews>,
     gap_since: Option<Instant>,
 }
@@ -93,7 +98,8 @@ impl SigningGuard {
 
     fn is_view_unconfirmed(&self, epoch: u64, view: u64) -> bool {
         self.unconfirmed_views.is_some_and(|views| {
-            (epoch, view) <= views.highest_view || (Some(epoch), view) == (views.pending_epoch, 0)
+            (views.lowest_view..=views.own_view.max(views.highest_started_view)).contains(&(epoch, view))
+                || (Some(epoch), view) == (views.pending_epoch, 0)
         })
     }
 
@@ -102,7 +108,9 @@ impl SigningGuard {
     }
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
-        (group.role == Role::Recovering || self.unconfirmed_views.is_some()) && nonce == self.nonce
+        let is_query_open =
+            self.unconfirmed_views.is_some() && !(group.peers.members - self.answered).is_empty();
+        (group.role == Role::Recovering || is_query_open) && nonce == self.nonce
     }
 
     /// Counts an expected answer. Returns `false` if it shows a statement that the signing state does not cover.
@@ -173,7 +181,9 @@ impl SigningGuard {
         let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
         let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
-            self.unconfirmed_views = self.unconfirmed_views.filter(|_| !unanswered.is_empty());
+            if let Some(views) = &mut self.unconfirmed_views {
+                views.highest_started_view = views.highest_started_view.min(find_highest_started_view(group));
+            }
             self.gap_since =
                 self.gap_since.or(Some(now)).filter(|_| has_lane_gap && state.rejoin_nonce.is_none());
             return if !is_resumed {
@@ -193,20 +203,37 @@ impl SigningGuard {
         if (self.answered & group.membership.members).len() + 1 >= group.membership.thresholds.quorum
             && !is_lagging
         {
-            self.unconfirmed_views =
-                (is_resumed && !unanswered.is_empty()).then(|| find_unconfirmed_views(group, orderer));
+            // No earlier process has voted in the incarnation that this nonce starts.
+            if member.rejoin_nonce != Some(self.nonce) {
+                self.unconfirmed_views
+                    .get_or_insert_with(|| find_unconfirmed_views(group, orderer, is_resumed));
+            }
             return RoleStep::Vote { incarnation: member.incarnation, tips };
         }
         RoleStep::Confirm(unanswered, query)
     }
 }
 
-/// Takes the highest view from `f + 1` members, since the claims of fewer could keep the replica from ever leading.
-fn find_unconfirmed_views(group: &Group, orderer: &Orderer) -> UnconfirmedViews {
-    let views = group.peers.iter().map(|peer| (peer.position.epoch, peer.position.view));
-    let vouched_view = select_largest(views, group.membership.thresholds.one_honest).unwrap_or_default();
+/// Returns an upper bound on the views that this key has started. Each needed the reports of `q - 1` other members.
+///
+/// A member that was not heard may be in any view. The `n - q` highest views are ignored, so that faulty members cannot
+/// keep the replica from ever leading. The bound therefore fails if `f` of those reporters conceal their view.
+fn find_highest_started_view(group: &Group) -> (u64, u64) {
+    let others = group.membership.members.without(group.id).iter().map(|member| &group.peers[member]);
+    let views = others.map(|peer| match peer.heard_at {
+        Some(_) => (peer.position.epoch, peer.position.view),
+        None => (u64::MAX, u64::MAX),
+    });
+    let thresholds = group.membership.thresholds;
+    select_largest(views, thresholds.member_count - thresholds.quorum + 1).unwrap_or_default()
+}
+
+fn find_unconfirmed_views(group: &Group, orderer: &Orderer, is_resumed: bool) -> UnconfirmedViews {
+    let is_first_start = !is_resumed && orderer.get_final_height() == 0;
     UnconfirmedViews {
-        highest_view: vouched_view.max((group.membership.epoch.number, orderer.get_view())),
+        lowest_view: (0, u64::from(is_first_start)),
+        own_view: (group.membership.epoch.number, orderer.get_view()),
+        highest_started_view: find_highest_started_view(group),
         pending_epoch: group.governance.get_pending_epoch().map(|epoch| epoch.number),
     }
 }

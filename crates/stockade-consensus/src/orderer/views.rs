@@ -81,6 +81,16 @@ impl Orderer {
         self.views.new_view.as_ref()
     }
 
+    /// Returns the timestamp that the view's blocks must exceed: that of the final block, or of the certified block from
+    /// which the view continues.
+    pub fn get_base_timestamp_ms(&self) -> u64 {
+        let certificate = self.views.new_view.as_ref().and_then(|new_view| new_view.prepared.as_ref());
+        let index = certificate.and_then(|certificate| self.pipeline.find_index(certificate.block.into()));
+        index.map_or(self.ledger.get_head().timestamp_ms, |index| {
+            self.pipeline.blocks[index].proposal.header.timestamp_ms
+        })
+    }
+
     pub(super) fn advance_view(&mut self, context: &Context, suspicion: Suspicion) {
         self.count_leave_votes(context, suspicion);
         if !self.has_anchor() && self.get_leader(context.membership) == context.id && context.is_voter {

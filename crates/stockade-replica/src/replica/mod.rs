@@ -117,7 +117,13 @@ impl Replica {
             let is_due = self.conduct.record_violation(self.group.now.instant, member);
             self.outputs.extend(is_due.then_some(Output::Throttle { peer: member }));
         }
-        self.reporter.report_misbehavior(self.group.now, member, reason);
+        self.reporter.report_misbehavior(self.get_record_time(), member, reason);
+    }
+
+    /// Returns the time for complaints. They expire by block time, which can be ahead of the clock.
+    fn get_record_time(&self) -> Now {
+        let block_time_ms = self.orderer.get_ledger().get_head().timestamp_ms;
+        Now { unix_ms: self.group.now.unix_ms.max(block_time_ms), ..self.group.now }
     }
 
     fn file_proofs(&mut self, proofs: impl IntoIterator<Item = Proof>) {
@@ -149,7 +155,7 @@ impl Replica {
             self.gossip.take_needed_relays().without(self.orderer.get_leader(&group.membership));
         group.timing.record_needed_relays(now.instant, &group.peers, needed_relays);
         group.timing.update_estimates(now.instant, &group.peers, group.membership.thresholds);
-        group.clock.record_block_time(now, self.orderer.get_ledger().get_head().timestamp_ms);
+        group.clock.record_block_time(now, self.orderer.get_base_timestamp_ms());
         group.clock.update_bounds(now, &group.peers, group.membership.thresholds);
         self.catch_up.run_tick(&self.group.to_sync_context(&self.orderer));
         self.handle_sync_events();
@@ -301,11 +307,12 @@ impl Replica {
 
     fn seal_batches(&mut self) {
         let (barrier_sequence, group) = (self.choose_barrier_sequence(), &self.group);
+        let record_time = self.get_record_time();
         let may_seal_record = self.ticked_at == group.now.instant && barrier_sequence.is_some();
         let poll_record = || {
             may_seal_record.then(|| {
                 self.reporter.poll_record(
-                    group.now,
+                    record_time,
                     &group.governance,
                     &group.delivered_epochs,
                     group.id,

@@ -3,8 +3,10 @@
 use std::{rc::Rc, time::Duration};
 
 use bytes::Bytes;
+use stockade_consensus::Phase;
+use stockade_replica::{Admission, wire::Frame};
 use stockade_simulator::{
-    Config, Fault, Simulation,
+    Config, Fault, Simulation, Violation,
     adversaries::{Context, Strategy, edit_frame},
 };
 use stockade_types::ReplicaId;
@@ -75,9 +77,8 @@ fn loses_the_lead_without_a_pause_after_all_clocks_are_set_back() -> TestResult 
     Ok(())
 }
 
-/// Block time never goes back, and a message that expires before it must never be saved.
+/// Block time never goes back, so the lifetime of the message must exceed the lead.
 #[test]
-#[should_panic(expected = "no message was saved within 30 s after the clocks were corrected")]
 fn saves_messages_soon_after_most_clocks_were_90_seconds_ahead() {
     let mut simulation = start_group(Config::new(4, 0)).unwrap();
     for offset_ms in [90_000, 0] {
@@ -90,4 +91,93 @@ fn saves_messages_soon_after_most_clocks_were_90_seconds_ahead() {
     simulation.run_for(Duration::from_secs(27)).unwrap();
     let is_saved = simulation.get_completion(request_index).is_some();
     assert!(is_saved, "no message was saved within 30 s after the clocks were corrected");
+}
+
+fn set_clock_offsets(simulation: &mut Simulation, offset_ms: i64) -> TestResult {
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::SetClockOffset { host, offset_ms }))
+}
+
+/// Returns a group with correct clocks whose block time is about 80 s ahead of them.
+fn start_group_with_lead(config: Config) -> Result<Simulation, Violation> {
+    let mut simulation = start_steady_group(config)?;
+    for offset_ms in [85_000, 0] {
+        set_clock_offsets(&mut simulation, offset_ms)?;
+        simulation.run_for(Duration::from_secs(3))?;
+    }
+    assert!(get_lead_ms(&simulation) > 75_000, "the lead is {} ms", get_lead_ms(&simulation));
+    Ok(simulation)
+}
+
+#[test]
+fn keeps_the_leader_and_loses_a_large_lead_under_load() -> TestResult {
+    let mut simulation = start_group_with_lead(create_wide_area_config(4))?;
+    let (initial_lead_ms, view) = (get_lead_ms(&simulation), get_highest_view(&simulation));
+    let latency = run_load(&mut simulation, &[1, 2], 16, 250)?;
+    assert!(latency < Duration::from_secs(1), "the highest latency is {latency:?}");
+    assert!(get_lead_ms(&simulation) < initial_lead_ms - 400, "the lead is {} ms", get_lead_ms(&simulation));
+    assert_eq!(get_highest_view(&simulation), view);
+    Ok(())
+}
+
+#[test]
+fn continues_a_large_lead_after_a_restart_of_the_group() -> TestResult {
+    let mut simulation = start_group_with_lead(create_wide_area_config(4))?;
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Restart(host)))?;
+    wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
+    save_message(&mut simulation, 1).map(drop)
+}
+
+#[test]
+fn continues_the_lead_of_a_prepared_block_that_is_not_final() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    FrameLog::install(&mut simulation, |_, _, frame| {
+        get_status_mut(frame)
+            .into_iter()
+            .for_each(|status| status.votes.retain(|vote| vote.phase == Phase::Prepare));
+        true
+    });
+    set_clock_offsets(&mut simulation, 85_000)?;
+    simulation.run_for(Duration::from_millis(1_500))?;
+    set_clock_offsets(&mut simulation, 0)?;
+    simulation.apply_fault(Fault::Crash(0))?;
+    simulation.run_for(Duration::from_secs(2))?;
+    assert!(get_lead_ms(&simulation) < 0, "the lead is {} ms", get_lead_ms(&simulation));
+    simulation.set_frame_filter(|_| true);
+    save_message(&mut simulation, 1)?;
+    assert!(get_lead_ms(&simulation) > 70_000, "the lead is {} ms", get_lead_ms(&simulation));
+    Ok(())
+}
+
+#[test]
+fn hostile_leader_cannot_increase_a_large_lead() -> TestResult {
+    let mut config = create_idle_config(4);
+    config.adversaries.insert(0, Rc::new(|| Box::new(TrustOwnClock)));
+    let mut simulation = start_group_with_lead(config)?;
+    assert_eq!(get_highest_view(&simulation), 0);
+    simulation.apply_fault(Fault::SetClockOffset { host: 0, offset_ms: 87_000 })?;
+    simulation.run_until(TIMEOUT, |simulation| {
+        get_highest_view(simulation) > 0 || get_lead_ms(simulation) > 85_000
+    })?;
+    assert!(get_lead_ms(&simulation) < 85_000, "the lead is {} ms", get_lead_ms(&simulation));
+    Ok(())
+}
+
+#[test]
+fn demotes_a_member_that_withholds_data_during_a_large_lead() -> TestResult {
+    let mut simulation = start_group_with_lead(create_wide_area_config(4))?;
+    simulation.mark_hostile(3);
+    FrameLog::install(&mut simulation, |sender, _, frame| sender != 3 || !matches!(frame, Frame::Symbol(_)));
+    run_load(&mut simulation, &[1], 4_000, 250)?;
+    assert_eq!(simulation.get_protocol(1).unwrap().get_governance().get_demoted(), to_member_set([3]));
+    Ok(())
+}
+
+#[test]
+#[should_panic(expected = "a message with 30 s to live by the correct clocks is past its expiry")]
+fn admits_a_message_whose_lifetime_is_less_than_the_lead() {
+    let mut simulation = start_group_with_lead(create_idle_config(4)).unwrap();
+    let message = simulation.create_message(16, Duration::from_secs(30));
+    let is_expired = matches!(simulation.offer_message(1, message), Admission::PastExpiry);
+    assert!(!is_expired, "a message with 30 s to live by the correct clocks is past its expiry");
 }

@@ -415,9 +415,8 @@ fn leader_on_an_old_copy_does_not_propose_again_before_every_member_has_answered
     simulation.verify_recovery().map(drop)
 }
 
-/// With every answer in, nothing tells this start from one on the intact disk.
+/// Nothing tells this start from one on the intact disk.
 #[test]
-#[should_panic(expected = "Signing violated: host 0 signed")]
 fn leader_on_an_old_copy_does_not_contradict_a_proposal_that_a_hostile_member_conceals() {
     let mut simulation = restart_leader_on_an_old_copy().unwrap();
     simulation.mark_hostile(6);
@@ -428,4 +427,76 @@ fn leader_on_an_old_copy_does_not_contradict_a_proposal_that_a_hostile_member_co
         sender == 0 || receiver == 0
     });
     simulation.run_for(Duration::from_secs(3)).unwrap();
+}
+
+/// Returns whether `frame` may pass while no block and no signature is delivered.
+fn remove_statements(frame: &mut Frame) -> bool {
+    if let Some(status) = get_status_mut(frame) {
+        (status.votes, status.batch) = Default::default();
+    }
+    is_passive_frame(frame) && !is_repair_request(frame)
+}
+
+/// Hosts 0 to 2 enter a view, whose leader proposes and then starts on a copy from the first view. Hosts 0 and 3 answer.
+fn restart_leader_of_a_later_view_on_an_old_copy(is_view_concealed: bool) -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let frames = FrameLog::install(&mut simulation, |sender, receiver, frame| {
+        remove_statements(frame) && sender != 3 && receiver != 3
+    });
+    simulation.run_for(Duration::from_millis(100))?;
+    (1..3).try_for_each(|host| simulation.apply_fault(Fault::BackUpDisk(host)))?;
+    let find_leader = || frames.find_frame(|sender, frame| (get_proposal(frame)?.view > 0).then_some(sender));
+    simulation.run_until(TIMEOUT, |_| find_leader().is_some())?;
+    let leader = find_leader().unwrap();
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        if let Some(status) = get_status_mut(frame).filter(|_| is_view_concealed && sender == 0) {
+            status.position.view = 0;
+        }
+        remove_statements(frame)
+            && [0, 3].into_iter().any(|host| [(leader, host), (host, leader)].contains(&(sender, receiver)))
+    });
+    simulation.apply_fault(Fault::RestoreDisk { host: leader, is_exposed: true })?;
+    simulation.apply_fault(Fault::Restart(leader))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(leader).unwrap().role == Role::Voter)?;
+    simulation.set_frame_filter(|_| true);
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn leader_on_an_old_copy_does_not_propose_in_a_view_that_only_f_answering_members_have_entered() -> TestResult
+{
+    restart_leader_of_a_later_view_on_an_old_copy(false)
+}
+
+#[test]
+#[should_panic(expected = "Signing violated: host 1 signed")]
+fn leader_on_an_old_copy_does_not_propose_in_a_view_that_f_hostile_members_conceal() {
+    restart_leader_of_a_later_view_on_an_old_copy(true).unwrap();
+}
+
+/// The first leader signs a proposal that nobody receives, and the whole group restarts with its disk reset.
+fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> TestResult {
+    let mut simulation = Simulation::start(create_idle_config(4))?;
+    simulation.apply_fault(Fault::BackUpDisk(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= final_height)?;
+    let frames =
+        FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || remove_statements(frame));
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| get_proposal(frame).is_some()))?;
+    simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: true })?;
+    cycle_power(&mut simulation, 1..4)?;
+    simulation.apply_fault(Fault::Restart(0))?;
+    simulation.set_frame_filter(|_| true);
+    simulation.verify_recovery().map(drop)
+}
+
+#[test]
+fn leader_on_a_copy_from_before_its_first_start_does_not_propose_again() -> TestResult {
+    restart_leader_on_a_copy_from_before_its_first_start(4)
+}
+
+/// It is the same start as that of a new group.
+#[test]
+#[should_panic(expected = "Signing violated: host 0 signed")]
+fn leader_on_a_copy_from_before_its_first_start_does_not_propose_the_first_block_again() {
+    restart_leader_on_a_copy_from_before_its_first_start(0).unwrap();
 }
