@@ -12,7 +12,7 @@ use tokio::{
 use crate::{
     ClientError, ClientTlsConfig, ReplicaFailure, ReplicaStatus, SavedMessage, SubmitOptions, SubmitOutcome,
     dispatcher::{Command, run_dispatcher},
-    group::{Group, Stub, get_unix_ms},
+    group::{Group, Stub},
     proto,
     submission::Submission,
 };
@@ -92,11 +92,13 @@ impl Client {
         let _ = self.commands.send(Command::Connect);
     }
 
-    /// Returns the expiry that a message created now gets.
+    /// Returns the expiry that a message created now gets. It counts from the block time if that is known to be ahead of
+    /// the local clock.
     pub fn choose_expiry_ms(&self) -> u64 {
         let max_lifetime =
             Duration::from_millis(self.group.get_membership().epoch.parameters.max_lifetime_ms / 2);
-        get_unix_ms() + self.group.config.message_lifetime.min(max_lifetime).as_millis() as u64
+        let lifetime_ms = self.group.config.message_lifetime.min(max_lifetime).as_millis() as u64;
+        self.group.estimate_block_time_ms().saturating_add(lifetime_ms)
     }
 
     /// Creates a message with a random nonce. Submitting it any number of times saves it at most once.

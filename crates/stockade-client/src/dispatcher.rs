@@ -650,6 +650,9 @@ impl Dispatcher {
             let Some(pending) = self.pending.take_pending(tag) else { continue };
             match self.find_final_error(&pending) {
                 Some(error) if is_confirmed && Self::is_conclusive(&pending, &error) => {
+                    if let ClientError::Expired { expires_at_ms, .. } = error {
+                        self.group.record_passed_expiry(expires_at_ms);
+                    }
                     self.complete_submission(pending, Err(error));
                 }
                 Some(_) => self.wait_for_timer(pending, RECHECK_DELAY),

@@ -75,11 +75,24 @@ pub async fn run_submit(arguments: SubmitArguments) -> anyhow::Result<()> {
         )
         .await;
     }
-    let expires_at_ms = arguments.expires_at_ms.unwrap_or_else(|| client.choose_expiry_ms());
-    let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, &payload)?;
-    let nonce = BASE64_STANDARD.encode(nonce);
     let options = SubmitOptions { entry: arguments.replica, ..SubmitOptions::default() };
-    let saved = client.submit_message(message, options).await.map_err(|error| match error {
+    let started_at = std::time::Instant::now();
+    let (expires_at_ms, result) = loop {
+        let expires_at_ms = arguments.expires_at_ms.unwrap_or_else(|| client.choose_expiry_ms());
+        let message = Message::new(client.get_group_id(), &nonce, expires_at_ms, &payload)?;
+        let result = client.submit_message(message, options).await;
+        // The expired message is never saved, and the client's next expiry is later.
+        let is_block_time_ahead = matches!(result, Err(ClientError::Expired { .. }))
+            && std::time::UNIX_EPOCH.elapsed()?.as_millis() < expires_at_ms.into();
+        if !is_block_time_ahead
+            || arguments.expires_at_ms.is_some()
+            || started_at.elapsed() >= arguments.timeout_s
+        {
+            break (expires_at_ms, result);
+        }
+    };
+    let nonce = BASE64_STANDARD.encode(nonce);
+    let saved = result.map_err(|error| match error {
         ClientError::Busy { .. } | ClientError::OutcomeUnknown { .. } | ClientError::Unavailable(_) => {
             anyhow::anyhow!(
                 "{error}\nTo retry without a duplicate, add --nonce={nonce} --expires-at-ms {expires_at_ms}"

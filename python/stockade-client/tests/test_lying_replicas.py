@@ -99,6 +99,13 @@ def test_believes_expiry_of_two_members(create_mocked_client):
         client.submit_message(b"refused")
 
 
+def test_expiry_counts_from_an_expiry_that_block_time_has_passed(create_mocked_client):
+    client = create_mocked_client(create_refusing_handler(pb.ERROR_CODE_EXPIRED), replicas=(0, 1))
+    with pytest.raises(ExpiredError) as raised:
+        client.submit_message(b"refused")
+    assert client.create_message(b"next").expires_at_ms == raised.value.message.expires_at_ms + 30_000
+
+
 def test_reports_busy_only_if_no_member_has_room(create_mocked_client):
     handlers = create_refusing_handler(pb.ERROR_CODE_BUSY)
     create_mocked_client(handlers, replicas=(0, 1, 2), retries_busy=False).submit_message(b"saved")

@@ -62,6 +62,28 @@ async fn refusal_is_final_after_one_honest_member_confirms_it() {
 }
 
 #[tokio::test]
+async fn expiry_counts_from_a_block_time_that_is_ahead_of_the_clock() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Expired); 4]);
+    let client = group.create_client(ClientConfig::default());
+    let passed_expiry_ms = submit_to_first_replica(&client).await.message.get_expiry_ms();
+    assert_eq!(client.choose_expiry_ms(), passed_expiry_ms + 30_000);
+
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    group.lock_log().timestamp_offset_ms = passed_expiry_ms + 3_600_000;
+    assert_saved_once(&group, &submit_to_first_replica(&client).await);
+    assert!(client.choose_expiry_ms() > passed_expiry_ms + 3_630_000);
+}
+
+#[tokio::test]
+async fn false_expiry_of_one_member_does_not_move_later_expiries() {
+    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Expired)]);
+    let client = group.create_client(ClientConfig::default());
+    let expires_at_ms = submit_to_first_replica(&client).await.message.get_expiry_ms();
+    assert!(client.choose_expiry_ms() < expires_at_ms + 30_000);
+}
+
+#[tokio::test]
 async fn unconfirmed_expiry_ends_as_outcome_unknown() {
     let unavailable = Behavior::Refuse(ErrorCode::Unavailable);
     let group =

@@ -1,7 +1,6 @@
 """The public interface. No method returns a replica's claim about the log without verifying it."""
 
 import os
-import time
 from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import suppress
@@ -61,7 +60,8 @@ class Client:
     def _compute_expiry(self) -> int:
         # Half of the group's maximum leaves a margin for the offset between this clock and block time.
         max_lifetime_ms = self.group.get_newest_epoch().parameters["max_lifetime_ms"]
-        return int(1000 * time.time() + min(1000 * self._connections.options.lifetime_s, max_lifetime_ms / 2))
+        lifetime_ms = int(min(1000 * self._connections.options.lifetime_s, max_lifetime_ms / 2))
+        return self._connections.estimate_block_time_ms() + lifetime_ms
 
     def create_message(self, payload: bytes) -> Message:
         """Choose a random nonce and an expiry. Submitting the result any number of times saves it at most once.

@@ -285,6 +285,8 @@ class ChunkSubmission:
         for tag, code in established:
             claimants = self._claimants.pop((tag, code))
             if is_confirmed and tag in self._pending:
+                if code == "expired":
+                    self._connections.record_passed_expiry(self._messages[tag].expires_at_ms)
                 self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
 
     def _settle_busy_replies(self) -> None:
