@@ -229,7 +229,11 @@ fn find_highest_started_view(group: &Group) -> (u64, u64) {
 }
 
 fn find_unconfirmed_views(group: &Group, orderer: &Orderer, is_resumed: bool) -> UnconfirmedViews {
-    let is_first_start = !is_resumed && orderer.get_final_height() == 0;
+    // A replica that is only a few blocks behind votes before it has them.
+    let advanced_members = group.peers.select_members(|peer| peer.position.height > 0);
+    let is_first_start = !is_resumed
+        && orderer.get_final_height() == 0
+        && advanced_members.len() < group.membership.thresholds.one_honest;
     UnconfirmedViews {
         lowest_view: (0, u64::from(is_first_start)),
         own_view: (group.membership.epoch.number, orderer.get_view()),

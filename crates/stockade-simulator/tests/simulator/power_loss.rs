@@ -474,7 +474,7 @@ fn leader_on_an_old_copy_does_not_propose_in_a_view_that_f_hostile_members_conce
     restart_leader_of_a_later_view_on_an_old_copy(true).unwrap();
 }
 
-/// The first leader signs a proposal that nobody receives, and the whole group restarts with its disk reset.
+/// The first leader signs a proposal that nobody receives, and starts on the copy. No answer shows a signature of its key.
 fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> TestResult {
     let mut simulation = Simulation::start(create_idle_config(4))?;
     simulation.apply_fault(Fault::BackUpDisk(0))?;
@@ -482,11 +482,21 @@ fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> 
     let frames =
         FrameLog::install(&mut simulation, |sender, _, frame| sender != 0 || remove_statements(frame));
     simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| get_proposal(frame).is_some()))?;
-    simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: true })?;
-    cycle_power(&mut simulation, 1..4)?;
+    // Its reports forget its commit votes, so the signing checker must count it as hostile.
+    simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: false })?;
     simulation.apply_fault(Fault::Restart(0))?;
-    simulation.set_frame_filter(|_| true);
-    simulation.verify_recovery().map(drop)
+    let frames = FrameLog::install(&mut simulation, |_, _, frame| {
+        if let Frame::Control { body: Control::Answer { statements, .. }, .. } = frame {
+            **statements = Default::default();
+        }
+        true
+    });
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Voter)?;
+    save_message(&mut simulation, 1)?;
+    let has_proposed =
+        frames.has_frame(|_, frame| get_proposal(frame).is_some_and(|proposal| proposal.view == 0));
+    assert!(!has_proposed, "the leader proposed in view 0 again");
+    Ok(())
 }
 
 #[test]
@@ -496,7 +506,7 @@ fn leader_on_a_copy_from_before_its_first_start_does_not_propose_again() -> Test
 
 /// It is the same start as that of a new group.
 #[test]
-#[should_panic(expected = "Signing violated: host 0 signed")]
+#[should_panic(expected = "the leader proposed in view 0 again")]
 fn leader_on_a_copy_from_before_its_first_start_does_not_propose_the_first_block_again() {
     restart_leader_on_a_copy_from_before_its_first_start(0).unwrap();
 }
