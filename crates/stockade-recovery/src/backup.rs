@@ -161,6 +161,11 @@ impl Backup {
         &self.directory
     }
 
+    /// Returns the epochs that the backup proves.
+    pub fn get_epochs(&self) -> &EpochChain {
+        &self.epochs
+    }
+
     /// Returns the height of the newest block that has a certificate; 0 if none.
     pub fn get_certified_height(&self) -> u64 {
         self.certified_height

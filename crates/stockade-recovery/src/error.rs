@@ -39,6 +39,11 @@ pub enum RecoveryError {
         "this group file has epoch {epoch}, but the plan was made with epoch {plan_epoch}; plan again with this file"
     )]
     NewerGroupFile { epoch: u64, plan_epoch: u64 },
+    #[error(
+        "a recovery that the planner did not know has started epoch {epoch}, and a second one would fork the group; \
+         plan again with a group file that has that epoch, and with a backup of every surviving disk"
+    )]
+    AlreadyRecovered { epoch: u64 },
     #[error("the plan is for group {actual}, not for group {expected}")]
     OtherGroup { actual: Digest, expected: Digest },
     #[error(

@@ -110,6 +110,7 @@ pub fn sign_plan(
     if epoch > plan_epoch {
         return Err(RecoveryError::NewerGroupFile { epoch, plan_epoch });
     }
+    recovery.get_plan().check_known_recovery(&member.known_epochs)?;
     let ahead_ms = recovery.get_plan().content.timestamp_ms.saturating_sub(member.clock_ms);
     if ahead_ms > MAX_CLOCK_LEAD_MS {
         return Err(RecoveryError::FuturePlan { ahead_ms });

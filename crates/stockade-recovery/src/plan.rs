@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Change, Digest, EpochChain, ReplicaId, Signature};
+use stockade_types::{Change, Digest, EpochChain, RecoveryId, ReplicaId, Signature};
 
 use crate::{
     Backup, RecoveryError,
@@ -23,6 +23,8 @@ pub(crate) struct PlanContent {
     pub is_tail_complete: bool,
     /// The newest epoch of the planner's group file.
     pub known_epoch: u64,
+    /// The newest recovery of that file or of the backup.
+    pub known_recovery: Option<RecoveryId>,
     /// The earliest time of the block that orders the approvals.
     pub timestamp_ms: u64,
     /// Applied after every member has got a new incarnation.
@@ -49,6 +51,14 @@ impl Plan {
     /// Reads a plan. [`crate::Recovery::resume`] verifies it.
     pub fn read_from(path: &Path) -> Result<Self, RecoveryError> {
         read_document(path, PLAN_FORMAT)
+    }
+
+    /// Fails if `epochs` have a later recovery than the planner knew. Epoch numbers do not show that, since a recovery
+    /// reuses those of the epochs that it discards.
+    pub fn check_known_recovery(&self, epochs: &EpochChain) -> Result<(), RecoveryError> {
+        let recovery = epochs.get_newest().last_recovery;
+        (recovery.filter(|_| recovery > self.content.known_recovery))
+            .map_or(Ok(()), |recovery| Err(RecoveryError::AlreadyRecovered { epoch: recovery.epoch }))
     }
 
     /// Creates or replaces the file at `path` atomically.
@@ -110,6 +120,7 @@ pub fn create_plan<'a, E: From<RecoveryError>>(
         tail: tail.stored,
         is_tail_complete: tail.is_complete,
         known_epoch,
+        known_recovery: known_epochs.get_newest().last_recovery.max(membership.last_recovery),
         timestamp_ms,
         changes: create_changes(&state.epochs)?,
     };

@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use stockade_client::Client;
 use stockade_node::generate_seed;
 use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan,
@@ -18,6 +19,7 @@ use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
 
 use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
+    client::{TlsOptions, block_on},
     diagnosis::format_ids,
     files::replace_file,
     member::{ChangeOptions, describe_change, format_replicas},
@@ -63,9 +65,12 @@ enum RecoveryCommand {
         config: PathBuf,
         #[command(flatten)]
         options: PlanOptions,
-        /// Sign although this member has signed the closing block of another plan, which must have been destroyed
+        /// Sign although this member has signed the closing block of another plan, or a running member proves a
+        /// complete one. That plan must have been destroyed
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        tls: TlsOptions,
     },
     /// Add the signatures of copies that members signed in parallel
     #[command(
@@ -255,6 +260,16 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
 }
 
+/// Fails if a reachable member proves a recovery that the planner did not know. A signer that has lost its disk and its
+/// updated group file has no other record of the plan that it signed.
+async fn check_running_members(backup: &Backup, plan: &Plan, tls: &TlsOptions) -> anyhow::Result<()> {
+    let client = Client::new(backup.get_epochs().clone(), tls.to_client_config()?);
+    // Normally every replica is stopped, and no member answers.
+    client.refresh_epochs().await.ok();
+    plan.check_known_recovery(&client.get_epochs())
+        .context("a running member has later epochs, which `stockade group update` fetches")
+}
+
 fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     let (config, member) = load_member(config_path)?;
     let (backup, recovery) = options.resume_recovery(&member.known_epochs)?;
@@ -311,12 +326,15 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
         RecoveryCommand::Show { group, options } => {
             print_recovery(&options.resume_recovery(&group.read_epochs()?)?.1, options.format)
         }
-        RecoveryCommand::Sign { config, options, force } => {
+        RecoveryCommand::Sign { config, options, force, tls } => {
             let (config, member) = load_member(&config)?;
             let (backup, mut recovery) = options.resume_recovery(&member.known_epochs)?;
             if let Some(next) = recovery.get_proposed_epoch() {
                 let current = recovery.get_epochs().get_newest();
                 check_epoch_limits(&config, current, &Membership::new(current.group_id, next.clone())?)?;
+            }
+            if !force && recovery.get_round().is_some() {
+                block_on(check_running_members(&backup, recovery.get_plan(), &tls))?;
             }
             if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
                 recovery.get_plan().write_to(&options.plan)?;

@@ -253,7 +253,7 @@ fn gives_each_recovery_its_own_signing_id() {
     assert!(first.last_recovery < second.last_recovery && second.last_recovery < third.last_recovery);
 }
 
-/// Open, see `journal/bug-recovery-forks-log.md`.
+/// Open if the signers reach no member of the first recovery, see `journal/bug-recovery-forks-log.md`.
 #[test]
 #[should_panic(expected = "a quorum completes a second plan")]
 fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {
@@ -264,6 +264,28 @@ fn signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file() {
     fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
     (0..3).for_each(|index| fixture.delete_disk(index));
     assert!(fixture.sign_as(&TWO_ROUNDS, &mut second, backup).is_err(), "a quorum completes a second plan");
+}
+
+#[test]
+fn signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoch_number() {
+    let fixture = Fixture::new();
+    let group = &fixture.group;
+    let rejoin =
+        Record::create_rejoin(&group.keys[3], &group.membership, ReplicaId::from_index(3), Digest([1; 32]));
+    let mut lost_epochs = group.epochs.clone();
+    let closing_block = fixture.build_closed_chain(&[rejoin]).pop().unwrap().block;
+    lost_epochs.append_proof(closing_block.to_epoch_proof().unwrap().into()).unwrap();
+    let backups = [fixture.write_disk(3, Vec::new(), None)];
+    let [mut first, mut second] = [10_000, 20_000].map(|time_ms| {
+        let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
+        let (plan, backup) = create_plan(&backups, &lost_epochs, true, time_ms, create_changes).unwrap();
+        Recovery::resume(backup, plan).unwrap()
+    });
+    fixture.sign_as(&TWO_ROUNDS, &mut first, &backups[0]).unwrap();
+    fixture.delete_disk(0);
+    let member = LocalMember { known_epochs: first.get_epochs().clone(), ..fixture.get_member(0) };
+    let result = sign_plan(&mut second, &backups[0], &member, Digest::ZERO, false);
+    assert!(matches!(result, Err(RecoveryError::AlreadyRecovered { epoch: 1 })), "{result:?}");
 }
 
 #[test]

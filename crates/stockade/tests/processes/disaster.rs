@@ -168,6 +168,32 @@ fn members_start_after_a_second_recovery_from_one_backup() {
 }
 
 #[test]
+fn signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"kept"));
+    back_up_replica(&group, 0, "old");
+    let old_group_file = fs::read(path.join("group.toml")).unwrap();
+    let plan_arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} old");
+    stop_all(&mut group);
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    run_command(&path, &plan_arguments);
+    complete_recovery(&group, "old");
+    group.start_all();
+    group.save_message(3, &create_request(b"after the first recovery"));
+
+    for replica in 0..3 {
+        group.stop_replica(replica, Signal::SIGKILL);
+        delete_data(&group, replica);
+    }
+    fs::write(path.join("group.toml"), old_group_file).unwrap();
+    fs::remove_file(path.join("recovery.plan")).unwrap();
+    run_command(&path, &plan_arguments);
+    assert_command_fails(&path, &format_step("sign", 0, "old"), "has started epoch 1");
+    run_command(&path, &format!("{} --force", format_step("sign", 0, "old")));
+}
+
+#[test]
 fn restores_one_replica_and_rotates_a_key_without_a_download() {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();
