@@ -1,6 +1,6 @@
 //! Makes a backup's certified log the log of a data directory.
 //!
-//! Invariant: the directory gets every intact block and usable snapshot up to the certified height, and nothing above it.
+//! Invariant: the directory gets every intact block and selected snapshot up to the certified height, and nothing above it.
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
 use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
@@ -8,6 +8,7 @@ use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
 use crate::{
     Backup, RecoveryError,
     locked_disk::{LockedDisk, list_block_records},
+    verification::UsableSnapshot,
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
@@ -15,7 +16,8 @@ pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), Rec
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
     let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
-    import_backup(backup, target, recovery_vote, false)
+    // The running members supply a certified snapshot in place of one without signatures.
+    import_backup(backup, target, recovery_vote, false, |snapshot| snapshot.is_certified)
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
@@ -54,6 +56,7 @@ pub(crate) fn import_backup(
     target: &StorageConfig,
     signing_state: Option<SigningState>,
     replaces_blocks: bool,
+    is_snapshot_selected: impl Fn(&UsableSnapshot) -> bool,
 ) -> Result<(), RecoveryError> {
     let import = LogImport::start(target)?;
     if import.stored_height > 0 && !replaces_blocks {
@@ -67,7 +70,7 @@ pub(crate) fn import_backup(
     } else {
         stage_blocks(&import, &[backup], last_height)?;
     }
-    backup.copy_usable_snapshots(&import.staging.directory, last_height)?;
+    backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }

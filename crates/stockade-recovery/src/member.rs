@@ -12,8 +12,11 @@ use stockade_types::{
 };
 
 use crate::{
-    Backup, Recovery, RecoveryError, import::import_backup, locked_disk::LockedDisk, plan::PlanSignature,
-    snapshots::delete_snapshots_above,
+    Backup, Recovery, RecoveryError,
+    import::import_backup,
+    locked_disk::LockedDisk,
+    plan::PlanSignature,
+    snapshots::{delete_snapshots_above, verify_snapshots},
 };
 
 /// By how much a plan's timestamp may exceed a signer's clock. The recovered group pauses for at most this time.
@@ -205,13 +208,21 @@ pub fn apply_plan(
     if replaces_blocks && !member.has_retention && !omitted_heights.is_empty() {
         return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });
     }
+    let report = backup.verify()?;
+    let is_snapshot_kept = |snapshot: &_| report.keeps_snapshot(snapshot);
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
-        import_backup(backup, &member.storage, state, replaces_blocks)?;
+        import_backup(backup, &member.storage, state, replaces_blocks, is_snapshot_kept)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
         let shared_height = base_height.max(stored_height);
         delete_snapshots_above(&disk.directory, shared_height)?;
+        // A restore omits the snapshots without signatures, and no running member can supply one now.
+        if first_height > 1
+            && verify_snapshots(&disk.directory)?.iter().all(|(_, snapshot)| snapshot.is_none())
+        {
+            backup.copy_usable_snapshots(&disk.directory, base_height, is_snapshot_kept)?;
+        }
         drop(disk);
         delete_id_runs_above(&member.storage.directory, shared_height)?;
     }

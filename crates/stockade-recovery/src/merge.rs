@@ -13,6 +13,7 @@ use crate::{
     backup::{check_output_directory, write_description},
     import::stage_blocks,
     plan::select_backup,
+    verification::UsableSnapshot,
 };
 
 /// Returns the height of the newest certified block that `sources` reach together. It exceeds that of the first source
@@ -25,7 +26,7 @@ fn find_last_height(sources: &[&Backup]) -> u64 {
     newest.map_or(certified_height, |block| block.header.height)
 }
 
-/// Verifies `backups`. If the others add blocks, a needed snapshot or a verified state to the longest, creates a backup with all of them
+/// Verifies `backups`. If the others add blocks, a needed or confirmed snapshot or a verified state to the longest, creates a backup with all of them
 /// in the new or empty `output_directory`.
 pub fn merge_backups(
     backups: &[Backup],
@@ -42,14 +43,29 @@ pub fn merge_backups(
     }
     let first_height = reports.iter().map(|report| report.first_height).fold(u64::MAX, u64::min);
     let has_omission = reports.iter().any(|report| reports[0].count_omitted_blocks(report) > 0);
+    let is_confirmed = |snapshot: &UsableSnapshot| longest.is_snapshot_confirmed(snapshot, &reports);
+    let has_confirmed_state = |report: &BackupReport| {
+        let heights = report.first_height - 1..=report.certified_height;
+        let mut snapshots = report.usable_snapshots.iter();
+        report.is_state_verified
+            && snapshots.any(|snapshot| heights.contains(&snapshot.id.height) && is_confirmed(snapshot))
+    };
+    // An edited checkpoint agrees with a snapshot that was edited to match, so both come from one backup.
+    let needs_snapshot = reports[0].lacks_snapshot || longest.keeps_unconfirmed_snapshot(backups)?;
+    let confirmed_index = reports.iter().position(has_confirmed_state).filter(|_| needs_snapshot);
     // The first source supplies the checkpoint.
-    let state_index = reports.iter().position(|report| report.is_state_verified).unwrap_or(0);
+    let state_index =
+        confirmed_index.or_else(|| reports.iter().position(|report| report.is_state_verified)).unwrap_or(0);
     sources.swap(0, state_index);
     let last_height = find_last_height(&sources);
     let has_covering_snapshot = |report: &BackupReport| {
-        report.usable_snapshots.iter().any(|(height, _)| (first_height - 1..=last_height).contains(height))
+        report
+            .usable_snapshots
+            .iter()
+            .any(|snapshot| (first_height - 1..=last_height).contains(&snapshot.id.height))
     };
-    let gains_snapshot = reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot);
+    let gains_snapshot =
+        confirmed_index.is_some() || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
     if !has_omission && !gains_snapshot && state_index == 0 && last_height == longest.get_certified_height() {
         return Ok(None);
     }
@@ -59,8 +75,10 @@ pub fn merge_backups(
     let import = LogImport::start(&target)?;
     stage_blocks(&import, &sources, last_height)?;
     sources.swap(0, state_index);
-    let snapshot_index = reports.iter().position(has_covering_snapshot).unwrap_or(0);
-    sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height)?;
+    let snapshot_index =
+        confirmed_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
+    let is_selected = |snapshot: &UsableSnapshot| confirmed_index.is_none() || is_confirmed(snapshot);
+    sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height, is_selected)?;
     import.install_log()?;
     write_description(output_directory, (first_height, last_height), None)?;
     Backup::open(output_directory, known_epochs).map(Some)

@@ -79,6 +79,7 @@ pub(crate) fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError
                 !report.is_state_verified,
                 report.lacks_snapshot,
                 missing_count,
+                backup.keeps_unconfirmed_snapshot(backups)?,
             ),
             backup,
         ));

@@ -12,12 +12,21 @@ use std::{
 };
 
 use serde::Serialize;
+use stockade_sync::SnapshotId;
 use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree, Record};
 
 use crate::{
     Backup, RecoveryError,
     snapshots::{IntactSnapshot, copy_snapshots, verify_snapshots},
 };
+
+/// An intact snapshot that is certified, or that an earlier release took. Those stored no signatures.
+#[derive(Clone, Debug)]
+pub(crate) struct UsableSnapshot {
+    pub id: SnapshotId,
+    pub manifest_path: PathBuf,
+    pub is_certified: bool,
+}
 
 /// What a backup holds.
 #[derive(Clone, Debug, Serialize)]
@@ -46,9 +55,8 @@ pub struct BackupReport {
     pub lacks_snapshot: bool,
     /// Whether a replay from the genesis or a usable snapshot yields the checkpoint's sanctions, proposals and live messages.
     pub is_state_verified: bool,
-    /// The height and the manifest of each snapshot that is intact, and certified unless an earlier release took it.
     #[serde(skip)]
-    pub(crate) usable_snapshots: Vec<(u64, PathBuf)>,
+    pub(crate) usable_snapshots: Vec<UsableSnapshot>,
 }
 
 impl BackupReport {
@@ -61,6 +69,16 @@ impl BackupReport {
     pub(crate) fn list_missing_heights(&self) -> impl Iterator<Item = u64> {
         let damaged_heights = self.damaged_heights.iter().cloned().flatten();
         (1..self.first_height).chain(damaged_heights.filter(|&height| height <= self.certified_height))
+    }
+
+    /// Returns whether a recovery keeps `snapshot`. It keeps one without signatures only in place of a missing block that
+    /// no certified snapshot covers.
+    pub(crate) fn keeps_snapshot(&self, snapshot: &UsableSnapshot) -> bool {
+        let certified_heights = (self.usable_snapshots.iter())
+            .filter(|other| other.is_certified && other.id.height <= self.certified_height)
+            .map(|other| other.id.height);
+        let heights = certified_heights.max().unwrap_or(0) + 1..=snapshot.id.height;
+        snapshot.is_certified || self.list_missing_heights().any(|height| heights.contains(&height))
     }
 
     /// Returns the number of blocks that are pruned or damaged in this backup, and intact in `other`.
@@ -127,17 +145,41 @@ impl Backup {
         Ok(self.report.get_or_init(|| report).clone())
     }
 
-    /// Copies the usable snapshots up to `max_height`. A replica signs every snapshot that it holds, so the members
-    /// would certify a forged one.
+    /// Copies the usable snapshots up to `max_height` that `is_selected` accepts. A replica signs every snapshot that it
+    /// holds, so `f` hostile members could complete the certificate of a forged one.
     pub(crate) fn copy_usable_snapshots(
         &self,
         directory: &Path,
         max_height: u64,
+        is_selected: impl Fn(&UsableSnapshot) -> bool,
     ) -> Result<(), RecoveryError> {
-        let snapshots = self.verify()?.usable_snapshots;
-        let is_selected =
-            |path: &Path| snapshots.iter().any(|(height, usable)| *height <= max_height && usable == path);
-        copy_snapshots(&self.directory, directory, is_selected)
+        let mut snapshots = self.verify()?.usable_snapshots;
+        snapshots.retain(|snapshot| snapshot.id.height <= max_height && is_selected(snapshot));
+        copy_snapshots(&self.directory, directory, |path| {
+            snapshots.iter().any(|snapshot| snapshot.manifest_path == path)
+        })
+    }
+
+    /// Returns whether a correct member has taken `snapshot`: it is certified, or `f + 1` of `reports` have it. Each
+    /// report must be of another member's backup.
+    pub(crate) fn is_snapshot_confirmed(&self, snapshot: &UsableSnapshot, reports: &[BackupReport]) -> bool {
+        let has_snapshot =
+            |report: &&BackupReport| report.usable_snapshots.iter().any(|other| other.id == snapshot.id);
+        snapshot.is_certified
+            || reports.iter().filter(has_snapshot).count() >= self.epochs.get_newest().thresholds.one_honest
+    }
+
+    /// Returns whether a recovery from this backup keeps a snapshot that neither signatures nor `backups` confirm.
+    pub fn keeps_unconfirmed_snapshot(&self, backups: &[Self]) -> Result<bool, RecoveryError> {
+        let (report, reports) =
+            (self.verify()?, backups.iter().map(Self::verify).collect::<Result<Vec<_>, _>>()?);
+        Ok((report.usable_snapshots.iter()).any(|snapshot| {
+            report.keeps_snapshot(snapshot) && !self.is_snapshot_confirmed(snapshot, &reports)
+        }))
+    }
+
+    fn is_snapshot_certified(&self, snapshot: &IntactSnapshot) -> bool {
+        [&self.epochs, &self.known_epochs].into_iter().any(|epochs| snapshot.is_certified(epochs))
     }
 
     /// Earlier releases stored no signatures of snapshots. The certified headers show which release wrote a height.
@@ -150,7 +192,7 @@ impl Backup {
         blocks
             .find(|block| block.header.next_epoch.is_none())
             .is_some_and(|block| !block.header.states_current_rules())
-            || [&self.epochs, &self.known_epochs].into_iter().any(|epochs| snapshot.is_certified(epochs))
+            || self.is_snapshot_certified(snapshot)
     }
 
     fn build_report(&self) -> Result<BackupReport, RecoveryError> {
@@ -185,7 +227,11 @@ impl Backup {
             usable_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot)).collect();
         let usable_snapshots = snapshots
             .iter()
-            .map(|snapshot| (snapshot.manifest.height, snapshot.manifest_path.clone()))
+            .map(|snapshot| UsableSnapshot {
+                id: snapshot.manifest.compute_id(),
+                manifest_path: snapshot.manifest_path.clone(),
+                is_certified: self.is_snapshot_certified(snapshot),
+            })
             .collect();
         snapshots
             .retain(|snapshot| (first_height - 1..=certified_height).contains(&snapshot.manifest.height));

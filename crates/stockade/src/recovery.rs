@@ -221,16 +221,23 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
         Ok(changes)
     };
     let merged_directory = plan_path.with_added_extension("backup");
-    let (directory, backup_report, recovery) = fill_backup_directory(&merged_directory, || {
-        backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
-        let (plan, backup) = create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
-        let recovery = Recovery::resume(backup, plan)?;
-        if let Some(next) = recovery.get_proposed_epoch() {
-            check_changed_parameters(&recovery.get_epochs().get_newest().epoch.parameters, &next.parameters)?;
-        }
-        recovery.get_plan().write_to(&plan_path)?;
-        Ok((backup.get_directory().to_owned(), backup.verify()?, recovery))
-    })?;
+    let backup_count = backups.len();
+    let (directory, backup_report, keeps_unconfirmed_snapshot, recovery) =
+        fill_backup_directory(&merged_directory, || {
+            backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
+            let (plan, backup) =
+                create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
+            let recovery = Recovery::resume(backup, plan)?;
+            if let Some(next) = recovery.get_proposed_epoch() {
+                check_changed_parameters(
+                    &recovery.get_epochs().get_newest().epoch.parameters,
+                    &next.parameters,
+                )?;
+            }
+            recovery.get_plan().write_to(&plan_path)?;
+            let keeps_unconfirmed_snapshot = backup.keeps_unconfirmed_snapshot(&backups[..backup_count])?;
+            Ok((backup.get_directory().to_owned(), backup.verify()?, keeps_unconfirmed_snapshot, recovery))
+        })?;
 
     let report = recovery.build_report();
     let mut text = format!("Every member needs the plan and backup {}\n", directory.display());
@@ -242,6 +249,10 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     if !backup_report.is_state_verified {
         text += "Unverified: the sanctions, open proposals and live messages in that backup, which its member could have \
                  edited; plan with another backup too, unless you trust that member\n";
+    }
+    if keeps_unconfirmed_snapshot {
+        text += "Unverified: the snapshots in that backup, which an earlier release took without signatures; plan with \
+                 the backups of f + 1 members, unless you trust that member\n";
     }
     let mut omissions = serde_json::Map::new();
     for other in &backups {
@@ -256,6 +267,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     }
     let mut result = json!(report);
     result["omitted_block_counts"] = omissions.into();
+    result["keeps_unconfirmed_snapshot"] = keeps_unconfirmed_snapshot.into();
     (result["backup"], result["backup_report"]) = (json!(directory.to_string_lossy()), json!(backup_report));
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
 }

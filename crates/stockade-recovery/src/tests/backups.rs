@@ -167,9 +167,7 @@ fn uses_only_a_snapshot_that_a_correct_member_has_signed() {
     }
 }
 
-/// Open, see `journal/bug-edited-checkpoint-verifies.md`.
 #[test]
-#[should_panic(expected = "a snapshot that nobody has signed is restored")]
 fn refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote() {
     let fixture = Fixture::new();
     let (chain, storage) = (fixture.build_expiring_chain(8), fixture.get_member(1).storage);
@@ -177,6 +175,37 @@ fn refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote() {
     restore_backup(&fixture.open_backup(0), &storage).unwrap();
     let is_restored = storage.directory.join("snapshots").join(path.file_name().unwrap()).exists();
     assert!(!is_restored, "a snapshot that nobody has signed is restored");
+}
+
+#[test]
+fn gives_a_restored_disk_the_unsigned_snapshot_that_a_recovery_needs() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let path = fixture.write_snapshot(fixture.write_pruned_disk(0, &chain, 6).get_directory(), &chain[..6]);
+    let backups = [fixture.open_backup(0)];
+    restore_backup(&backups[0], &fixture.get_member(1).storage).unwrap();
+    assert_eq!(fixture.find_recovered_snapshots(&backups, &[&path]), [true]);
+}
+
+#[test]
+fn recovers_no_unsigned_snapshot_of_a_log_that_has_every_block() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let backup = fixture.write_disk(0, list_records(&chain, &[]), None);
+    let path = fixture.write_snapshot(backup.get_directory(), &chain[..6]);
+    assert_eq!(fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]), [false]);
+}
+
+/// Open, see `journal/bug-edited-checkpoint-verifies.md`.
+#[test]
+#[should_panic(expected = "a recovery adopts the edited snapshot")]
+fn refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let backup = fixture.write_pruned_disk(0, &chain, 6);
+    let path = append_service_state(&fixture.write_snapshot(backup.get_directory(), &chain[..6]), b"edited");
+    let results = fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]);
+    assert_eq!(results, [false], "a recovery adopts the edited snapshot");
 }
 
 #[test]

@@ -70,6 +70,28 @@ pub fn damage_pattern(directory: &Path, pattern: &[u8]) -> PathBuf {
     path
 }
 
+/// Replaces the snapshot of `manifest_path` by one with `service_state`, and returns the path of its manifest.
+pub fn append_service_state(manifest_path: &Path, service_state: &[u8]) -> PathBuf {
+    let data = [&fs::read(manifest_path.with_extension("data")).unwrap(), service_state].concat();
+    let manifest = SnapshotManifest {
+        service_bytes: Some(service_state.len() as u64),
+        chunk_digests: vec![compute_chunk_digest(&data)],
+        ..SnapshotManifest::decode(&fs::read(manifest_path).unwrap()).unwrap()
+    };
+    for extension in ["manifest", "data"] {
+        fs::remove_file(manifest_path.with_extension(extension)).unwrap();
+    }
+    store_snapshot(manifest_path.parent().unwrap(), &manifest, &data)
+}
+
+fn store_snapshot(directory: &Path, manifest: &SnapshotManifest, data: &[u8]) -> PathBuf {
+    let path = directory.join(format!("{}-{}.manifest", manifest.height, manifest.compute_id().digest));
+    fs::create_dir_all(directory).unwrap();
+    fs::write(path.with_extension("data"), data).unwrap();
+    fs::write(&path, encode(manifest)).unwrap();
+    path
+}
+
 pub struct Fixture {
     pub group: TestGroup,
     pub directory: TempDir,
@@ -176,12 +198,7 @@ impl Fixture {
             service_bytes: None,
             chunk_digests: vec![compute_chunk_digest(&data)],
         };
-        let path =
-            directory.join(format!("snapshots/{}-{}.manifest", header.height, manifest.compute_id().digest));
-        fs::create_dir_all(directory.join("snapshots")).unwrap();
-        fs::write(path.with_extension("data"), data).unwrap();
-        fs::write(&path, encode(&manifest)).unwrap();
-        path
+        store_snapshot(&directory.join("snapshots"), &manifest, &data)
     }
 
     /// Stores the signatures of the first `signer_count` members for the snapshot of `manifest_path`.
@@ -274,6 +291,15 @@ impl Fixture {
             assert!(sign_plan(recovery, backup, &self.get_member(index), Digest([9; 32]), false)?);
             Ok(())
         })
+    }
+
+    /// Recovers the group from `backups`, and returns whether member 1 then has the snapshot of each of `manifest_paths`.
+    pub fn find_recovered_snapshots(&self, backups: &[Backup], manifest_paths: &[&Path]) -> Vec<bool> {
+        let (mut recovery, backup) = self.plan_recovery(backups, 0);
+        self.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        apply_plan(&recovery, backup, &self.get_member(1)).unwrap();
+        let directory = self.get_member(1).storage.directory.join("snapshots");
+        manifest_paths.iter().map(|path| directory.join(path.file_name().unwrap()).exists()).collect()
     }
 
     pub fn read_signing_state(&self, index: usize) -> SigningState {

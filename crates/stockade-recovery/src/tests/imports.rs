@@ -46,6 +46,7 @@ fn leaves_no_file_of_a_failed_import_and_completes_a_repeated_one() {
     let (chain, records) = build_uncertified_log(&fixture);
     let (backup, storage) = (fixture.write_disk(0, records, None), fixture.get_member(1).storage);
     let paths = [4, 5].map(|height| fixture.write_snapshot(backup.get_directory(), &chain[..height]));
+    paths.iter().for_each(|path| fixture.certify_snapshot(path, 2));
     backup.verify().unwrap();
     // Reading a directory fails, after the log and the first snapshot are copied.
     let data_path = paths[1].with_extension("data");
@@ -74,7 +75,7 @@ fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
     let [first, second] = [1, 2].map(|index| fixture.get_member(index).storage.directory);
     for directory in [fixture.get_backup_directory(0), first, second] {
         for height in [5, 7] {
-            fixture.write_snapshot(&directory, &chain[..height]);
+            fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..height]), 2);
         }
     }
     let backups = [fixture.open_backup(0)];
@@ -83,7 +84,7 @@ fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
     for member in (0..4).map(|index| fixture.get_member(index)) {
         apply_plan(&recovery, backup, &member).unwrap();
         let names = list_names(&member.storage.directory.join("snapshots"));
-        assert!(names.len() == 2 && names.iter().all(|name| name.starts_with("5-")), "{names:?}");
+        assert!(names.len() == 3 && names.iter().all(|name| name.starts_with("5-")), "{names:?}");
     }
 }
 

@@ -69,3 +69,31 @@ fn replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute() {
     assert!(!backups[0].verify().unwrap().is_state_verified);
     check_merged_recovery(&fixture, backups, &chain);
 }
+
+#[test]
+fn replaces_an_unsigned_snapshot_by_one_that_f_plus_one_backups_have() {
+    // The edited backup is the longest, or as long as the others. It may also have their snapshot.
+    for (shared_height, edited_height, has_both) in
+        [(8, 6, false), (9, 6, false), (8, 7, false), (8, 7, true)]
+    {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let write_snapshot = |index, height: usize, service_state: &[u8]| {
+            let path = fixture.write_snapshot(&fixture.get_backup_directory(index), &chain[..height]);
+            append_service_state(&path, service_state)
+        };
+        for (index, height) in [(0, 9), (1, shared_height), (2, shared_height)] {
+            fixture.write_pruned_disk(index, &chain[..height], 6);
+            fixture.delete_disk(index);
+        }
+        let edited_path = write_snapshot(0, edited_height, b"edited");
+        let intact_paths: Vec<_> =
+            (usize::from(!has_both)..3).map(|index| write_snapshot(index, 6, b"intact")).collect();
+        let mut backups: Vec<_> = (0..3).map(|index| fixture.open_backup(index)).collect();
+        let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+        backups.extend(merged.unwrap());
+        let results = fixture.find_recovered_snapshots(&backups, &[&edited_path, &intact_paths[0]]);
+        assert_eq!(results, [false, true], "shared_height={shared_height}, edited_height={edited_height}");
+        assert_eq!(fixture.plan_recovery(&backups, 0).1.get_certified_height(), 9);
+    }
+}
