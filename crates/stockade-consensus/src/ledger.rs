@@ -140,9 +140,7 @@ impl Ledger {
     pub fn replay_block(&mut self, block: &FinalBlock) {
         self.dedup.set_time(block.header.timestamp_ms);
         self.dedup.drop_expired(block.header.timestamp_ms);
-        for (entry, index) in get_dedup_entries(block).zip(block.summary.first_index..) {
-            self.dedup.insert_entry(entry, index, block.header.height);
-        }
+        self.insert_entries(block);
         if block.header.height > self.state.head.height {
             self.state.advance(block);
             self.has_current_rules |= block.header.states_current_rules();
@@ -283,6 +281,20 @@ impl Ledger {
             next_epoch: None,
         };
         self.executions.push_back(Execution { head: LedgerHead::from_block(&block), block, tree });
+    }
+
+    /// Like [`Self::execute_block`], with the verified result of a block whose batches are lost.
+    pub fn execute_record(&mut self, block: FinalBlock) {
+        self.dedup.set_time(block.header.timestamp_ms);
+        self.insert_entries(&block);
+        let tree = MerkleTree::from_leaves(block.messages.iter().map(|message| message.id).collect());
+        self.executions.push_back(Execution { head: LedgerHead::from_block(&block), block, tree });
+    }
+
+    fn insert_entries(&mut self, block: &FinalBlock) {
+        for (entry, index) in get_dedup_entries(block).zip(block.summary.first_index..) {
+            self.dedup.insert_entry(entry, index, block.header.height);
+        }
     }
 
     /// Undoes the executions above `height`.

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use stockade_types::{Batch, BlockHeader, Certificate, DeliveredBlock, LogRecord, Membership, Reason};
+use stockade_types::{
+    Batch, BlockHeader, Certificate, DeliveredBlock, FinalBlock, LogRecord, Membership, Reason,
+};
 
 use super::{OrderEvent, Orderer, voting::log_body};
 use crate::{BlockStore, Context, Ledger, VoteTable, pipeline::Pipeline};
@@ -26,13 +28,15 @@ impl Orderer {
     /// Delivers the verified child of the final block, which was fetched from history.
     ///
     /// If `is_epoch_closed`, a hash chain to the closing header proves the block. Retired keys may then have made
-    /// `certificate`, so its view is ignored, and it is kept only if it has the computed summary.
+    /// `certificate`, so its view is ignored, and it is kept only if it has the computed summary. `record` is the
+    /// verified delivery result of a block whose `batches` are incomplete.
     pub fn finalize_synced_block(
         &mut self,
         context: &Context,
         header: &BlockHeader,
         certificate: Option<Arc<Certificate>>,
         batches: &[Arc<Batch>],
+        record: Option<FinalBlock>,
         is_epoch_closed: bool,
     ) -> Option<DeliveredBlock> {
         self.events.extend(batches.iter().map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone()))));
@@ -53,7 +57,10 @@ impl Orderer {
             .is_some_and(|block| block.proposal.digest == digest && block.body.is_ok());
         if !is_executed {
             self.ledger.undo_above(self.get_final_height());
-            self.ledger.execute_block(header, digest, batches, context.membership);
+            match record {
+                Some(record) => self.ledger.execute_record(record),
+                None => self.ledger.execute_block(header, digest, batches, context.membership),
+            }
         }
         // The certificate of the closing block is that of the epoch's proof, so a wrong result still stops the replica there.
         let summary = self.ledger.get_executed_summary(header.height);

@@ -165,7 +165,7 @@ impl Replica {
             let Some(block) = self.catch_up.poll_block(&self.group.to_sync_context(&self.orderer)) else {
                 return;
             };
-            let (SyncedBlock { header, certificate, batches }, parent) =
+            let (SyncedBlock { header, certificate, batches, record }, parent) =
                 (block, self.orderer.get_ledger().get_head());
             let is_epoch_closed = header.epoch < self.group.known_epochs.get_newest().epoch.number;
             let delivered = self.orderer.finalize_synced_block(
@@ -173,6 +173,7 @@ impl Replica {
                 &header,
                 certificate,
                 &batches,
+                record,
                 is_epoch_closed,
             );
             delivered.into_iter().for_each(|delivered| self.deliver_block(delivered, parent.timestamp_ms));

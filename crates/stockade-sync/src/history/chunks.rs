@@ -11,12 +11,16 @@ use std::{collections::VecDeque, sync::Arc};
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{BATCH_CHARGE_BYTES, Batch, BlockHeader, Digest, HistoryRequest, LaneTip};
+use stockade_types::{
+    BATCH_CHARGE_BYTES, Batch, BlockHeader, Digest, HistoryRequest, LaneTip, MemberSet, ReplicaId,
+};
 
 use super::{
     HistoryPosition,
     claims::HeightClaims,
-    encoding::{EntryId, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
+    encoding::{
+        DAMAGED_ENTRY_BODY, EntryId, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES, split_batch, split_entry_prefix,
+    },
     headers::HeaderWindow,
 };
 use crate::tuning::chunks::{
@@ -33,7 +37,10 @@ struct Entry {
     /// Estimated until the batches arrive. At least [`BATCH_CHARGE_BYTES`], which bounds the number of entries.
     charge_bytes: u64,
     is_chunk_start: bool,
+    /// Empty if the entry is lost.
     batches: Option<EntryBatches>,
+    /// The peers that have stated that their copy is damaged.
+    damaged_holders: MemberSet,
 }
 
 /// Consecutive missing entries of one chunk.
@@ -127,6 +134,7 @@ impl ChunkWindow {
             charge_bytes,
             is_chunk_start: joined_chunk.is_none(),
             batches: None,
+            damaged_holders: MemberSet::EMPTY,
         });
     }
 
@@ -181,6 +189,22 @@ impl ChunkWindow {
         runs.into_iter().map(create_need).collect()
     }
 
+    /// The entry is lost once its copy is damaged at `q - 1` members, which are all that the replica can rely on.
+    pub fn record_damage(&mut self, position: &HistoryPosition, peer: ReplicaId, id: EntryId) {
+        let Ok(index) = self.entries.binary_search_by_key(&id, |entry| entry.id) else { return };
+        let (entry, membership) = (&mut self.entries[index], position.epochs.get_newest());
+        entry.damaged_holders.insert(peer);
+        if (entry.damaged_holders & membership.members).len() + 1 >= membership.thresholds.quorum {
+            entry.batches.get_or_insert_default();
+        }
+    }
+
+    /// Returns whether an entry of the first block, which is at `height`, is lost.
+    pub fn has_lost_entry(&self, height: u64) -> bool {
+        let mut entries = self.entries.iter().take_while(|entry| entry.id.0 == height);
+        entries.any(|entry| entry.batch_count > 0 && entry.batches.as_ref().is_some_and(Vec::is_empty))
+    }
+
     pub fn handle_response(
         &mut self,
         position: &HistoryPosition,
@@ -188,6 +212,9 @@ impl ChunkWindow {
         entry_count: u16,
         body: Bytes,
     ) -> Outcome {
+        if body == DAMAGED_ENTRY_BODY {
+            return Outcome::Missing;
+        }
         let body_bytes = body.len() as u64;
         let first_index = self.entries.partition_point(|entry| entry.id < first_id);
         let (verified_entries, is_complete) =

@@ -3,7 +3,7 @@
 //! | Request | Body |
 //! |---|---|
 //! | `Headers` | Borsh `(Vec<BlockHeader>, Certificate)`; the certificate is of the last header |
-//! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)` |
+//! | `Batches` | for each entry: Borsh `(height: u64, entry_index: u16, batches: Vec<Vec<u8>>)`; or [`DAMAGED_ENTRY_BODY`] |
 //! | `FinalBlock` | Borsh `FinalBlock`; for a record of several parts, one with empty lists and then the record's digest |
 //! | `RecordPart` | One part; see [`super::record_parts`] |
 //! | `RecordDigests` | Borsh [`RecordDigests`] |
@@ -31,6 +31,9 @@ pub(super) const MAX_RECORD_DIGESTS: u64 = 256;
 pub(super) const BLOCKS_PER_CERTIFICATE: u64 = 16;
 /// A `RetainedBlocks` response ends with the lowest block of an aligned run of this many heights.
 pub(super) const RETAINED_BLOCKS_PER_CHUNK: u64 = 16;
+
+/// The body of a `Batches` response whose sender has the block's record, but cannot read the first entry.
+pub(super) const DAMAGED_ENTRY_BODY: &[u8] = &[0xff];
 
 /// A block's height and an index into its cut.
 pub(super) type EntryId = (u64, u16);

@@ -5,6 +5,8 @@
 //!   in such a header. Peers' height claims only select whom to ask.
 //! - [`Outcome::Invalid`] is returned only for a response that no correct peer sends, whatever the position has
 //!   become since the request.
+//! - A block is delivered without an entry's batches only if `q - 1` members have a damaged copy of them, and `f + 1`
+//!   have returned the same record, which has the delivery result. Storage keeps such a block as damaged.
 //!
 //! Headers are fetched in parallel ranges ([`headers`]). Their cuts are divided into chunks of batches
 //! ([`chunks`]), so a short lag ends after two round trips. [`serving`] answers both kinds of request.
@@ -29,17 +31,20 @@ use std::sync::Arc;
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome};
 use stockade_types::{
-    Batch, BlockHeader, Certificate, Digest, EpochChain, HistoryRequest, LaneTip, ReplicaId,
+    Batch, BlockHeader, Certificate, Digest, EpochChain, FinalBlock, HistoryRequest, LaneTip, ReplicaId,
 };
 
 pub(crate) use self::backfill::{Availability, Backfill};
-use self::{chunks::ChunkWindow, claims::HeightClaims, headers::HeaderWindow};
+use self::{
+    chunks::ChunkWindow, claims::HeightClaims, encoding::DAMAGED_ENTRY_BODY, headers::HeaderWindow,
+    repair::Job,
+};
 pub use self::{
     repair::{BlockRepair, DamagedBlock, RepairedBlock},
     serving::build_history_response,
 };
 
-/// A verified final block with all of its data.
+/// A verified final block with all of its data that the members still have.
 #[derive(Debug)]
 pub struct SyncedBlock {
     pub header: BlockHeader,
@@ -47,6 +52,8 @@ pub struct SyncedBlock {
     pub certificate: Option<Arc<Certificate>>,
     /// By lane, then by sequence. Their signatures are not verified, and the digests do not cover them.
     pub batches: Vec<Arc<Batch>>,
+    /// The delivery result, if `batches` lacks an entry that the members have lost.
+    pub record: Option<FinalBlock>,
 }
 
 /// What the replica has delivered. It may advance between any two calls.
@@ -68,6 +75,8 @@ pub struct HistorySync {
     claims: HeightClaims,
     /// How often the next header of a closed epoch had another parent than the delivered block.
     mismatch_count: usize,
+    /// The height of the next block and the fetching of its record, if one of its entries is lost.
+    record_job: Option<(u64, Job)>,
 }
 
 impl HistorySync {
@@ -82,7 +91,44 @@ impl HistorySync {
         self.chunks.plan_entries(position, &self.headers);
         let mut needs = self.headers.get_needs(position, &self.claims);
         needs.extend(self.chunks.get_needs(position, &self.claims));
+        let height = position.height + 1;
+        if self.chunks.has_lost_entry(height) {
+            let (_, job) = self.record_job.get_or_insert_with(|| (height, Job::default()));
+            let need = || job.get_record_need(height, self.claims.get_holders(height));
+            needs.extend(job.get_record().is_none().then(need));
+        }
         needs
+    }
+
+    /// Handles a response that states damage, or that has the record of a block with a lost entry. Returns `None` for
+    /// any other.
+    pub fn handle_loss_response(
+        &mut self,
+        position: &HistoryPosition,
+        peer: ReplicaId,
+        request: HistoryRequest,
+        body: &[u8],
+    ) -> Option<Outcome> {
+        match (request, &mut self.record_job) {
+            (HistoryRequest::Batches { height, first_entry, .. }, _) if body == DAMAGED_ENTRY_BODY => {
+                self.chunks.record_damage(position, peer, (height, first_entry));
+                Some(Outcome::Missing)
+            }
+            (HistoryRequest::FinalBlock { height }, Some((job_height, job))) if height == *job_height => {
+                Some(job.accept_record(position.epochs, peer, height, body))
+            }
+            (HistoryRequest::RecordPart { height, part_index }, Some((job_height, job)))
+                if height == *job_height =>
+            {
+                Some(job.accept_part(part_index, body))
+            }
+            _ => None,
+        }
+    }
+
+    /// A member's successor does not vouch for the record that the member returned.
+    pub fn reset_record(&mut self) {
+        self.record_job = None;
     }
 
     /// Verifies the body of a response to `request` and keeps what is still useful.
@@ -122,8 +168,14 @@ impl HistorySync {
             return None;
         }
         let batches = self.chunks.get_batches(height)?;
+        let record = match self.chunks.has_lost_entry(height) {
+            true => Some(
+                self.record_job.as_ref()?.1.get_record().filter(|record| record.header == *header)?.clone(),
+            ),
+            false => None,
+        };
         let (header, certificate) = self.headers.get_block(height)?.clone();
-        Some(SyncedBlock { header, certificate, batches })
+        Some(SyncedBlock { header, certificate, batches, record })
     }
 
     /// Returns whether the delivered block is no ancestor of a known closing block. The first mismatch may stem from a
@@ -140,5 +192,6 @@ impl HistorySync {
     fn discard_delivered(&mut self, position: &HistoryPosition) {
         self.headers.discard_through(position.height);
         self.chunks.discard_through(position.height);
+        self.record_job.take_if(|(height, _)| *height <= position.height);
     }
 }

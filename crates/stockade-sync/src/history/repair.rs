@@ -18,7 +18,7 @@ use stockade_types::{
 };
 
 use super::{
-    encoding::{MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
+    encoding::{DAMAGED_ENTRY_BODY, MAX_CHUNK_BYTES, split_batch, split_entry_prefix},
     record_parts::{RecordAssembler, compute_record_digest, decode_final_block},
 };
 use crate::tuning::repair::{EXPECTED_RECORD_BYTES, JOB_TIMEOUT, MAX_FETCHED_BYTES, MAX_JOBS};
@@ -40,7 +40,7 @@ pub struct RepairedBlock {
 }
 
 #[derive(Debug, Default)]
-struct Job {
+pub(super) struct Job {
     progressed_at: Instant,
     summary_digest: Option<Digest>,
     certificate: Option<Arc<Certificate>>,
@@ -93,8 +93,33 @@ fn is_consistent(block: &FinalBlock) -> bool {
         && header.next_epoch == block.next_epoch.as_ref().map(Epoch::compute_digest)
 }
 
+fn create_spec(fallback: MemberSet, expected_bytes: u64) -> FetchSpec {
+    FetchSpec { holders: MemberSet::EMPTY, fallback, urgency: Urgency::Background, expected_bytes }
+}
+
 impl Job {
-    fn accept_record(&mut self, epochs: &EpochChain, peer: ReplicaId, height: u64, body: &[u8]) -> Outcome {
+    /// Returns the record that `f + 1` members returned.
+    pub fn get_record(&self) -> Option<&FinalBlock> {
+        self.block.as_ref()
+    }
+
+    /// Returns the next request for a record that is not yet complete.
+    pub fn get_record_need(&self, height: u64, peers: MemberSet) -> (HistoryRequest, FetchSpec) {
+        if let Some(assembler) = &self.assembler {
+            let request = HistoryRequest::RecordPart { height, part_index: assembler.get_part_count() };
+            return (request, create_spec(peers, MAX_CHUNK_BYTES));
+        }
+        let unasked = peers - self.record_digests.keys().copied().collect();
+        (HistoryRequest::FinalBlock { height }, create_spec(unasked, EXPECTED_RECORD_BYTES))
+    }
+
+    pub fn accept_record(
+        &mut self,
+        epochs: &EpochChain,
+        peer: ReplicaId,
+        height: u64,
+        body: &[u8],
+    ) -> Outcome {
         let response = decode_final_block(body).filter(|(block, stated_digest)| {
             is_header_consistent(block, height) && (stated_digest.is_some() || is_consistent(block))
         });
@@ -142,7 +167,7 @@ impl Job {
         Outcome::Delivered
     }
 
-    fn accept_part(&mut self, part_index: u32, body: &[u8]) -> Outcome {
+    pub fn accept_part(&mut self, part_index: u32, body: &[u8]) -> Outcome {
         let is_next = |assembler: &&mut RecordAssembler| {
             self.block.is_none() && assembler.get_part_count() == part_index
         };
@@ -206,29 +231,13 @@ impl BlockRepair {
                 Job { progressed_at: now, summary_digest, ..Job::default() }
             });
         }
-        let create_spec = |fallback, expected_bytes| FetchSpec {
-            holders: MemberSet::EMPTY,
-            fallback,
-            urgency: Urgency::Background,
-            expected_bytes,
-        };
         let (mut needs, mut fetched_bytes) = (Vec::new(), 0);
         // Jobs that already hold batches come first, so that all held batches count toward the bound.
         let mut jobs: Vec<_> = self.jobs.iter().rev().collect();
         jobs.sort_by_key(|(_, job)| job.entries.is_empty());
         for (&height, job) in jobs {
             let Some(block) = &job.block else {
-                if let Some(assembler) = &job.assembler {
-                    let request =
-                        HistoryRequest::RecordPart { height, part_index: assembler.get_part_count() };
-                    needs.push((request, create_spec(peers, MAX_CHUNK_BYTES)));
-                    continue;
-                }
-                let unasked = peers - job.record_digests.keys().copied().collect();
-                needs.push((
-                    HistoryRequest::FinalBlock { height },
-                    create_spec(unasked, EXPECTED_RECORD_BYTES),
-                ));
+                needs.push(job.get_record_need(height, peers));
                 continue;
             };
             if fetched_bytes >= MAX_FETCHED_BYTES {
@@ -269,6 +278,9 @@ impl BlockRepair {
             }
             HistoryRequest::Batches { height, first_entry, entry_count: 1 } => {
                 let job = self.jobs.get_mut(&height).filter(|job| job.block.is_some())?;
+                if body == DAMAGED_ENTRY_BODY {
+                    return Some(Outcome::Missing);
+                }
                 let outcome = job.accept_entry(first_entry, body.clone());
                 // Blamable: every correct member stores the agreed record's batches, and serves whole entries only.
                 (job, outcome.map_or(Outcome::Invalid, |()| Outcome::Delivered))

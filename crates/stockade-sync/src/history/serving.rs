@@ -9,8 +9,8 @@ use bytes::Bytes;
 use stockade_types::{HistoryReader, HistoryRequest, encode};
 
 use super::encoding::{
-    BLOCKS_PER_CERTIFICATE, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK, MAX_CHUNK_BYTES,
-    MAX_HEADERS_PER_RESPONSE, MAX_RECORD_DIGESTS, RecordDigests, RetainedItem, append_entry,
+    BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK,
+    MAX_CHUNK_BYTES, MAX_HEADERS_PER_RESPONSE, MAX_RECORD_DIGESTS, RecordDigests, RetainedItem, append_entry,
     get_chunk_heights,
 };
 use super::record_parts::{compute_record_digest, encode_final_block, split_record};
@@ -108,7 +108,12 @@ fn append_entries(
         for (entry_index, tip) in block.header.cut.iter().enumerate().skip(skipped_count) {
             let batch_indexes = block.batches.partition_point(|batch| batch.lane < tip.lane)
                 ..block.batches.partition_point(|batch| batch.lane <= tip.lane);
-            let Some(batches) = reader.read_batches(height, batch_indexes) else { return };
+            let Some(batches) = reader.read_batches(height, batch_indexes) else {
+                if frame.len() == RESPONSE_PREFIX_BYTES {
+                    frame.extend_from_slice(DAMAGED_ENTRY_BODY);
+                }
+                return;
+            };
             let previous_length = frame.len();
             append_entry(frame, (height, entry_index as u16), &batches);
             if frame.len() > max_frame_bytes {

@@ -368,9 +368,7 @@ fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() 
     check_missed_recovery(true, true);
 }
 
-/// Open, see `journal/bug-lost-batch-blocks-catch-up.md`.
 #[test]
-#[should_panic(expected = "the empty member does not pass the block whose batch is lost")]
 fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
     let (mut group, payload) =
         (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
