@@ -44,6 +44,12 @@ pub enum RecoveryError {
          plan again with a group file that has that epoch, and with a backup of every surviving disk"
     )]
     AlreadyRecovered { epoch: u64 },
+    #[error(
+        "no backup has the messages of block {height} or a later snapshot, so no service could continue and the group \
+         would stay busy. Add a backup that has them, or pass --damaged-blocks discard to lose the blocks {height} to \
+         {certified_height}. If the services have stored their state after that block, pass --damaged-blocks keep"
+    )]
+    UnappliableBlock { height: u64, certified_height: u64 },
     #[error("the plan is for group {actual}, not for group {expected}")]
     OtherGroup { actual: Digest, expected: Digest },
     #[error(

@@ -2,8 +2,10 @@
 //!
 //! Invariant: the directory gets every intact block and selected snapshot up to the certified height, and nothing above it.
 
+use std::sync::Arc;
+
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
-use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
+use stockade_types::{Checkpoint, LogRecord, RECOVERY_VIEW, SigningState};
 
 use crate::{
     Backup, RecoveryError,
@@ -21,10 +23,11 @@ pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), Rec
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
-/// The checkpoint and the epochs are those of the first source.
+/// The epochs are those of the first source.
 pub(crate) fn stage_blocks(
     import: &LogImport,
     sources: &[&Backup],
+    checkpoint: Option<Arc<Checkpoint>>,
     last_height: u64,
 ) -> Result<(), RecoveryError> {
     let starts =
@@ -38,13 +41,14 @@ pub(crate) fn stage_blocks(
     };
     let read_records = |height| {
         let block = (height >= first_height).then(|| read_block(height));
-        let checkpoint =
-            sources[0].recovered.checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
+        let checkpoint = checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
         let checkpoint = checkpoint.map(|checkpoint| Some(vec![LogRecord::Checkpoint(checkpoint)]));
         block.into_iter().chain(checkpoint).map(move |records| (height, records))
     };
     let records = (first_height - 1..=last_height).flat_map(read_records);
-    import.write_log((first_height, first_index), sources[0].epochs.get_proofs(), records)?;
+    let proofs = sources[0].epochs.get_proofs();
+    let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
+    import.write_log((first_height, first_index), proofs, records)?;
     // A failed read would otherwise pass for damage.
     Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
 }
@@ -68,7 +72,7 @@ pub(crate) fn import_backup(
     if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2] {
         copy_log(&backup.directory, &import.staging)?;
     } else {
-        stage_blocks(&import, &[backup], last_height)?;
+        stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), last_height)?;
     }
     backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {

@@ -25,6 +25,7 @@ mod state_check;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod truncation;
 mod verification;
 
 pub use backup::{Backup, create_backup};
@@ -32,6 +33,6 @@ pub use error::RecoveryError;
 pub use import::restore_backup;
 pub use member::{ApplyOutcome, LocalMember, adopt_key, apply_plan, sign_plan};
 pub use merge::merge_backups;
-pub use plan::{Plan, create_plan};
+pub use plan::{Plan, create_plan, select_backup};
 pub use recovery::{Recovery, RecoveryReport, Round, RoundKind};
 pub use verification::BackupReport;

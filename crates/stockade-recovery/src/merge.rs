@@ -73,7 +73,7 @@ pub fn merge_backups(
     check_output_directory(output_directory)?;
     let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
     let import = LogImport::start(&target)?;
-    stage_blocks(&import, &sources, last_height)?;
+    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), last_height)?;
     sources.swap(0, state_index);
     let snapshot_index =
         confirmed_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);

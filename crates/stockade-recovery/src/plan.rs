@@ -68,7 +68,7 @@ impl Plan {
 }
 
 /// Verifies `backups`, and returns the most complete of those with the longest certified log.
-pub(crate) fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
+pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
     let mut ranked_backups = Vec::new();
     for backup in backups {
         let report = backup.verify()?;

@@ -26,6 +26,7 @@ pub(crate) struct UsableSnapshot {
     pub id: SnapshotId,
     pub manifest_path: PathBuf,
     pub is_certified: bool,
+    pub has_service_state: bool,
 }
 
 /// What a backup holds.
@@ -231,6 +232,7 @@ impl Backup {
                 id: snapshot.manifest.compute_id(),
                 manifest_path: snapshot.manifest_path.clone(),
                 is_certified: self.is_snapshot_certified(snapshot),
+                has_service_state: snapshot.manifest.service_bytes.is_some(),
             })
             .collect();
         snapshots

@@ -12,8 +12,8 @@ use serde_json::json;
 use stockade_client::Client;
 use stockade_node::generate_seed;
 use stockade_recovery::{
-    ApplyOutcome, Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan,
-    merge_backups, sign_plan,
+    ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
+    create_plan, merge_backups, select_backup, sign_plan,
 };
 use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
 
@@ -109,10 +109,22 @@ struct PlanArguments {
     /// Continue from backups that end before the group file's newest epoch
     #[arg(long)]
     discard_later_epochs: bool,
+    /// What to do if no backup has the messages of a block above the newest snapshot [default: refuse if a snapshot
+    /// has a service's state, and otherwise keep]
+    #[arg(long, value_name = "ACTION")]
+    damaged_blocks: Option<DamageAction>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten, next_help_heading = "Changes in the new epoch")]
     changes: ChangeOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum DamageAction {
+    /// Keep the later blocks. Only a service that has already applied the damaged block can continue
+    Keep,
+    /// End the log below the damaged block, and lose every later message
+    Discard,
 }
 
 #[derive(clap::Args)]
@@ -202,8 +214,31 @@ fn print_recovery(recovery: &Recovery, format: OutputFormat) -> anyhow::Result<(
     format.print_result(&report, describe_recovery(recovery, &report))
 }
 
+/// Returns the copy that replaces `backup`, if `action` discards a damaged block.
+fn apply_damage_action(
+    backup: &Backup,
+    action: Option<DamageAction>,
+    output_directory: &Path,
+) -> Result<Option<Backup>, RecoveryError> {
+    match (action, backup.find_unappliable_height()?) {
+        (None, _) => backup.check_service_replay().map(|()| None),
+        (Some(DamageAction::Discard), Some(height)) => {
+            backup.copy_blocks_below(height, output_directory).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
 fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
-    let PlanArguments { group, backups, plan: plan_path, discard_later_epochs, format, changes } = arguments;
+    let PlanArguments {
+        group,
+        backups,
+        plan: plan_path,
+        discard_later_epochs,
+        damaged_blocks,
+        format,
+        changes,
+    } = arguments;
     ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
     let epochs = group.read_epochs()?;
     let mut backups = backups
@@ -222,28 +257,40 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     };
     let merged_directory = plan_path.with_added_extension("backup");
     let backup_count = backups.len();
-    let (directory, backup_report, keeps_unconfirmed_snapshot, recovery) =
-        fill_backup_directory(&merged_directory, || {
-            backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
-            let (plan, backup) =
-                create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
-            let recovery = Recovery::resume(backup, plan)?;
-            if let Some(next) = recovery.get_proposed_epoch() {
-                check_changed_parameters(
-                    &recovery.get_epochs().get_newest().epoch.parameters,
-                    &next.parameters,
-                )?;
-            }
-            recovery.get_plan().write_to(&plan_path)?;
-            let keeps_unconfirmed_snapshot = backup.keeps_unconfirmed_snapshot(&backups[..backup_count])?;
-            Ok((backup.get_directory().to_owned(), backup.verify()?, keeps_unconfirmed_snapshot, recovery))
-        })?;
+    let truncated_directory = plan_path.with_added_extension("truncated");
+    let write_plan = || {
+        backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
+        let truncated = apply_damage_action(select_backup(&backups)?, damaged_blocks, &truncated_directory)?;
+        let candidates = truncated.as_ref().map_or(&backups[..], std::slice::from_ref);
+        let (plan, backup) = create_plan(candidates, &epochs, discard_later_epochs, now_ms, create_changes)?;
+        let recovery = Recovery::resume(backup, plan)?;
+        if let Some(next) = recovery.get_proposed_epoch() {
+            check_changed_parameters(&recovery.get_epochs().get_newest().epoch.parameters, &next.parameters)?;
+        }
+        recovery.get_plan().write_to(&plan_path)?;
+        let keeps_unconfirmed_snapshot = backup.keeps_unconfirmed_snapshot(&backups[..backup_count])?;
+        let unappliable_height = backup.find_unappliable_height()?;
+        Ok((
+            backup.get_directory().to_owned(),
+            backup.verify()?,
+            keeps_unconfirmed_snapshot,
+            unappliable_height,
+            recovery,
+        ))
+    };
+    let (directory, backup_report, keeps_unconfirmed_snapshot, unappliable_height, recovery) =
+        fill_backup_directory(&merged_directory, || fill_backup_directory(&truncated_directory, write_plan))?;
 
     let report = recovery.build_report();
     let mut text = format!("Every member needs the plan and backup {}\n", directory.display());
     if let Some(damage) = describe_damage(&backup_report) {
         text += &format!(
             "Damaged in that backup, and repaired only if f + 1 surviving disks have them: {damage}\n"
+        );
+    }
+    if let Some(height) = unappliable_height {
+        text += &format!(
+            "No service can apply block {height}. If the group has one that needs it, plan again with --damaged-blocks discard\n"
         );
     }
     if !backup_report.is_state_verified {

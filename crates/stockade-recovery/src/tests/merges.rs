@@ -97,3 +97,36 @@ fn replaces_an_unsigned_snapshot_by_one_that_f_plus_one_backups_have() {
         assert_eq!(fixture.plan_recovery(&backups, 0).1.get_certified_height(), 9);
     }
 }
+
+#[test]
+fn ends_the_log_below_a_lost_batch_that_no_snapshot_covers() {
+    // The checkpoint is above the damaged block, so the copy starts from the snapshot or the genesis.
+    for snapshot_height in [None, Some(3), Some(6)] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+        fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None);
+        fixture.delete_disk(0);
+        let directory = fixture.get_backup_directory(0);
+        if let Some(height) = snapshot_height {
+            append_service_state(&fixture.write_snapshot(&directory, &chain[..height]), b"state");
+        }
+        damage_pattern(&directory, b"message-6");
+        let backup = fixture.open_backup(0);
+        let expected = Some(6).filter(|_| snapshot_height != Some(6));
+        assert_eq!(
+            backup.find_unappliable_height().unwrap(),
+            expected,
+            "snapshot_height={snapshot_height:?}"
+        );
+        let is_refused =
+            matches!(backup.check_service_replay(), Err(RecoveryError::UnappliableBlock { height: 6, .. }));
+        assert_eq!(is_refused, snapshot_height == Some(3));
+
+        let copies = [backup.copy_blocks_below(6, &fixture.get_backup_directory(9)).unwrap()];
+        let (mut recovery, copy) = fixture.plan_recovery(&copies, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, copy).unwrap();
+        assert_eq!((recovery.build_report().end_index, recovery.build_report().is_lossless), (5, false));
+        fixture.check_recovery(&recovery, copy, &chain[..5]);
+    }
+}

@@ -396,3 +396,27 @@ fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
 }
+
+#[test]
+fn ends_the_recovered_log_below_a_lost_batch_on_request() {
+    let (mut group, payload) =
+        (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
+    let kept = group.save_message(0, &create_request(b"kept"));
+    let lost_height = group.save_message(0, &create_request(payload))["height"].as_u64();
+    wait_until("the block is synced", || {
+        group.get(0, "/v1/status").1["height"].as_u64() > lost_height.map(|height| height + 1)
+    });
+    stop_all(&mut group);
+    assert!(damage_pattern(&group, 0, payload) > 0);
+    let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
+    assert_command_fails(group.get_path(), arguments, "usable except for damage");
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let arguments =
+        format!("recovery plan --group group.toml --damaged-blocks discard {PLAN_OPTIONS} damaged");
+    let report = run_json_command(group.get_path(), &arguments);
+    assert_eq!((&report["end_index"], &report["backup_report"]["damaged_heights"]), (&json!(1), &json!([])));
+    complete_recovery(&group, report["backup"].as_str().unwrap());
+    group.start_all();
+    assert_eq!(group.save_message(1, &create_request(b"new"))["index"], 1);
+    check_receipt(&group, &group.read_common_log(2), &kept);
+}

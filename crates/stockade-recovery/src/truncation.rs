@@ -1,0 +1,66 @@
+//! Ends a backup's log below a block that no service could apply.
+//!
+//! Rationale: a service applies every message after its snapshot, and a later snapshot needs the services of `f + 1`
+//! members. A recovered group whose log lacks such a message therefore never becomes ready.
+//! Memory: one block with its batches.
+
+use std::{path::Path, sync::Arc};
+
+use stockade_storage::{LogImport, StorageConfig};
+use stockade_types::PublicKey;
+
+use crate::{
+    Backup, RecoveryError,
+    backup::{check_output_directory, write_description},
+    import::stage_blocks,
+    snapshots::verify_snapshots,
+};
+
+impl Backup {
+    /// Returns the lowest height above the newest usable snapshot whose messages are unreadable.
+    pub fn find_unappliable_height(&self) -> Result<Option<u64>, RecoveryError> {
+        let report = self.verify()?;
+        let snapshot_heights = report.usable_snapshots.iter().map(|snapshot| snapshot.id.height);
+        let snapshot_height = snapshot_heights.filter(|&height| height <= self.certified_height).max();
+        Ok(report.damaged_heights.into_iter().flatten().find(|&height| {
+            (snapshot_height.unwrap_or(0) + 1..=self.certified_height).contains(&height)
+                && !self.rebuilt_blocks.contains_key(&height)
+                && self.reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err()
+        }))
+    }
+
+    /// Fails if a snapshot shows that the group has a service, and that service could not apply a later block.
+    pub fn check_service_replay(&self) -> Result<(), RecoveryError> {
+        let has_service = self.verify()?.usable_snapshots.iter().any(|snapshot| snapshot.has_service_state);
+        (self.find_unappliable_height()?.filter(|_| has_service)).map_or(Ok(()), |height| {
+            Err(RecoveryError::UnappliableBlock { height, certified_height: self.certified_height })
+        })
+    }
+
+    /// Creates a backup with the certified blocks below `end_height` in the new or empty `output_directory`.
+    pub fn copy_blocks_below(&self, end_height: u64, output_directory: &Path) -> Result<Self, RecoveryError> {
+        let first_height = self.reader.get_first_height();
+        let is_certified =
+            |&height: &u64| self.read_block(height).is_ok_and(|block| block.certificate.is_some());
+        let last_height = (first_height..end_height).rfind(is_certified).unwrap_or(first_height - 1);
+        let mut checkpoint = self.recovered.checkpoint.clone();
+        if checkpoint.take_if(|checkpoint| checkpoint.height > last_height).is_some() {
+            let usable_snapshots = self.verify()?.usable_snapshots;
+            let snapshots =
+                verify_snapshots(&self.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot);
+            let newest = snapshots.rev().find(|snapshot| {
+                (first_height - 1..=last_height).contains(&snapshot.manifest.height)
+                    && usable_snapshots.iter().any(|usable| usable.manifest_path == snapshot.manifest_path)
+            });
+            checkpoint = newest.map(|snapshot| snapshot.read_checkpoint()).transpose()?.map(Arc::new);
+        }
+        check_output_directory(output_directory)?;
+        let target = StorageConfig::new(output_directory, self.epochs.get_group_id(), PublicKey([0; 32]));
+        let import = LogImport::start(&target)?;
+        stage_blocks(&import, &[self], checkpoint, last_height)?;
+        self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
+        import.install_log()?;
+        write_description(output_directory, (first_height, last_height), None)?;
+        Self::open(output_directory, &self.known_epochs)
+    }
+}
