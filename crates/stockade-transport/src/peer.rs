@@ -279,7 +279,9 @@ impl Peer {
         now: Instant,
     ) {
         let sequence = take_sequence(packet);
-        match self.endpoint.route_packet(received.route, packet, now, &mut context.packet_buffer) {
+        // `now` is the start of the read pass. For a later arrival, it would shorten QUIC's round-trip sample.
+        let received_at = now.max(received.arrived_at);
+        match self.endpoint.route_packet(received.route, packet, received_at, &mut context.packet_buffer) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 if let Some(link) = self.link.as_mut().filter(|link| link.session.handle == handle) {
                     // QUIC discards a packet from another address, so it must not displace one of the link's.

@@ -209,7 +209,8 @@ impl Socket {
         else {
             return false;
         };
-        let clocks = (Instant::now(), SystemTime::now());
+        // In this order, a preemption between the two calls cannot date a packet before its arrival.
+        let clocks = (SystemTime::now(), Instant::now());
         batch.reads.extend(messages.map(|message| self.describe_read(&message, clocks)));
         self.recent_read_bytes = batch.reads.iter().flatten().map(|read| read.size_bytes).max().unwrap_or(0);
         batch.reads.len() == max_count
@@ -218,7 +219,7 @@ impl Socket {
     fn describe_read(
         &mut self,
         message: &RecvMsg<'_, '_, SockaddrStorage>,
-        (now, system_time): (Instant, SystemTime),
+        (system_time, now): (SystemTime, Instant),
     ) -> Option<Received> {
         let address = message.address?;
         let remote = match address.as_sockaddr_in() {

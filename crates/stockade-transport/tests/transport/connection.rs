@@ -21,7 +21,8 @@ fn simultaneous_dials_end_in_one_link() {
     group.run_for(Duration::from_millis(700), |_| {});
     for (left, right) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
         group.exchange_frames(left, right);
-        assert!(group.get_stats(left, right).rtt >= Duration::from_millis(40));
+        let stats = group.get_stats(left, right);
+        assert!(stats.rtt >= Duration::from_millis(40), "{stats:?}");
     }
 }
 
