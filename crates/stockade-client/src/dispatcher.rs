@@ -633,7 +633,9 @@ impl Dispatcher {
 
     fn handle_final_refusal(&mut self, pending: Pending, error: &ClientError) {
         if Self::is_conclusive(&pending, error) {
-            self.epoch_checks.queue_tag(pending.tag);
+            let is_block_time_ahead = matches!(error, ClientError::Expired { expires_at_ms, .. }
+                if *expires_at_ms >= self.group.estimate_block_time_ms());
+            self.epoch_checks.queue_tag(pending.tag, is_block_time_ahead);
             self.wait_for_timer(pending, Duration::MAX);
         } else {
             self.wait_for_timer(pending, RECHECK_DELAY);
@@ -650,9 +652,6 @@ impl Dispatcher {
             let Some(pending) = self.pending.take_pending(tag) else { continue };
             match self.find_final_error(&pending) {
                 Some(error) if is_confirmed && Self::is_conclusive(&pending, &error) => {
-                    if let ClientError::Expired { expires_at_ms, .. } = error {
-                        self.group.record_passed_expiry(expires_at_ms);
-                    }
                     self.complete_submission(pending, Err(error));
                 }
                 Some(_) => self.wait_for_timer(pending, RECHECK_DELAY),

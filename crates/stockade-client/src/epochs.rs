@@ -133,6 +133,8 @@ pub(crate) struct EpochChecks {
     started_at: Option<Instant>,
     /// Pending messages whose final refusal waits for the next check.
     tags: Vec<u64>,
+    /// Whether one of them has expired earlier than the client's estimate of the block time implies.
+    is_block_time_ahead: bool,
     is_refresh_requested: bool,
 }
 
@@ -143,12 +145,14 @@ impl EpochChecks {
             running: JoinSet::new(),
             started_at: None,
             tags: Vec::new(),
+            is_block_time_ahead: false,
             is_refresh_requested: false,
         }
     }
 
-    pub fn queue_tag(&mut self, tag: u64) {
+    pub fn queue_tag(&mut self, tag: u64, is_block_time_ahead: bool) {
         self.tags.push(tag);
+        self.is_block_time_ahead |= is_block_time_ahead;
     }
 
     /// Call it when a message has failed at `f + 1` members, which a stale membership can cause.
@@ -163,7 +167,14 @@ impl EpochChecks {
             self.started_at = Some(now);
             let (group, tags) = (self.group.clone(), std::mem::take(&mut self.tags));
             let max_age = if tags.is_empty() { EPOCH_CHECK_LIFETIME } else { Duration::ZERO };
-            self.running.spawn(async move { (tags, group.confirm_epoch(max_age).await.is_ok()) });
+            let is_block_time_ahead = std::mem::take(&mut self.is_block_time_ahead);
+            self.running.spawn(async move {
+                let is_confirmed = group.confirm_epoch(max_age).await.is_ok();
+                if is_confirmed && is_block_time_ahead {
+                    group.fetch_newest_block().await;
+                }
+                (tags, is_confirmed)
+            });
         }
     }
 }

@@ -6,10 +6,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::{Arc, Mutex, MutexGuard, PoisonError},
     time::{Duration, SystemTime},
 };
 
@@ -62,8 +59,6 @@ pub(crate) struct Group {
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
-    /// The highest expiry for which a submission has ended as `expired`. Block time is beyond it.
-    passed_expiry_ms: Arc<AtomicU64>,
     /// Each with the address that it connects to.
     stubs: Mutex<BTreeMap<ReplicaId, (String, Stub)>>,
 }
@@ -77,7 +72,6 @@ impl Group {
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
             proofs: Arc::default(),
-            passed_expiry_ms: Arc::default(),
             stubs: Mutex::default(),
         }
     }
@@ -90,7 +84,6 @@ impl Group {
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
             proofs: self.proofs.clone(),
-            passed_expiry_ms: self.passed_expiry_ms.clone(),
             stubs: Mutex::default(),
         }
     }
@@ -145,14 +138,9 @@ impl Group {
         lock(&self.proofs).last_key_value().map(|(_, proof)| proof.summaries[0])
     }
 
-    pub fn record_passed_expiry(&self, expires_at_ms: u64) {
-        self.passed_expiry_ms.fetch_max(expires_at_ms, Ordering::Relaxed);
-    }
-
     /// Returns the local clock, or the block time if that is known to be later.
     pub fn estimate_block_time_ms(&self) -> u64 {
-        let verified_ms = self.get_newest_summary().map_or(0, |summary| summary.timestamp_ms);
-        get_unix_ms().max(verified_ms).max(self.passed_expiry_ms.load(Ordering::Relaxed))
+        get_unix_ms().max(self.get_newest_summary().map_or(0, |summary| summary.timestamp_ms))
     }
 
     /// Returns a stub that connects on first use and reconnects after a failure.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use stockade_types::{
     BlockHeader, BlockProof, DeliverySummary, Digest, Message, PartialTree, Receipt, ReplicaId, Thresholds,
 };
+use tokio::task::JoinSet;
 
 use crate::{
     Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
@@ -17,6 +18,9 @@ use crate::{
     proto::{self, MessageState},
     query::{Answer, Query, Verdict, run_query},
 };
+
+/// A page from this index has no message, and proves the replica's newest block.
+const MAX_INDEX: u64 = 1 << 63;
 
 /// A message whose content and index the client has verified.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -219,7 +223,35 @@ impl Query for BlockQuery {
     }
 }
 
+impl Group {
+    /// Verifies the newest block of a quorum, or of as many members as answer. It updates the estimate of the block time.
+    pub async fn fetch_newest_block(self: &Arc<Self>) {
+        let start_fetch = |replica| {
+            let group = self.clone();
+            async move {
+                PageQuery(proto::ReadRequest { from_index: MAX_INDEX, limit: 1 })
+                    .ask_replica(&group, replica)
+                    .await
+                    .is_ok()
+            }
+        };
+        let (membership, mut answer_count) = (self.get_membership(), 0);
+        let mut fetches: JoinSet<_> = membership.members.iter().map(start_fetch).collect();
+        while answer_count < membership.thresholds.quorum
+            && let Some(Ok(is_answered)) = fetches.join_next().await
+        {
+            answer_count += usize::from(is_answered);
+        }
+    }
+}
+
 impl Client {
+    /// Returns the local clock, or the timestamp of the newest block that the reachable members prove if that is later.
+    pub async fn fetch_block_time_ms(&self) -> u64 {
+        self.group.fetch_newest_block().await;
+        self.group.estimate_block_time_ms()
+    }
+
     /// Returns up to `limit` verified consecutive messages from `from_index`; 0 selects the replica's default.
     /// The result is empty only if a quorum of members has no message at `from_index` yet.
     pub async fn read_messages(&self, from_index: u64, limit: u32) -> Result<Vec<LogMessage>, ClientError> {

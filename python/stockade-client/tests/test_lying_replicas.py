@@ -2,6 +2,7 @@
 
 import time
 from itertools import islice
+from types import SimpleNamespace
 
 import grpc
 import pytest
@@ -99,11 +100,12 @@ def test_believes_expiry_of_two_members(create_mocked_client):
         client.submit_message(b"refused")
 
 
-def test_expiry_counts_from_an_expiry_that_block_time_has_passed(create_mocked_client):
-    client = create_mocked_client(create_refusing_handler(pb.ERROR_CODE_EXPIRED), replicas=(0, 1))
-    with pytest.raises(ExpiredError) as raised:
+def test_expiry_counts_from_a_block_time_that_is_a_year_ahead_of_the_clock(client, monkeypatch):
+    slow_clock = SimpleNamespace(time=lambda: time.time() - 365 * 86_400, monotonic=time.monotonic)
+    monkeypatch.setattr("stockade_client.connections.time", slow_clock)
+    with pytest.raises(ExpiredError):
         client.submit_message(b"refused")
-    assert client.create_message(b"next").expires_at_ms == raised.value.message.expires_at_ms + 30_000
+    assert client.read_messages(client.submit_message(b"next").index, 1)[0].payload == b"next"
 
 
 def test_reports_busy_only_if_no_member_has_room(create_mocked_client):

@@ -253,6 +253,9 @@ impl Log {
 
     /// Returns at most two blocks.
     fn read_page(&self, replica: usize, from_index: u64) -> proto::Page {
+        if let Some(newest) = self.blocks.last().filter(|_| from_index > u64::MAX / 2) {
+            return proto::Page { block_proof: encode(&newest.proof).into(), ..Default::default() };
+        }
         let behavior = self.behaviors[replica];
         let start_index = from_index + u64::from(behavior == Behavior::OmitFirstMessage);
         let forged_message = Message::new(self.signers.membership.group_id, b"", 0, b"forged").unwrap();

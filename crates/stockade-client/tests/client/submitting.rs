@@ -63,16 +63,19 @@ async fn refusal_is_final_after_one_honest_member_confirms_it() {
 
 #[tokio::test]
 async fn expiry_counts_from_a_block_time_that_is_ahead_of_the_clock() {
-    let group = MockGroup::start(&[Behavior::Refuse(ErrorCode::Expired); 4]);
-    let client = group.create_client(ClientConfig::default());
-    let passed_expiry_ms = submit_to_first_replica(&client).await.message.get_expiry_ms();
-    assert_eq!(client.choose_expiry_ms(), passed_expiry_ms + 30_000);
-
     let group = MockGroup::start(&[]);
-    let client = group.create_client(ClientConfig::default());
-    group.lock_log().timestamp_offset_ms = passed_expiry_ms + 3_600_000;
+    let [client, refused_client] = [(); 2].map(|()| group.create_client(ClientConfig::default()));
+    let block_time_ms = client.choose_expiry_ms() + 365 * 86_400_000;
+    group.lock_log().timestamp_offset_ms = block_time_ms - 1_000;
     assert_saved_once(&group, &submit_to_first_replica(&client).await);
-    assert!(client.choose_expiry_ms() > passed_expiry_ms + 3_630_000);
+    assert_eq!(client.choose_expiry_ms(), block_time_ms + 30_000);
+
+    group.lock_log().behaviors[..3].fill(Behavior::Refuse(ErrorCode::Expired));
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    let message = refused_client.create_message(b"refused").unwrap();
+    let result = refused_client.submit_message(message, options).await;
+    assert!(matches!(result, Err(ClientError::Expired { .. })), "{result:?}");
+    assert_eq!(refused_client.choose_expiry_ms(), block_time_ms + 30_000);
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@
 
 use std::{
     path::Path,
-    time::{Duration, Instant, SystemTime},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
@@ -118,7 +118,7 @@ impl Signer {
         let mut proposal = ChangeProposal {
             base_epoch: epoch.number,
             proposer: self.replica,
-            created_at_ms: SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64,
+            created_at_ms: self.client.fetch_block_time_ms().await,
             changes,
         };
         let report = self.wait_for_report(|report| report.epoch >= epoch.number).await?;

@@ -145,8 +145,6 @@ class Connections:
         self._certificate_lock = threading.Lock()
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
-        # The highest expiry for which a submission has ended as expired. Block time is beyond it.
-        self._passed_expiry_ms = 0
         self.has_connected = False
         self._credentials = create_credentials(options.tls) if options.tls else None
         self._metadata = (("stockade-group-id", group.group_id.hex()),)
@@ -163,14 +161,10 @@ class Connections:
         position = self._newest_position
         return position.summary if position and self._cached_recovery == self.group.last_recovery else None
 
-    def record_passed_expiry(self, expires_at_ms: int) -> None:
-        with self._lock:
-            self._passed_expiry_ms = max(self._passed_expiry_ms, expires_at_ms)
-
     def estimate_block_time_ms(self) -> int:
         """Return the local clock, or the block time if that is known to be later."""
         summary = self.newest_summary
-        return max(int(1000 * time.time()), summary.timestamp_ms if summary else 0, self._passed_expiry_ms)
+        return max(int(1000 * time.time()), summary.timestamp_ms if summary else 0)
 
     def is_abandoned(self, position: LogPosition) -> bool:
         return self.group.is_abandoned(position.epoch, position.summary.height, position.summary.block)

@@ -8,6 +8,7 @@ Memory: the chunk, once for each of at most f + 1 concurrent attempts.
 
 import time
 from collections import defaultdict
+from contextlib import suppress
 from queue import Empty, SimpleQueue
 from typing import Any
 
@@ -28,6 +29,8 @@ from .errors import (
 from .failures import ERROR_CODE_NAMES, REPLICA_ERRORS, Failures, ReplicaError, convert_error, describe_failures
 from .hashing import verify_multiproof
 from .messages import Message
+from .queries import QueryRun
+from .reads import LogEndQuery
 from .receipts import ProvenBlock, Receipt
 
 # A replica answers outcome_unknown after 10 s by default.
@@ -278,6 +281,11 @@ class ChunkSubmission:
             and tag in (unadmitted if FINAL_ERRORS[code] is InvalidMessageError else self._pending)
         ]
         is_confirmed = bool(established) and self._checker.confirm_epoch(0)
+        passed_expiries = (self._messages[tag].expires_at_ms for tag, code in established if code == "expired")
+        if is_confirmed and max(passed_expiries, default=0) >= self._connections.estimate_block_time_ms():
+            # Block time is ahead of the local clock. Later expiries count from the block that this query verifies.
+            with suppress(StockadeError):
+                QueryRun(self._connections, self._checker, LogEndQuery(), self._rotation).collect_result()
         if (newest := self._connections.group.get_newest_epoch()) is not epoch:
             self._epoch = newest
             self._claimants.clear()
@@ -285,8 +293,6 @@ class ChunkSubmission:
         for tag, code in established:
             claimants = self._claimants.pop((tag, code))
             if is_confirmed and tag in self._pending:
-                if code == "expired":
-                    self._connections.record_passed_expiry(self._messages[tag].expires_at_ms)
                 self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
 
     def _settle_busy_replies(self) -> None:
