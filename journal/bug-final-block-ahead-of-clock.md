@@ -8,8 +8,11 @@ three of four clocks had run 90 s ahead.
 
 **Fix.** It is at least the timestamp of the final block, or of the certified block that starts the view, plus the time since then.
 That ceiling falls by 1/32 of the elapsed time, and stays within 15 s of block time, so no leader can increase the lead. Complaints
-and both clients' expiries count from block time if that is later than the clock. A client learns it from a verified block or from
-`expired`, and `stockade submit` retries with the later expiry.
+and both clients' expiries count from block time if that is later than the clock. A client learns it from a verified block, which it
+fetches after an unexpected `expired`, and `stockade submit` retries with the later expiry. `member propose` dates its proposal the same way.
+
+A model's review found two faults in the first version, in which a client remembered the highest passed expiry. Each `expired` advanced that by one lifetime, so
+a lead of a year took a million refusals, and a recovery did not reset it. Proposals were dated by the clock, so all expired under a lead of seven days.
 
 **Cost.** A group under load loses only 1/16 of the elapsed time from its lead, where the stopped group lost all of it. Meanwhile its
 capacity is at most 15/16 of the usual one.
@@ -17,6 +20,9 @@ capacity is at most 15/16 of the usual one.
 **Open.** A message whose caller computes its expiry from a correct clock gets `expired` while the lead exceeds its lifetime, and so do a
 client's first messages. `expired` is final, so no message that expires before block time may be saved. Not following a forward step of the
 clocks would avoid the lead, but would hold block time back after the hosts were suspended, or their clocks were rightly stepped. That was not built.
+
+The review could not refute this. A quorum's wrong step and its right one are the same execution until the clocks return. If block time follows neither, then after
+the right one every message with a correct expiry is more than `max_lifetime_ms` ahead, and is refused for good.
 
 **Tests.** `block_time.rs` in the simulator, which has the open case as an expected failure, the tests of `group_clock.rs`, and
 `expiry_counts_from_...` in both clients.

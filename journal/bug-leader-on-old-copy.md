@@ -20,5 +20,8 @@ has seen a signature of the key.
 A file copy has another inode and birth time, which storage could record. That would cover both, except after a rollback of the whole device. A group whose
 directories were all moved would then have no leader while `f` members are down, unless the members told each other of the move. That was not built.
 
+A second model tried to refute the first case, and could not from the disk's content. The `q - 1` reporters and the `q - 1` answering members share only `f`,
+since the replica itself is the further fault. One more answer would close that gap, but `f` crashed members could then keep every restarted member from leading.
+
 **Tests.** Those named `leader_on_...` in the simulator's `power_loss.rs`, two of which are expected failures, and
 `pending_epoch_closes_after_a_restart_of_all_members_but_one`.

@@ -129,6 +129,24 @@ fn continues_a_large_lead_after_a_restart_of_the_group() -> TestResult {
 }
 
 #[test]
+fn continues_a_lead_of_minutes_after_a_restart_of_the_only_quorum() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    for offset_ms in [500_000, 0] {
+        set_clock_offsets(&mut simulation, offset_ms)?;
+        simulation.run_for(Duration::from_secs(3))?;
+    }
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    (0..3).try_for_each(|host| simulation.apply_fault(Fault::Restart(host)))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().is_ready)?;
+    let lead = Duration::from_millis(get_lead_ms(&simulation) as u64);
+    assert!(lead > Duration::from_secs(480), "the lead is {lead:?}");
+    let message = simulation.create_message(16, lead + Duration::from_secs(30));
+    let request_index = simulation.submit_message(1, message);
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_completion(request_index).is_some())?;
+    Ok(())
+}
+
+#[test]
 fn continues_the_lead_of_a_prepared_block_that_is_not_final() -> TestResult {
     let mut simulation = start_steady_group(create_idle_config(4))?;
     FrameLog::install(&mut simulation, |_, _, frame| {
