@@ -34,6 +34,8 @@ const FULL_DISK_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const BACK_PRESSURE_RETRY_AFTER: Duration = Duration::from_millis(100);
 /// A peer is read at the base quota for this long after its last offence.
 const THROTTLE_DURATION: Duration = Duration::from_secs(600);
+/// Each one may have a lookup thread.
+const MAX_EARLIER_ADDRESSES: usize = 3;
 
 /// Input from other threads. Each source has a bounded number outstanding.
 pub(crate) enum Notification {
@@ -353,6 +355,10 @@ impl<P: Protocol> Driver<P> {
             address: member.peer_address.clone(),
         });
         self.transport.set_peers(&configs.collect::<Vec<_>>());
+        for member in &peers {
+            self.transport
+                .set_earlier_addresses(member.replica, &list_earlier_addresses(&self.epochs, member));
+        }
         // A member that replaces another does not inherit its throttle.
         for previous in &self.state.peers {
             if !peers.iter().any(|member| member.public_key == previous.public_key)
@@ -404,6 +410,30 @@ impl<P: Protocol> Driver<P> {
         self.api.set_snapshot(snapshot);
         self.state.snapshot_deadline = now.instant + interval;
     }
+}
+
+/// Returns the other peer addresses that the key of `member` has had and that no member has now, newest first.
+fn list_earlier_addresses<'a>(epochs: &'a EpochChain, member: &Member) -> Vec<&'a str> {
+    let memberships =
+        (0..=epochs.get_newest().epoch.number).rev().filter_map(|number| epochs.get_membership(number));
+    let mut addresses = Vec::new();
+    for earlier in memberships.filter_map(|membership| membership.epoch.get_member(member.replica)) {
+        let address = earlier.peer_address.as_str();
+        if earlier.public_key == member.public_key
+            && address != member.peer_address
+            && addresses.len() < MAX_EARLIER_ADDRESSES
+            && !addresses.contains(&address)
+            && epochs
+                .get_newest()
+                .epoch
+                .members
+                .iter()
+                .all(|other| other.replica == member.replica || other.peer_address != address)
+        {
+            addresses.push(address);
+        }
+    }
+    addresses
 }
 
 #[cfg(test)]

@@ -204,7 +204,7 @@ fn list_warnings(snapshot: &NodeSnapshot) -> Vec<String> {
         || snapshot.links.iter().filter(|(_, link)| link.is_address_unreachable).map(|(peer, _)| *peer);
     if list_unreachable().count() > 1 {
         warnings.push(format!(
-            "{} do not answer at their advertised peer addresses, so they cannot link with each other after a restart; \
+            "{} do not answer at their advertised peer addresses, so after a restart they can link only at earlier ones; \
              check their peer_listen_address",
             list_members(list_unreachable())
         ));

@@ -5,7 +5,8 @@
 //! adopts the connection on which that credit arrives. Adoption closes every other connection.
 //!
 //! A link that does not use the member's advertised address says nothing about that address. It is then probed with
-//! a dial that is closed once the member has proved its key, and so never completes at the member.
+//! a dial that is closed once the member has proved its key, and so never completes at the member. Without a link,
+//! some dials go to the addresses that the member advertised earlier.
 //!
 //! Invariant: only a completed handshake replaces a link. Memory: one link and one handshake per [`Origin`].
 
@@ -44,6 +45,8 @@ const MAX_HANDSHAKE_PACKETS: u64 = 128;
 /// After this many failed probes, an address is reported as unreachable and probed once per [`SLOW_PROBE_INTERVAL`].
 const MAX_FAST_PROBE_COUNT: u32 = 2;
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_secs(10);
+/// Of this many dials without a link, one goes to an address that the member advertised earlier.
+const DIALS_PER_EARLIER_ADDRESS: usize = 4;
 const MIN_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Each origin has its own slot, so an unauthenticated stranger cannot displace the member's handshake.
@@ -81,6 +84,10 @@ pub(crate) struct Peer {
     public_key: [u8; 32],
     endpoint: PeerEndpoint,
     resolver: Resolver,
+    /// The member may still listen at one of these, since nobody can check a new address before its epoch starts.
+    earlier_resolvers: Vec<Resolver>,
+    /// The dials since the last link started.
+    dial_count: usize,
     handshakes: [Option<Box<Handshake>>; HANDSHAKE_SLOT_COUNT],
     handshake_quota: TokenBucket,
     next_dial_at: Instant,
@@ -108,6 +115,8 @@ impl Peer {
             public_key: config.public_key,
             endpoint: PeerEndpoint::new(identity, context.local_id, config),
             resolver: Resolver::new(config.address.clone()),
+            earlier_resolvers: Vec::new(),
+            dial_count: 0,
             handshakes: Default::default(),
             handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
             next_dial_at: now,
@@ -129,6 +138,12 @@ impl Peer {
         is_same_member
     }
 
+    pub fn set_earlier_addresses(&mut self, addresses: &[&str]) {
+        if !self.earlier_resolvers.iter().map(Resolver::get_address).eq(addresses.iter().copied()) {
+            self.earlier_resolvers = addresses.iter().map(|&address| Resolver::new(address.into())).collect();
+        }
+    }
+
     fn needs_dial(&self) -> bool {
         (self.link.is_none() || self.probe_count.is_some())
             && self.handshakes[Origin::Dialed as usize].is_none()
@@ -139,7 +154,21 @@ impl Peer {
         self.account.stats.is_address_unreachable = false;
     }
 
-    /// Returns the address to dial, if a dial or a probe is due.
+    /// Returns an earlier address, if it replaces the advertised one in the dial that is due. It never waits for a lookup.
+    pub fn poll_earlier_address(&mut self, local_address: SocketAddr, now: Instant) -> Option<SocketAddr> {
+        let is_due = self.link.is_none() && self.needs_dial() && now >= self.next_dial_at;
+        if !is_due || self.dial_count % DIALS_PER_EARLIER_ADDRESS != 1 {
+            return None;
+        }
+        let index =
+            (self.dial_count / DIALS_PER_EARLIER_ADDRESS).checked_rem(self.earlier_resolvers.len())?;
+        self.dial_count += 1;
+        let address = self.earlier_resolvers[index].select_address(local_address).ok()??;
+        self.next_dial_at = now + MIN_DIAL_INTERVAL;
+        Some(address)
+    }
+
+    /// Returns the advertised address, if a dial or a probe is due.
     pub fn poll_dial_address(&mut self, local_address: SocketAddr, now: Instant) -> Option<SocketAddr> {
         if !self.needs_dial() || now < self.next_dial_at {
             return None;
@@ -147,6 +176,7 @@ impl Peer {
         let selection = self.resolver.select_address(local_address);
         self.next_dial_at =
             now + if matches!(selection, Ok(None)) { LOOKUP_POLL_INTERVAL } else { MIN_DIAL_INTERVAL };
+        self.dial_count += usize::from(self.link.is_none() && !matches!(selection, Ok(None)));
         if let (Some(link), Some(probe_count)) = (&self.link, self.probe_count) {
             match selection {
                 Ok(None) => {}
@@ -343,7 +373,7 @@ impl Peer {
             let link = self.link.insert(Link::new(handshake.session, self.account.id, context, now));
             // The peer drops datagram packets that arrive before the stream credit.
             let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
-            self.dial_timeout_factor = 1;
+            (self.dial_timeout_factor, self.dial_count) = (1, 0);
             self.probe_count = Some(0);
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;

@@ -1,6 +1,6 @@
 //! Resolves a member's `host:port` without blocking the event loop.
 //!
-//! Invariant: at most one lookup thread per member, so a slow name delays only its own member.
+//! Invariant: at most one lookup thread per address, so a slow name delays only its own member.
 
 use std::{
     io,

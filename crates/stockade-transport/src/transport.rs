@@ -169,6 +169,13 @@ impl Transport {
         self.next_flush_at = now;
     }
 
+    /// Sets the addresses that `peer` is also dialed at while it has no link, in that order.
+    pub fn set_earlier_addresses(&mut self, peer: ReplicaId, addresses: &[&str]) {
+        if let Some(index) = self.get_peer_index(peer) {
+            self.peers[index].set_earlier_addresses(addresses);
+        }
+    }
+
     /// Lowers or restores the read quota of `peer`, without ending its link.
     pub fn set_throttled(&mut self, peer: ReplicaId, is_throttled: bool) {
         if let Some(index) = self.get_peer_index(peer) {
@@ -364,7 +371,10 @@ impl Transport {
 
     fn start_dials(&mut self, now: Instant) {
         for index in 0..self.peers.len() {
-            if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
+            if let Some(remote) = self.peers[index].poll_earlier_address(self.local_address, now) {
+                // The member's socket stays with its advertised address, from which it may be dialing.
+                self.peers[index].dial_peer(Route { local_ip: None, remote }, &mut self.context, now);
+            } else if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
                 let route = Route { local_ip: None, remote: address };
                 // A probe uses the listen socket, so that the link keeps its own.
                 if self.peers[index].link.is_none() {

@@ -94,9 +94,8 @@ fn start_group_with_wrong_addresses<const COUNT: usize>() -> (Group, [UdpSocket;
     (group, silent_sockets)
 }
 
-/// The change is adopted although nobody has reached the new addresses, and only the old links keep the quorum.
+/// The change is adopted although nobody has reached the new addresses.
 #[test]
-#[should_panic(expected = "the group has no quorum after the restart")]
 fn group_survives_a_restart_after_its_members_advertised_wrong_addresses() {
     let (mut group, _silent_sockets) = start_group_with_wrong_addresses::<4>();
     (0..4).for_each(|replica| _ = group.stop_replica(replica, Signal::SIGINT));
