@@ -31,6 +31,8 @@ impl LockedDisk {
             drop(sender.send(event))
         })?;
         storage.writer.disable_retries();
+        // A replica starts beside a bad sector because its peers have the blocks, which a recovery cannot assume.
+        storage.reader.check_reads()?;
         Ok(Self { storage, events, directory: config.directory.clone() })
     }
 

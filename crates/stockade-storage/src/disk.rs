@@ -9,6 +9,7 @@ use std::{
     fs::{self, File, TryLockError},
     hash::{BuildHasher, RandomState},
     io,
+    ops::Range,
     os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt},
     path::{Path, PathBuf},
     sync::atomic::{AtomicBool, Ordering},
@@ -43,8 +44,16 @@ pub struct Disk {
     pub waits_for_resources: AtomicBool,
     /// Set while a write waits for space.
     pub is_full: AtomicBool,
-    /// The first failed read since the last [`Self::check_reads`].
+    /// The first failed read since the last [`Self::check_reads`], other than those of `range_error`.
     read_error: Mutex<Option<StorageError>>,
+    /// Likewise for the reads of [`Self::read_lossy`] and of records, which one bad sector can fail.
+    range_error: Mutex<Option<RangeError>>,
+}
+
+struct RangeError {
+    error: StorageError,
+    path: PathBuf,
+    offsets: Range<u64>,
 }
 
 /// An open file, with the path that must keep naming it.
@@ -88,8 +97,9 @@ pub fn lock_directory(directory: &Path) -> Result<AttachedFile, StorageError> {
 
 impl Disk {
     fn new(directory: &Path, salt: u64, is_read_only: bool) -> Self {
-        let (waits_for_resources, is_full, read_error) = Default::default();
-        Self { directory: directory.to_owned(), salt, is_read_only, waits_for_resources, is_full, read_error }
+        let (waits_for_resources, is_full, read_error, range_error) = Default::default();
+        let directory = directory.to_owned();
+        Self { directory, salt, is_read_only, waits_for_resources, is_full, read_error, range_error }
     }
 
     /// Checks the identity file against `config`, and rewrites it if it has an earlier format version or a damaged
@@ -206,7 +216,32 @@ impl Disk {
 
     /// Fails if a read has failed since the last call, in which case data that seemed damaged may be intact.
     pub fn check_reads(&self) -> Result<(), StorageError> {
-        self.read_error.lock().take().map_or(Ok(()), Err)
+        let range_error = self.range_error.lock().take().map(|failure| failure.error);
+        self.read_error.lock().take().or(range_error).map_or(Ok(()), Err)
+    }
+
+    /// Keeps the error of a read of `offsets` in the file at `path` for [`Self::check_reads`].
+    pub fn record_range_error(&self, error: StorageError, path: &Path, offsets: Range<u64>) {
+        self.range_error.lock().get_or_insert_with(|| RangeError { error, path: path.to_owned(), offsets });
+    }
+
+    /// Like [`Self::check_reads`], but returns the file's path if the failure looks like a bad sector: it repeats, and
+    /// the identity is readable. That proves no damage, so the error stays recorded.
+    pub fn find_bad_sector(&self) -> Result<Option<PathBuf>, StorageError> {
+        let read_range = |path: &Path, offsets: Range<u64>| {
+            let file = File::open(path).add_context("open", path)?;
+            read_exact(&file, path, &mut vec![0; (offsets.end - offsets.start) as usize], offsets.start)
+        };
+        let range =
+            self.range_error.lock().as_ref().map(|failure| (failure.path.clone(), failure.offsets.clone()));
+        if let Some((path, offsets)) = range
+            && self.read_error.lock().is_none()
+            && read_range(&path, offsets).is_err()
+            && read_range(&self.directory.join(IDENTITY_FILE), 0..SECTOR_BYTES as u64).is_ok()
+        {
+            return Ok(Some(path));
+        }
+        self.check_reads().map(|()| None)
     }
 
     /// Fills `buffer` from `offset`. Sectors that are unreadable or beyond the end become 0xFF bytes, which callers
@@ -217,7 +252,13 @@ impl Disk {
         }
         for (sector, sector_offset) in buffer.chunks_mut(SECTOR_BYTES).zip((offset..).step_by(SECTOR_BYTES)) {
             sector.fill(0xFF);
-            self.record_read(read_exact(&input.file, &input.path, sector, sector_offset));
+            if let Err(error) = read_exact(&input.file, &input.path, sector, sector_offset) {
+                self.record_range_error(
+                    error,
+                    &input.path,
+                    sector_offset..sector_offset + sector.len() as u64,
+                );
+            }
         }
     }
 

@@ -55,13 +55,16 @@ impl EarlierLog {
                 stored.location != entry.location && !blocks.segments.contains_position(position)
             };
             let lowest_block = blocks.index_segment(newest, is_outdated)?;
-            blocks.disk.check_reads()?;
+            blocks.disk.find_bad_sector()?;
             match lowest_block {
                 Some((height, entry)) => {
                     blocks.update_extent(|extent| extent.lower_start(height, entry.first_index));
                     break;
                 }
-                None => segments.delete_newest_segment()?,
+                None => {
+                    blocks.disk.check_reads()?;
+                    segments.delete_newest_segment()?;
+                }
             }
         }
         Ok(log)

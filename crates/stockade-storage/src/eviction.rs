@@ -47,6 +47,36 @@ fn read_chain(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> Vec<
     chain
 }
 
+/// Returns whether every proposal and batch of the chain of `block` is readable, or belongs to a stored final block.
+pub fn is_chain_readable(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> bool {
+    let chain = read_chain(blocks, manifest, block);
+    let is_ordered = |key @ (lane, sequence, _): BatchKey| {
+        let heights = (manifest.first_height..=manifest.stored_height).rev();
+        let newest_tip =
+            heights.filter_map(|height| blocks.read_uncached_block(height).ok()).find_map(|stored| {
+                stored.block.batches.iter().rfind(|tip| tip.lane == lane && tip.sequence <= sequence).copied()
+            });
+        newest_tip.is_some_and(|tip| get_batch_key(&tip) == key)
+    };
+    let is_lane_readable = |mut key: BatchKey| {
+        while let Some((_, encoding)) =
+            manifest.batches.get(&key).and_then(|&location| blocks.read_batch_at(location))
+            && let Ok(header) = Batch::decode_header(&encoding)
+        {
+            key = (header.lane, header.sequence.saturating_sub(1), header.parent);
+        }
+        key.1 == 0 || is_ordered(key)
+    };
+    block.height - chain.len() as u64 <= manifest.stored_height
+        && list_newest_tips(&chain).all(is_lane_readable)
+}
+
+/// Returns the last batch that `chain` orders in each lane.
+fn list_newest_tips(chain: &[(Location, Proposal)]) -> impl Iterator<Item = BatchKey> {
+    let tips = chain.iter().rev().flat_map(|(_, proposal)| &proposal.header.cut);
+    tips.map(|tip| (tip.lane, get_batch_key(tip))).collect::<BTreeMap<_, _>>().into_values()
+}
+
 /// Returns the pending batches that the chain of `block` orders, or `None` if part of the chain is unreadable.
 fn list_chain_batches(
     blocks: &BlockStore,
@@ -57,10 +87,8 @@ fn list_chain_batches(
     if block.height - chain.len() as u64 > blocks.get_extent().final_height {
         return None;
     }
-    let tips = chain.iter().rev().flat_map(|(_, proposal)| &proposal.header.cut);
-    let newest_tips: BTreeMap<_, _> = tips.map(|tip| (tip.lane, get_batch_key(tip))).collect();
     let mut keys = BTreeSet::new();
-    for mut key in newest_tips.into_values() {
+    for mut key in list_newest_tips(&chain) {
         while let Some(&location) = manifest.batches.get(&key)
             && keys.insert(key)
         {

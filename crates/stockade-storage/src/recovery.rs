@@ -2,7 +2,8 @@
 //!
 //! Invariant: recovery discards only a torn tail. If damage makes a block unavailable for replay, the replica
 //! starts from an earlier height, but the later blocks stay stored and are served to peers. A failed read proves
-//! no damage, so it fails the start before anything is deleted or appended.
+//! no damage, so it fails the start before anything is deleted or appended. The exception is a bad sector without
+//! which the start still has the signing state, every record that its votes promise, and a state to replay from.
 //! Cost: a scan of the newest segment and a read of each block to replay, whatever the length of the history.
 
 use std::{
@@ -20,6 +21,7 @@ use crate::{
     commit::COMMIT_AREA_BYTES,
     earlier_log::EarlierLog,
     error::IoContext,
+    eviction,
     height_index::HeightEntry,
     manifest::Manifest,
     record::RecordKind,
@@ -56,11 +58,13 @@ impl Iterator for Replay {
     }
 }
 
+/// Fails after any failed read, also that of a bad sector.
 pub fn recover_log(
     blocks: &Arc<BlockStore>,
     config: &StorageConfig,
 ) -> Result<(RecoveredState, Replay, Appender), StorageError> {
-    recover_log_with_snapshots(blocks, config, |_| Ok(None))
+    let recovered = recover_log_with_snapshots(blocks, config, |_| Ok(None))?;
+    blocks.disk.check_reads().map(|()| recovered)
 }
 
 /// See [`crate::open_with_snapshots`] for `read_snapshot`.
@@ -97,13 +101,14 @@ pub fn recover_log_with_snapshots(
         final_height = unusable_height.map_or(stored_height, |height| height - 1);
         checkpoint = Some(Arc::new(snapshot));
     }
-    blocks.disk.check_reads()?;
+    blocks.disk.find_bad_sector()?;
     if final_height < stored_height {
         tracing::warn!(final_height, stored_height, "damage in the log sets the start back to final_height");
         restore_reverted_records(blocks, &segments, final_height, &mut manifest)?;
     }
     // The reader of a copy can still continue from a snapshot.
     if final_height + 1 < first_height && !blocks.disk.is_read_only {
+        blocks.disk.check_reads()?;
         (manifest.first_height, manifest.first_index) = (1, 0);
     }
     let Manifest { first_height, first_index, .. } = manifest;
@@ -124,7 +129,12 @@ pub fn recover_log_with_snapshots(
         .collect();
     let unreplayed_headers = read_unreplayed_headers(blocks, &manifest, final_height);
     let batches = read_pending_batches(blocks, config, &mut manifest);
-    blocks.disk.check_reads()?;
+    if let Some(path) = blocks.disk.find_bad_sector()? {
+        if !signing_state.as_ref().is_some_and(|state| has_promised_records(blocks, &manifest, state)) {
+            blocks.disk.check_reads()?;
+        }
+        tracing::error!(path = %path.display(), "a sector is unreadable; its blocks are fetched from peers");
+    }
     let appender = Appender::new(
         blocks.clone(),
         config.get_segment_bytes(),
@@ -136,6 +146,16 @@ pub fn recover_log_with_snapshots(
     let recovered =
         RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals, unreplayed_headers };
     Ok((recovered, replay, appender))
+}
+
+/// Returns whether the log reaches the epoch of `state`, and has every block for which `state` covers a commit vote.
+fn has_promised_records(blocks: &BlockStore, manifest: &Manifest, state: &SigningState) -> bool {
+    let closing_height =
+        manifest.epoch_proofs.get(&state.epoch).map_or(0, |proof| proof.closing_header.height);
+    has_epoch_proofs(manifest, state.epoch)
+        && closing_height <= manifest.stored_height
+        && (state.prepared.as_ref())
+            .is_none_or(|prepared| eviction::is_chain_readable(blocks, manifest, prepared.block))
 }
 
 /// See [`RecoveredState::unreplayed_headers`].
@@ -186,7 +206,7 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
             if write_result.is_ok() { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
         })?;
         write_result?;
-        blocks.disk.check_reads()?;
+        blocks.disk.find_bad_sector()?;
     }
     Ok(manifest)
 }

@@ -200,7 +200,20 @@ impl Segments {
 
     /// Like [`Self::try_read_record`], but a failed read is recorded in the disk and returns `None`.
     pub fn read_record(&self, location: Location, kind: RecordKind) -> Option<Bytes> {
-        self.disk.record_read(self.try_read_record(location, kind))?
+        let error = match self.try_read_record(location, kind) {
+            Ok(body) => return body,
+            Err(error) => error,
+        };
+        let Some((segment, _)) = self.locate_position(location.position) else {
+            return self.disk.record_read(Err(error));
+        };
+        let offset = location.position - segment.base;
+        self.disk.record_range_error(
+            error,
+            &self.get_path(segment),
+            offset..offset + u64::from(location.length),
+        );
+        None
     }
 
     /// Returns the body of the record at `location`, or `None` if it is damaged, deleted or of another kind.

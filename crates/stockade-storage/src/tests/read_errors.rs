@@ -3,6 +3,7 @@
 use std::{cell::RefCell, fs, io, ops::Range, path::Path, sync::Arc};
 
 use rustix::io::Errno;
+use stockade_types::{BlockRef, LogRecord, PrepareCertificate, SigningState};
 
 use super::{
     earlier_log::{prepend_blocks, restore_snapshot},
@@ -129,9 +130,7 @@ fn postpones_pruning_while_the_read_of_an_unordered_batch_fails() {
     }
 }
 
-/// A start cannot tell a bad sector from an outage. It would survive this sector as damage, if it read as zeros.
 #[test]
-#[should_panic(expected = "one unreadable sector fails every start")]
 fn starts_with_a_permanently_unreadable_sector_in_the_log() {
     let (history, directory) = (History::generate(1, 43), create_directory());
     let config = create_config(directory.path(), &history);
@@ -145,4 +144,122 @@ fn starts_with_a_permanently_unreadable_sector_in_the_log() {
         run_with_failing_reads(is_failing, || Fixture::open(&config)).is_ok()
     });
     assert!(has_started, "one unreadable sector fails every start");
+}
+
+fn open_with_bad_range(
+    config: &StorageConfig,
+    bad_offsets: Range<u64>,
+) -> Result<Fixture, crate::StorageError> {
+    let bad_path = get_newest_segment(config);
+    let is_failing = move |path: &Path, offsets: Range<u64>| {
+        path == bad_path && offsets.start < bad_offsets.end && bad_offsets.start < offsets.end
+    };
+    run_with_failing_reads(is_failing, || Fixture::open(config))
+}
+
+/// Stores `history` in one segment, without the final record of its last block, for which the signing state has a
+/// commit vote. Returns that state.
+fn store_with_prepared_block(config: &StorageConfig, history: &History) -> SigningState {
+    let last = &history.blocks.last().unwrap().block;
+    let block = BlockRef {
+        epoch: last.header.epoch,
+        view: 0,
+        height: last.header.height,
+        digest: last.summary.block,
+    };
+    let prepared = Some(Arc::new(PrepareCertificate { block, signatures: Vec::new() }));
+    let state = SigningState { epoch: block.epoch, prepared, ..SigningState::default() };
+    let fixture = Fixture::open(config).unwrap();
+    let records = &history.records[..history.count_records_through(block.height) - 1];
+    records.iter().for_each(|record| fixture.writer.append(record.clone()));
+    fixture.sync_state(Some(state.clone())).unwrap();
+    state
+}
+
+/// The page becomes readable again after a start that has written a new manifest without it.
+#[test]
+fn loses_no_block_with_a_commit_vote_whichever_page_is_unreadable() {
+    let history = History::generate(1, 19);
+    let last = history.get_block(19);
+    assert!(!last.batches.is_empty());
+    let (mut started_count, mut refused_count) = (0, 0);
+    for offset in (0..).step_by(PAGE_BYTES) {
+        let directory = create_directory();
+        let config = StorageConfig { segment_bytes: 1 << 20, ..create_config(directory.path(), &history) };
+        let state = store_with_prepared_block(&config, &history);
+        if offset > get_written_length(&fs::read(get_newest_segment(&config)).unwrap()) as u64 {
+            break;
+        }
+        match open_with_bad_range(&config, offset..offset + PAGE_BYTES as u64) {
+            Ok(fixture) => {
+                started_count += 1;
+                assert_eq!(fixture.recovered.signing_state.as_ref(), Some(&state), "offset {offset}");
+                fixture.check_replay(&history);
+                fixture.sync_state(Some(state.clone())).unwrap();
+            }
+            Err(error) => {
+                refused_count += 1;
+                assert!(error.to_string().contains("Input/output error"), "{error}");
+            }
+        }
+        let fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.recovered.signing_state, Some(state), "offset {offset}");
+        for model in &history.blocks[fixture.reader.get_final_height() as usize..] {
+            let has_proposal =
+                fixture.recovered.proposals.iter().any(|proposal| proposal.header == model.block.header);
+            let has_batches = model.batches.iter().all(|batch| fixture.recovered.batches.contains(batch));
+            assert!(has_proposal && has_batches, "offset {offset}, height {}", model.block.header.height);
+            fixture.writer.append(LogRecord::Final(model.block.clone()));
+        }
+        assert!(fixture.reader.wait_for_height(19, TIMEOUT));
+        fixture.check_all_reads(&history);
+    }
+    assert!(
+        started_count > 5 * refused_count && refused_count > 0,
+        "{started_count} started, {refused_count} refused"
+    );
+}
+
+#[test]
+fn fails_the_start_if_the_signing_state_or_the_end_of_its_epoch_is_unreadable() {
+    let (history, directory) = (History::generate(1, 15), create_directory());
+    let config = StorageConfig { segment_bytes: 1 << 20, ..create_config(directory.path(), &history) };
+    let fixture = Fixture::create_filled(&config, &history);
+    fixture.sync_state(Some(SigningState { epoch: 1, ..SigningState::default() })).unwrap();
+    drop(fixture);
+    let length = get_synced_length(&fs::read(get_newest_segment(&config)).unwrap()) as u64;
+    for bad_offsets in [0..crate::commit::COMMIT_AREA_BYTES as u64, length - PAGE_BYTES as u64..length] {
+        assert!(open_with_bad_range(&config, bad_offsets.clone()).is_err(), "bad_offsets {bad_offsets:?}");
+    }
+    assert_eq!(Fixture::open(&config).unwrap().reader.get_final_height(), 15);
+}
+
+#[test]
+fn fails_the_start_if_an_unreadable_sector_leaves_a_pruned_log_without_a_checkpoint() {
+    let (history, directory) = (History::generate(2, 123), create_directory());
+    let config = create_config(directory.path(), &history);
+    Fixture::create_filled(&config, &history).writer.prune_below(112);
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    let segment = blocks.segments.find_segment(118).unwrap();
+    let bad_path = blocks.segments.get_path(segment);
+    let bad_offset = blocks.heights.read_entry(118).unwrap().location.position - segment.base;
+    let is_failing =
+        move |path: &Path, offsets: Range<u64>| path == bad_path && offsets.contains(&bad_offset);
+    assert!(run_with_failing_reads(is_failing, || Fixture::open(&config)).is_err());
+    assert_eq!(Fixture::open(&config).unwrap().reader.get_final_height(), 123);
+}
+
+#[test]
+fn fails_the_start_if_a_sector_is_unreadable_only_temporarily() {
+    let (history, directory) = (History::generate(1, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let (bad_path, mut has_failed) = (get_newest_segment(&config), false);
+    let is_failing = move |path: &Path, offsets: Range<u64>| {
+        let is_hit =
+            !has_failed && path == bad_path && offsets.contains(&(crate::commit::COMMIT_AREA_BYTES as u64));
+        has_failed |= is_hit && offsets.end - offsets.start == crate::disk::SECTOR_BYTES as u64;
+        is_hit
+    };
+    assert!(run_with_failing_reads(is_failing, || Fixture::open(&config)).is_err());
 }
