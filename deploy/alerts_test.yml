@@ -1,6 +1,33 @@
 # promtool test rules deploy/alerts_test.yml
 rule_files: [alerts.yml]
 tests:
+  - name: an outage that starts after 285 s is critical within 150 s
+    interval: 15s
+    input_series:
+      - { series: 'up{job="stockade",group="g",replica="0"}', values: 1x40 }
+      - { series: 'up{job="stockade",group="g",replica="1"}', values: 1x40 }
+      - { series: 'stockade_height{group="g",replica="0"}', values: 7+1x19 26x20 }
+      - { series: 'stockade_height{group="g",replica="1"}', values: 7+1x19 26x20 }
+      - { series: 'stockade_ready{group="g",replica="0"}', values: 1x19 0x20 }
+      - { series: 'stockade_ready{group="g",replica="1"}', values: 1x19 0x20 }
+      - { series: 'stockade_unready{group="g",replica="0",cause="no_quorum"}', values: 0x19 1x20 }
+      - { series: 'stockade_unready{group="g",replica="1",cause="no_quorum"}', values: 0x19 1x20 }
+    alert_rule_test:
+      - eval_time: 435s
+        alertname: StockadeGroupStalled
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "Group g finalizes no blocks, or its replicas are down. Run `stockade doctor`." }
+      - eval_time: 435s
+        alertname: StockadeGroupUnavailable
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g" }
+            exp_annotations: { summary: "At most a third of the replicas of group g can save messages. Run `stockade doctor`." }
+      - eval_time: 435s
+        alertname: StockadeGroupNotReady
+        exp_alerts:
+          - exp_labels: { severity: critical, group: "g", cause: "no_quorum" }
+            exp_annotations: { summary: "More than a third of the replicas of group g cannot save messages: no_quorum." }
   - name: a group whose replicas are all stopped is critical
     interval: 15s
     input_series:

@@ -1,6 +1,6 @@
 //! A log whose blocks are final at once, with the keys of every member.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc};
+use std::{cell::Cell, collections::BTreeMap, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use stockade_accountability::{Governance, MemberState, RecordError};
@@ -22,10 +22,23 @@ pub fn to_replica(index: usize) -> ReplicaId {
     ReplicaId::from_index(index)
 }
 
+thread_local! {
+    static KEEPS_VERSION_1_RULES: Cell<bool> = const { Cell::new(false) };
+}
+
+/// Repeats `tests` under the rules by which a log of an earlier release is replayed.
+pub fn run_with_version_1_rules(tests: &[fn()]) {
+    KEEPS_VERSION_1_RULES.set(true);
+    tests.iter().for_each(|test| test());
+    KEEPS_VERSION_1_RULES.set(false);
+}
+
 impl Log {
     pub fn new(member_count: usize) -> Self {
         let mut log = Self::with_version_1_rules(member_count);
-        log.activate_current_rules();
+        if !KEEPS_VERSION_1_RULES.get() {
+            log.activate_current_rules();
+        }
         log
     }
 

@@ -44,3 +44,12 @@ fn reinstatement_lifts_the_limit() {
     log.adopt_changes(vec![Change::Reinstate { replica: to_replica(6) }]);
     assert_eq!(log.governance.get_limited(), MemberSet::EMPTY);
 }
+
+#[test]
+fn passes_under_version_1_rules() {
+    crate::harness::run_with_version_1_rules(&[
+        c_reports_limit_a_lane_until_they_expire_and_never_expel,
+        faulty_services_limit_only_the_f_most_reported_members,
+        reinstatement_lifts_the_limit,
+    ]);
+}

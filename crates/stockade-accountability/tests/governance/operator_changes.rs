@@ -145,3 +145,15 @@ fn approvals_of_an_abandoned_recovery_plan_do_not_end_the_votes_of_a_running_gro
         assert_eq!(result, is_adopted.then_some(()).ok_or(RecordError::RecoveryProposal));
     }
 }
+
+#[test]
+fn passes_under_version_1_rules() {
+    crate::harness::run_with_version_1_rules(&[
+        change_takes_effect_with_the_approval_that_completes_the_quorum,
+        adopted_approvals_cannot_be_replayed,
+        replaced_or_expired_proposal_cannot_be_reopened,
+        explicit_leader_order_is_not_rotated_and_is_extended_after_a_removal,
+        address_change_keeps_the_incarnation,
+        invalid_changes_name_their_cause,
+    ]);
+}

@@ -121,3 +121,13 @@ fn removals_in_turn_do_not_wait_for_the_rate_limit() {
     // Without a removal to delay, a request cannot lift the limit on rejoins.
     assert!(log.check_record(&Record::RemovalRequest { epoch: log.get_epoch().number }).is_err());
 }
+
+#[test]
+fn passes_under_version_1_rules() {
+    crate::harness::run_with_version_1_rules(&[
+        retries_until_the_log_contains_the_record,
+        continuous_reports_keep_13_members_demoted_with_few_records,
+        spreads_simultaneous_complaints_out,
+        removals_in_turn_do_not_wait_for_the_rate_limit,
+    ]);
+}

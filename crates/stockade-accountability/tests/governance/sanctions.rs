@@ -339,3 +339,25 @@ fn report_does_not_repeat_a_long_epoch_chain_in_every_document() {
     assert!(documents().map(|document| encode(&document.epochs).len()).sum::<usize>() <= 1 << 20);
     assert!(documents().all(|document| document.verify(&log.epochs).is_ok()));
 }
+
+#[test]
+fn passes_under_version_1_rules() {
+    crate::harness::run_with_version_1_rules(&[
+        one_proof_disconnects_and_then_removes_the_culprit,
+        blamable_complaints_need_more_than_a_third_of_distinct_members,
+        expired_postdated_and_forged_complaints_do_not_count,
+        honest_member_stays_when_removing_its_accusers_lowers_the_threshold,
+        complaints_of_members_that_operators_remove_are_erased,
+        automatic_removals_stay_within_the_budget_until_operators_approve_a_membership,
+        group_of_four_disconnects_one_member_and_removes_none,
+        evidence_cannot_be_replayed_after_a_reinstatement,
+        long_outage_only_demotes_and_ends_20_s_after_the_heal,
+        repeated_demotions_double_until_a_quiet_period,
+        demoted_and_disconnected_members_are_at_most_f,
+        record_spam_exhausts_only_the_budget_of_its_own_lane,
+        empty_blocks_and_redundant_or_malformed_records_do_not_copy_the_state,
+        complaints_of_a_convicted_member_do_not_count,
+        colluders_cannot_prolong_a_demotion_by_completing_the_threshold_late,
+        complaint_about_a_demoted_member_is_redundant_until_the_last_10_s,
+    ]);
+}
