@@ -25,6 +25,8 @@ pub(crate) struct SnapshotStore {
     complete: BTreeMap<SnapshotId, Snapshot>,
     standings: BTreeMap<SnapshotId, SnapshotStanding>,
     download: Option<Snapshot>,
+    /// A download needs room for one more snapshot within this count.
+    max_count: Option<usize>,
 }
 
 impl SnapshotStore {
@@ -100,6 +102,12 @@ impl Simulation {
             }
             ServiceOutput::AllowPruning { height } => {
                 self.hosts[host].process.as_mut().expect("the host has a process").prunable_height = height;
+            }
+            ServiceOutput::OpenDownload(_)
+                if snapshots.max_count.is_some_and(|max_count| snapshots.complete.len() >= max_count) =>
+            {
+                self.push_service_input(host, ServiceInput::DownloadLacksSpace);
+                self.push_service_input(host, ServiceInput::DownloadFailed);
             }
             ServiceOutput::OpenDownload(manifest) => {
                 let (digest, missing_chunks) =
@@ -202,6 +210,16 @@ impl Simulation {
         let retention_ms = self.config.retention?.duration.as_millis() as u64;
         let oldest_ms = self.get_blocks().last()?.header.timestamp_ms.saturating_sub(retention_ms);
         Some(self.get_blocks().partition_point(|block| block.header.timestamp_ms < oldest_ms) as u64 + 1)
+    }
+
+    /// Makes a download at `host` fail for lack of space while it holds `max_count` snapshots.
+    pub fn limit_snapshot_count(&mut self, host: HostId, max_count: usize) {
+        self.hosts[host].disk.snapshots.max_count = Some(max_count);
+    }
+
+    /// Returns the heights of the complete snapshots of `host`.
+    pub fn list_snapshot_heights(&self, host: HostId) -> Vec<u64> {
+        self.hosts[host].disk.snapshots.complete.keys().map(|id| id.height).collect()
     }
 
     /// Returns how often any host has replaced its state with a snapshot.

@@ -269,6 +269,12 @@ impl CatchUp {
                     self.events.push_back(SyncEvent::Restored { checkpoint, epoch });
                 }
             }
+            ServiceInput::DownloadLacksSpace => {
+                if matches!(self.state_sync.get_blocker(), Some(SyncBlocker::Download(_))) {
+                    let outputs = self.certifier.release_older_snapshots();
+                    self.events.extend(outputs.into_iter().map(SyncEvent::Service));
+                }
+            }
             ServiceInput::DownloadFailed => self.state_sync.cancel_download(),
             ServiceInput::RegisterKinds(kinds) => self.artifacts.register_kinds(kinds),
             ServiceInput::Publish { kind, slot, body } => self.artifacts.publish_artifact(kind, slot, body),

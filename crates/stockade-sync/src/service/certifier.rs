@@ -4,7 +4,8 @@
 //! - A snapshot is *certified* once `f + 1` members of the newest known epoch have signed its manifest digest, so a
 //!   correct replica computed it, unless it is *disputed*: `f + 1` have signed other digests for its height.
 //! - It is *confirmed* once a quorum also offers it or takes no snapshots, so that no split of the services can go
-//!   unseen. Only two confirmed snapshots allow pruning, and the two newest are never deleted.
+//!   unseen. Only two confirmed snapshots allow pruning, and the two newest are kept, unless the snapshot that replaces the
+//!   log needs the space of the older one.
 //! - A snapshot's standing and signatures survive a restart, and the best restorable snapshot is never deleted.
 //!
 //! Rationale: the older of the two lets a download finish while its successor appears.
@@ -263,6 +264,13 @@ impl Certifier {
             self.informed = MemberSet::EMPTY;
         }
         outputs
+    }
+
+    /// Deletes the snapshots below the newest confirmed one, from which the stored log still continues.
+    pub fn release_older_snapshots(&mut self) -> Vec<ServiceOutput> {
+        let Some(newest) = self.list_held(Standing::Confirmed).next_back() else { return Vec::new() };
+        self.informed = MemberSet::EMPTY;
+        self.held.extract_if(..newest, |_, _| true).map(|(id, _)| ServiceOutput::DeleteSnapshot(id)).collect()
     }
 
     fn judge_snapshot(&self, id: SnapshotId, membership: &Membership) -> Standing {

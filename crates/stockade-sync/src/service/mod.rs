@@ -111,6 +111,8 @@ pub enum ServiceInput {
         replica_state: Bytes,
     },
     DownloadFailed,
+    /// Precedes [`Self::DownloadFailed`] if the snapshot would fit on the disk in place of older ones.
+    DownloadLacksSpace,
     /// Replaces the artifact kinds. If they differ, every artifact is dropped.
     RegisterKinds(ArtifactKinds),
     /// Overwrites one of the replica's own slots; `None` retracts its artifact.

@@ -90,9 +90,18 @@ impl Worker {
                     is_creating.store(false, Ordering::Relaxed);
                 }
                 Job::Output(output) => {
+                    let manifest = match &output {
+                        ServiceOutput::OpenDownload(manifest) => Some(manifest.clone()),
+                        _ => self.download.as_ref().map(|download| download.manifest.clone()),
+                    };
                     if let Err(error) = self.execute_output(output) {
                         tracing::warn!(%error, "cannot store a downloaded snapshot");
                         self.download = None;
+                        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+                            && manifest.is_some_and(|manifest| self.store.discard_download(&manifest))
+                        {
+                            self.notifier.send_service_input(ServiceInput::DownloadLacksSpace);
+                        }
                         self.notifier.send_service_input(ServiceInput::DownloadFailed);
                     }
                 }

@@ -9,7 +9,7 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     ops::RangeInclusive,
-    os::unix::fs::FileExt,
+    os::unix::fs::{FileExt, MetadataExt},
     path::PathBuf,
     sync::{Arc, Mutex},
 };
@@ -38,7 +38,7 @@ pub struct SnapshotStore {
 /// A data file whose chunks may be missing or damaged.
 pub struct PartialSnapshot {
     pub id: SnapshotId,
-    manifest: Arc<SnapshotManifest>,
+    pub manifest: Arc<SnapshotManifest>,
     file: File,
 }
 
@@ -269,10 +269,36 @@ impl SnapshotStore {
         write_snapshot().inspect_err(|_| drop(self.delete_other_files(None)))
     }
 
+    /// Returns how many bytes the file system lacks for the rest of a download.
+    fn compute_missing_bytes(&self, manifest: &SnapshotManifest) -> u64 {
+        let free_bytes = nix::sys::statvfs::statvfs(&self.directory)
+            .map_or(u64::MAX, |status| status.blocks_available().saturating_mul(status.fragment_size()));
+        let stored_bytes =
+            fs::metadata(self.get_path(manifest.compute_id(), "data")).map_or(0, |file| file.blocks() * 512);
+        manifest.get_total_bytes().saturating_sub(stored_bytes).saturating_sub(free_bytes)
+    }
+
+    /// Deletes a download that lacked space, which would keep the disk full. Returns whether it would fit in place of
+    /// every snapshot but the newest.
+    pub fn discard_download(&self, manifest: &SnapshotManifest) -> bool {
+        drop(self.delete_other_files(None));
+        let older_bytes =
+            lock(&self.manifests).values().rev().skip(1).map(|older| older.get_total_bytes()).sum();
+        self.compute_missing_bytes(manifest) <= older_bytes
+    }
+
     /// Keeps the chunks of an earlier download of the same snapshot.
     pub fn open_download(&self, manifest: Arc<SnapshotManifest>) -> io::Result<PartialSnapshot> {
         let id = manifest.compute_id();
         self.delete_other_files(Some(id))?;
+        let missing_bytes = self.compute_missing_bytes(&manifest);
+        if missing_bytes > 0 {
+            let message = format!(
+                "the file system lacks {missing_bytes} bytes for the snapshot at height {}",
+                id.height
+            );
+            return Err(io::Error::new(io::ErrorKind::StorageFull, message));
+        }
         let file = File::options()
             .read(true)
             .write(true)
@@ -375,6 +401,17 @@ mod tests {
         open_store().open_service_state(&manifest).unwrap().read_to_end(&mut actual).unwrap();
         assert!(actual == expected);
         assert_eq!(open_store().list_ids(), [download.id]);
+    }
+
+    #[test]
+    fn refuses_a_download_that_exceeds_the_free_space_and_deletes_its_chunks() {
+        let (directory, store, held) = create_store(b"state");
+        let manifest = Arc::new(SnapshotManifest { service_bytes: Some(1 << 60), ..(*held).clone() });
+        let partial_path = store.get_path(manifest.compute_id(), "data");
+        fs::write(&partial_path, "chunk").unwrap();
+        assert_eq!(store.open_download(manifest.clone()).err().unwrap().kind(), io::ErrorKind::StorageFull);
+        assert!(!store.discard_download(&manifest) && !partial_path.exists());
+        assert_eq!(SnapshotStore::open(directory.path().into()).unwrap().list_ids(), [held.compute_id()]);
     }
 
     #[test]
