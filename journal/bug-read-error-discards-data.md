@@ -10,6 +10,6 @@ deduplication table incomplete, the next checkpoint made that permanent, and a r
 that discards data checks the record first, so the start fails and names the file. The same mistake deleted backfilled
 segments, snapshots with an unreadable manifest, and unordered batches during pruning. A damaged `identity` moves with its log.
 
-**Cost.** A sector that is permanently unreadable fails every start that reads it, until the data directory is moved away.
+**Cost.** A sector that is permanently unreadable failed every start; see `bug-unreadable-sector-fails-start.md`.
 
 **Tests.** `crates/stockade-storage/src/tests/read_errors.rs`, and `fails_to_open_if_the_read_of_a_manifest_fails`.

@@ -47,25 +47,23 @@ fn read_chain(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> Vec<
     chain
 }
 
-/// Returns whether every proposal and batch of the chain of `block` is readable, or belongs to a stored final block.
+/// Returns whether every proposal and batch of the chain of `block` above the stored final blocks is readable.
 pub fn is_chain_readable(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> bool {
-    let chain = read_chain(blocks, manifest, block);
-    let is_ordered = |key @ (lane, sequence, _): BatchKey| {
+    let mut chain = read_chain(blocks, manifest, block);
+    chain.retain(|(_, proposal)| proposal.header.height > manifest.stored_height);
+    let find_final_tip = |lane| {
         let heights = (manifest.first_height..=manifest.stored_height).rev();
-        let newest_tip =
-            heights.filter_map(|height| blocks.read_uncached_block(height).ok()).find_map(|stored| {
-                stored.block.batches.iter().rfind(|tip| tip.lane == lane && tip.sequence <= sequence).copied()
-            });
-        newest_tip.is_some_and(|tip| get_batch_key(&tip) == key)
+        let mut stored_blocks = heights.filter_map(|height| blocks.read_uncached_block(height).ok());
+        stored_blocks
+            .find_map(|stored| stored.block.header.cut.iter().find(|tip| tip.lane == lane).map(get_batch_key))
     };
-    let is_lane_readable = |mut key: BatchKey| {
-        while let Some((_, encoding)) =
-            manifest.batches.get(&key).and_then(|&location| blocks.read_batch_at(location))
-            && let Ok(header) = Batch::decode_header(&encoding)
-        {
-            key = (header.lane, header.sequence.saturating_sub(1), header.parent);
-        }
-        key.1 == 0 || is_ordered(key)
+    let read_parent_key = |key: &BatchKey| {
+        let header = Batch::decode_header(&blocks.read_batch_at(*manifest.batches.get(key)?)?.1).ok()?;
+        Some((header.lane, header.sequence.checked_sub(1)?, header.parent))
+    };
+    let is_lane_readable = |tip: BatchKey| {
+        let keys: Vec<_> = std::iter::successors(Some(tip), read_parent_key).collect();
+        keys.iter().any(|key| key.1 == 0) || find_final_tip(tip.0).is_some_and(|key| keys.contains(&key))
     };
     block.height - chain.len() as u64 <= manifest.stored_height
         && list_newest_tips(&chain).all(is_lane_readable)

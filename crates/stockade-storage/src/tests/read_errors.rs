@@ -187,7 +187,8 @@ fn loses_no_block_with_a_commit_vote_whichever_page_is_unreadable() {
         let directory = create_directory();
         let config = StorageConfig { segment_bytes: 1 << 20, ..create_config(directory.path(), &history) };
         let state = store_with_prepared_block(&config, &history);
-        if offset > get_written_length(&fs::read(get_newest_segment(&config)).unwrap()) as u64 {
+        let length = get_written_length(&fs::read(get_newest_segment(&config)).unwrap()) as u64;
+        if offset > length {
             break;
         }
         match open_with_bad_range(&config, offset..offset + PAGE_BYTES as u64) {
@@ -199,6 +200,7 @@ fn loses_no_block_with_a_commit_vote_whichever_page_is_unreadable() {
             }
             Err(error) => {
                 refused_count += 1;
+                assert!(offset > length * 3 / 4, "offset {offset} of {length} holds only final blocks");
                 assert!(error.to_string().contains("Input/output error"), "{error}");
             }
         }
