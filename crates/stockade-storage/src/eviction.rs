@@ -47,6 +47,34 @@ fn read_chain(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> Vec<
     chain
 }
 
+/// Returns whether every proposal and batch of the chain of `block` above the stored final blocks is readable.
+pub fn is_chain_readable(blocks: &BlockStore, manifest: &Manifest, block: BlockRef) -> bool {
+    let mut chain = read_chain(blocks, manifest, block);
+    chain.retain(|(_, proposal)| proposal.header.height > manifest.stored_height);
+    let find_final_tip = |lane| {
+        let heights = (manifest.first_height..=manifest.stored_height).rev();
+        let mut stored_blocks = heights.filter_map(|height| blocks.read_uncached_block(height).ok());
+        stored_blocks
+            .find_map(|stored| stored.block.header.cut.iter().find(|tip| tip.lane == lane).map(get_batch_key))
+    };
+    let read_parent_key = |key: &BatchKey| {
+        let header = Batch::decode_header(&blocks.read_batch_at(*manifest.batches.get(key)?)?.1).ok()?;
+        Some((header.lane, header.sequence.checked_sub(1)?, header.parent))
+    };
+    let is_lane_readable = |tip: BatchKey| {
+        let keys: Vec<_> = std::iter::successors(Some(tip), read_parent_key).collect();
+        keys.iter().any(|key| key.1 == 0) || find_final_tip(tip.0).is_some_and(|key| keys.contains(&key))
+    };
+    block.height - chain.len() as u64 <= manifest.stored_height
+        && list_newest_tips(&chain).all(is_lane_readable)
+}
+
+/// Returns the last batch that `chain` orders in each lane.
+fn list_newest_tips(chain: &[(Location, Proposal)]) -> impl Iterator<Item = BatchKey> {
+    let tips = chain.iter().rev().flat_map(|(_, proposal)| &proposal.header.cut);
+    tips.map(|tip| (tip.lane, get_batch_key(tip))).collect::<BTreeMap<_, _>>().into_values()
+}
+
 /// Returns the pending batches that the chain of `block` orders, or `None` if part of the chain is unreadable.
 fn list_chain_batches(
     blocks: &BlockStore,
@@ -57,10 +85,8 @@ fn list_chain_batches(
     if block.height - chain.len() as u64 > blocks.get_extent().final_height {
         return None;
     }
-    let tips = chain.iter().rev().flat_map(|(_, proposal)| &proposal.header.cut);
-    let newest_tips: BTreeMap<_, _> = tips.map(|tip| (tip.lane, get_batch_key(tip))).collect();
     let mut keys = BTreeSet::new();
-    for mut key in newest_tips.into_values() {
+    for mut key in list_newest_tips(&chain) {
         while let Some(&location) = manifest.batches.get(&key)
             && keys.insert(key)
         {
