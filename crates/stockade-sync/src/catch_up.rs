@@ -201,6 +201,7 @@ impl CatchUp {
     pub fn reset_member(&mut self, peer: ReplicaId) {
         self.peers[peer.to_index()] = Peer::default();
         self.repair.reset_member(peer);
+        self.history.iter_mut().for_each(HistorySync::reset_record);
         self.backfill.reset_member(peer);
         self.divergence.reset_member(peer);
     }
@@ -325,8 +326,9 @@ impl CatchUp {
                 self.events.extend(output.map(SyncEvent::Service));
                 outcome
             }
-            SyncRequest::History(request) => (self.repair)
-                .handle_response(now, position.epochs, peer, request, &body)
+            SyncRequest::History(request) => (self.history.as_mut())
+                .and_then(|history| history.handle_loss_response(position, peer, request, &body))
+                .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, request, body)))
                 .unwrap_or(Outcome::Missing),
             SyncRequest::RecordDigests { last_height, .. } => {
