@@ -137,11 +137,15 @@ pub fn run_wrapped_service<P: Protocol>(
     let read_snapshot = |heights| {
         SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)
     };
-    let Storage { recovered, mut replay, writer, reader } =
+    let Storage { mut recovered, mut replay, writer, reader } =
         stockade_storage::open_with_snapshots(&storage_config, read_snapshot, {
             let notifier = notifier.clone();
             move |event| notifier.send_notification(Notification::Storage(event))
         })?;
+    match read_snapshot(reader.get_final_height() + 1..=u64::MAX) {
+        Ok(checkpoint) => recovered.unreplayed_checkpoints.extend(checkpoint),
+        Err(error) => tracing::warn!(%error, "cannot read a snapshot above the final height"),
+    }
     for proof in &recovered.epoch_proofs {
         epochs.append_proof(proof.clone()).map_err(|cause| NodeError::EpochConflict {
             data_directory: config.data_directory.clone(),

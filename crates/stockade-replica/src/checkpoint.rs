@@ -5,8 +5,8 @@ use std::{collections::VecDeque, io, sync::Arc};
 use stockade_accountability::Governance;
 use stockade_consensus::{Ledger, LedgerState};
 use stockade_types::{
-    Certificate, Checkpoint, EpochChain, EpochChainError, FinalBlock, HistoryReader, ReceiptError,
-    RecoveredState, encode,
+    Certificate, Checkpoint, CheckpointHead, EpochChain, EpochChainError, FinalBlock, HistoryReader,
+    ReceiptError, RecoveredState, encode,
 };
 
 /// Version of the encoding of [`Checkpoint::state`].
@@ -50,12 +50,20 @@ pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Gove
     .ok_or(StartError::Checkpoint(checkpoint.height))
 }
 
+fn decode_head(checkpoint: &Checkpoint) -> Option<CheckpointHead> {
+    let (ledger, governance) = decode_checkpoint(checkpoint).ok()?;
+    let (next_epoch, head) = (governance.build_proposal_report().epoch, ledger.get_head());
+    Some(CheckpointHead { next_epoch, height: head.height, digest: head.digest })
+}
+
 /// The state after the last stored final block.
 pub(crate) struct ReplayedLog {
     pub ledger: Ledger,
     pub governance: Arc<Governance>,
     pub epochs: EpochChain,
     pub newest_certificates: VecDeque<Arc<Certificate>>,
+    /// Of [`RecoveredState::unreplayed_checkpoints`].
+    pub unreplayed_heads: Vec<CheckpointHead>,
 }
 
 pub(crate) fn replay_log(
@@ -98,7 +106,13 @@ pub(crate) fn replay_log(
     known_epochs.check_log_end(&epochs, head.height, head.digest).map_err(StartError::AbandonedLog)?;
     (recovered.unreplayed_headers.iter().try_for_each(|header| known_epochs.check_header(header)))
         .map_err(StartError::AbandonedLog)?;
-    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates })
+    // Earlier releases left such files behind in a log that they had recovered, and that log must still open.
+    let unreplayed_heads: Vec<_> = (recovered.unreplayed_checkpoints.iter().filter_map(decode_head))
+        .filter(|head| head.next_epoch >= epochs.get_newest().epoch.number)
+        .collect();
+    (unreplayed_heads.iter().try_for_each(|head| known_epochs.check_checkpoint_head(head)))
+        .map_err(StartError::AbandonedLog)?;
+    Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads })
 }
 
 /// Writes the replica's part of a snapshot: the checkpoint's ledger state and governance, then the deduplication

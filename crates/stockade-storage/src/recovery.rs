@@ -128,6 +128,12 @@ pub fn recover_log_with_snapshots(
         .filter_map(|body| borsh::from_slice(&body).ok())
         .collect();
     let unreplayed_headers = read_unreplayed_headers(blocks, &manifest, final_height);
+    let unreplayed_checkpoints = (manifest.checkpoints.iter().rev())
+        .take_while(|stored| stored.height > final_height)
+        .filter_map(|stored| blocks.segments.read_record(stored.location, RecordKind::Checkpoint))
+        .filter_map(|body| borsh::from_slice(&body).ok())
+        .take(1)
+        .collect();
     let batches = read_pending_batches(blocks, config, &mut manifest);
     if let Some(path) = blocks.disk.find_bad_sector()? {
         if !signing_state.as_ref().is_some_and(|state| has_promised_records(blocks, &manifest, state)) {
@@ -143,8 +149,15 @@ pub fn recover_log_with_snapshots(
         earlier_log,
     )?;
     let replay = Replay { blocks: blocks.clone(), heights: replay_from_height..=final_height, error: None };
-    let recovered =
-        RecoveredState { signing_state, checkpoint, epoch_proofs, batches, proposals, unreplayed_headers };
+    let recovered = RecoveredState {
+        signing_state,
+        checkpoint,
+        epoch_proofs,
+        batches,
+        proposals,
+        unreplayed_headers,
+        unreplayed_checkpoints,
+    };
     Ok((recovered, replay, appender))
 }
 

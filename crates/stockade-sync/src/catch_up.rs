@@ -8,8 +8,8 @@ use std::{collections::VecDeque, sync::Arc};
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, TokenBucket, Urgency};
 use stockade_types::{
-    BlockHeader, Channel, EpochChain, EpochChainError, EpochProof, FinalBlock, HistoryRequest, Instant,
-    MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, encode,
+    BlockHeader, Channel, CheckpointHead, EpochChain, EpochChainError, EpochProof, FinalBlock,
+    HistoryRequest, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, encode,
 };
 
 use crate::tuning::catch_up::{
@@ -61,6 +61,8 @@ pub struct CatchUp {
     recoveries: RecoveryClaims,
     /// See [`stockade_types::RecoveredState::unreplayed_headers`].
     unreplayed_headers: Vec<BlockHeader>,
+    /// Of [`stockade_types::RecoveredState::unreplayed_checkpoints`].
+    unreplayed_heads: Vec<CheckpointHead>,
     /// The highest height that any linked peer claims, and that `f + 1` of them claim.
     highest_claim: u64,
     vouched_claim: u64,
@@ -91,6 +93,7 @@ impl CatchUp {
             linked: MemberSet::EMPTY,
             recoveries: RecoveryClaims::new(),
             unreplayed_headers: Vec::new(),
+            unreplayed_heads: Vec::new(),
             highest_claim: 0,
             vouched_claim: 0,
             behind_since: None,
@@ -110,9 +113,13 @@ impl CatchUp {
         }
     }
 
-    /// Refuses every epoch proof that contradicts one of `unreplayed_headers`, as for a delivered block.
-    pub fn with_unreplayed_headers(self, unreplayed_headers: Vec<BlockHeader>) -> Self {
-        Self { unreplayed_headers, ..self }
+    /// Refuses every epoch proof that contradicts one of `unreplayed_headers` or `unreplayed_heads`, as for a delivered block.
+    pub fn with_unreplayed_headers(
+        self,
+        unreplayed_headers: Vec<BlockHeader>,
+        unreplayed_heads: Vec<CheckpointHead>,
+    ) -> Self {
+        Self { unreplayed_headers, unreplayed_heads, ..self }
     }
 
     /// Fails if `proof` does not extend `epochs`, or shows that a recovery abandoned the replica's log.
@@ -124,6 +131,7 @@ impl CatchUp {
     ) -> Result<(), EpochChainError> {
         epochs.append_proof(proof)?;
         self.unreplayed_headers.iter().try_for_each(|header| epochs.check_header(header))?;
+        self.unreplayed_heads.iter().try_for_each(|head| epochs.check_checkpoint_head(head))?;
         Ok(epochs.check_log_end(
             context.delivered_epochs,
             context.position.height,

@@ -31,6 +31,15 @@ pub struct RecoveryId {
     pub epoch: u64,
 }
 
+/// The block after which a checkpoint was taken.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct CheckpointHead {
+    /// The epoch of the next block.
+    pub next_epoch: u64,
+    pub height: u64,
+    pub digest: Digest,
+}
+
 /// Proves that the previous epoch's members adopted `epoch`.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct EpochProof {
@@ -178,6 +187,13 @@ impl EpochChain {
             _ if height == 0 => Ok(()),
             _ => self.check_block(delivered_epochs.get_newest().epoch.number, height, digest),
         }
+    }
+
+    /// Fails if a known epoch proof shows that `head` is not on this chain's history.
+    pub fn check_checkpoint_head(&self, head: &CheckpointHead) -> Result<(), ReceiptError> {
+        let proof = head.next_epoch.checked_sub(1).and_then(|index| self.proofs.get(index as usize));
+        let is_closing = proof.is_some_and(|proof| proof.closing_header.height == head.height);
+        self.check_block(head.next_epoch - u64::from(is_closing), head.height, head.digest)
     }
 
     /// Fails if a known closing block shows that `header` is not on this chain's history.

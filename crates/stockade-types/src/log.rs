@@ -113,6 +113,9 @@ pub struct RecoveredState {
     /// If damage has set the start back, the headers of the closing blocks and of the newest readable block that stay
     /// stored above the final height. A later start can replay those blocks, so they count as a part of the log.
     pub unreplayed_headers: Vec<BlockHeader>,
+    /// The newest readable checkpoint and snapshot above the final height. They are used once the log reaches them, even
+    /// if the blocks that they were derived from are lost.
+    pub unreplayed_checkpoints: Vec<Checkpoint>,
 }
 
 /// A request for stored history. Storage answers it; the requester verifies the answer.

@@ -89,6 +89,20 @@ fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
 }
 
 #[test]
+fn reports_the_checkpoint_above_unreadable_blocks() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(3), fixture.get_member(0).storage);
+    let checkpoint = fixture.create_checkpoint(&chain);
+    let record = LogRecord::Checkpoint(checkpoint.clone().into());
+    fixture.write_disk(0, [list_records(&chain, &[]), vec![record]].concat(), None);
+    for block in &chain[1..] {
+        damage_pattern(&storage.directory, &encode(&block.block.summary));
+    }
+    let recovered = stockade_storage::open(&storage, drop).unwrap().recovered;
+    assert_eq!((recovered.unreplayed_headers, recovered.unreplayed_checkpoints), (vec![], vec![checkpoint]));
+}
+
+#[test]
 fn deletes_the_id_runs_of_the_heights_that_the_recovery_reuses() {
     for keeps_log_prefix in [false, true] {
         let fixture = Fixture::new();

@@ -289,6 +289,23 @@ fn signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoc
 }
 
 #[test]
+fn refuses_only_the_checkpoints_of_abandoned_blocks() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(5);
+    let backups = [fixture.write_disk(0, list_records(&chain[..1], &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let is_accepted = |block: &FinalBlock| {
+        let next_epoch = block.header.epoch + u64::from(block.next_epoch.is_some());
+        let head = CheckpointHead { next_epoch, height: block.header.height, digest: block.summary.block };
+        recovery.get_epochs().check_checkpoint_head(&head).is_ok()
+    };
+    let results: Vec<_> = chain.iter().map(|block| is_accepted(&block.block)).collect();
+    assert_eq!(results, [true, false, false, false, false]);
+    assert!(recovery.get_blocks().iter().all(|(block, _)| is_accepted(block)));
+}
+
+#[test]
 fn refuses_a_lost_certificate_at_the_height_of_an_uncertain_block() {
     let fixture = Fixture::new();
     let [kept, lost] = [(0, "b"), (1, "c")].map(|(view, payload)| {

@@ -38,7 +38,7 @@ impl Replica {
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
         let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed } = config;
-        let ReplayedLog { ledger, governance, epochs, newest_certificates } =
+        let ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads } =
             replay_log(&known_epochs, &recovered, replay)?;
         epochs
             .get_proofs()
@@ -65,7 +65,8 @@ impl Replica {
             ),
             early_bodies: Default::default(),
             monitor: LeaderMonitor::new(now.instant),
-            catch_up: CatchUp::new(id).with_unreplayed_headers(recovered.unreplayed_headers),
+            catch_up: CatchUp::new(id)
+                .with_unreplayed_headers(recovered.unreplayed_headers, unreplayed_heads),
             guard: SigningGuard::new(&seed, signing_state.clone()),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),

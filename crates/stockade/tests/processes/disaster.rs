@@ -368,6 +368,43 @@ fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() 
     check_missed_recovery(true, true);
 }
 
+/// Replica 3 misses a recovery, and its log is put back to a prefix of the recovered one. Its snapshots remain.
+#[test]
+fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks() {
+    let mut group = Group::start("--parameter block_interval_ms=10 --set snapshots.interval_blocks=16");
+    let path = group.get_path().to_owned();
+    let get_status = |group: &Group, key: &str| group.get(3, "/v1/status").1[key].as_u64();
+    group.save_message(3, &create_request(b"kept"));
+    let kept_height = back_up_replica(&group, 3, "old")["certified_height"].as_u64().unwrap();
+    // The prepared blocks and the recovery's own blocks follow the backup's.
+    wait_until("a snapshot is above the heights of the recovery", || {
+        group.save_message(3, &create_request(b"lost"));
+        get_status(&group, "certified_snapshot_height") > Some(kept_height + 40)
+    });
+    stop_all(&mut group);
+    fs::rename(path.join("replica-3/data/snapshots"), path.join("snapshots")).unwrap();
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    run_command(&path, "backup restore --config replica-3/config.toml --backup old");
+    fs::remove_dir_all(path.join("replica-3/data/snapshots")).unwrap();
+    fs::rename(path.join("snapshots"), path.join("replica-3/data/snapshots")).unwrap();
+
+    fs::copy(path.join("group.toml"), path.join("old.toml")).unwrap();
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    for step in ["sign", "sign", "apply"] {
+        (0..3).for_each(|replica| drop(run_command(&path, &format_step(step, replica, "old"))));
+    }
+    let config_path = path.join("replica-3/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config.replace("group.toml", "old.toml")).unwrap();
+    (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
+    let marker_path = path.join("replica-3/data/abandoned");
+    wait_until("replica 3 stops", || marker_path.exists());
+    assert!(!group.stop_replica(3, Signal::SIGKILL));
+
+    fs::remove_file(marker_path).and_then(|()| fs::write(&config_path, config)).unwrap();
+    assert_command_fails(&path, "run --config replica-3/config.toml", "abandoned the stored log");
+}
+
 #[test]
 fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
     let (mut group, payload) =

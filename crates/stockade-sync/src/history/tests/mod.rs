@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod fixture;
+mod lost_batches;
 mod network;
 mod repair;
 mod verification;
