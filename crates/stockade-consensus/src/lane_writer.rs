@@ -191,6 +191,16 @@ impl LaneWriter {
         }
     }
 
+    /// Drops the unsealed large messages for whose id and expiry `is_saved` holds. Returns whether it holds for any large
+    /// message that is not final, sealed or not.
+    pub fn drop_saved_messages(&mut self, is_saved: impl Fn(Digest, u64) -> bool) -> bool {
+        let pending_count = self.pending_large.len();
+        self.pending_large.retain(|message| !is_saved(message.get_id(), message.get_expiry_ms()));
+        self.pending_large_bytes = self.pending_large.iter().map(get_fragments_charge).sum();
+        self.pending_large.len() < pending_count
+            || self.sealed[1].iter().any(|message| is_saved(message.id, message.expires_at_ms))
+    }
+
     /// Seals the oldest large message if it fits the window of the bulk lane, whose final tip is `final_tip`.
     pub fn seal_fragments(&mut self, final_tip: LaneTip) -> Option<Vec<Arc<Batch>>> {
         let room_bytes = (final_tip.offset + BULK_WINDOW_BYTES).saturating_sub(self.tips[1].offset);

@@ -72,6 +72,8 @@ pub struct Peer {
     pub status_round_trip: Duration,
     pub position: Position,
     pub heard_at: Option<Instant>,
+    /// When the peer's last symbol arrived.
+    pub symbol_received_at: Option<Instant>,
     /// The height of the newest commit vote that arrived.
     pub commit_height: u64,
     /// The same for prepare votes.
@@ -90,6 +92,7 @@ impl Default for Peer {
             status_round_trip: Duration::ZERO,
             position: Position::default(),
             heard_at: None,
+            symbol_received_at: None,
             commit_height: 0,
             prepare_height: 0,
             recent_batches: VecDeque::new(),
@@ -121,6 +124,11 @@ impl Peer {
     /// delivered counts, because a member whose block is final before its prepare certificate casts no commit vote.
     pub fn get_voted_height(&self) -> u64 {
         self.commit_height.max(self.prepare_height.min(self.position.height))
+    }
+
+    /// Returns when the last status or symbol arrived. On a slow link, a status queues behind the symbols of a large body.
+    pub(crate) fn get_last_activity(&self) -> Option<Instant> {
+        self.heard_at.max(self.symbol_received_at)
     }
 
     pub fn is_heard_within(&self, now: Instant, timeout: Duration) -> bool {

@@ -11,7 +11,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use stockade_consensus::{Context, LaneFacts, LaneWriter, Orderer, SealedMessage, is_large_message};
+use stockade_consensus::{
+    BulkWait, Context, LaneFacts, LaneWriter, Orderer, SealedMessage, is_large_message,
+};
 use stockade_gossip::LaneSender;
 use stockade_types::{
     Batch, BatchKind, Channel, Digest, Epoch, Instant, LaneId, LaneTip, MAX_BATCH_BODY_BYTES, Message,
@@ -66,8 +68,14 @@ pub(crate) struct OwnLanes {
     turn: (u64, Instant),
     /// Each synced batch of the main lane that is not proposed, with the time at which this leader was first sent it.
     unproposed: VecDeque<(u64, Instant)>,
-    /// The bulk lane's proposed sequence, and since when its next message has waited while blocks had room.
-    bulk_waiting: Option<(u64, Instant)>,
+    /// The bulk lane's proposed sequence, and the wait of its next message.
+    bulk_wait: Option<(u64, BulkWait)>,
+    /// Since when contention for the budget has not excused that wait.
+    bulk_unexcused_since: Option<Instant>,
+    /// A sealed message uses capacity even if another lane saves it first. So while clients retry large messages at other
+    /// replicas, one is sealed only if at most `max_unproposed_bulk_bytes` wait for a proposal.
+    late_sealing_until: Instant,
+    max_unproposed_bulk_bytes: u64,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
     /// Admitted messages that this replica will not save, until the end of the step.
@@ -201,7 +209,7 @@ impl OwnLanes {
         let [unordered_bytes, _] = self.get_unordered_bytes(context, orderer);
         LaneFacts {
             has_unordered_batches: unordered_bytes > 0,
-            omitted_since: self.bulk_waiting.map(|(_, since)| since + BULK_OMISSION_DELAY),
+            omitted_since: self.bulk_unexcused_since.map(|since| since + BULK_OMISSION_DELAY),
             largest_block_demand: self.peak_demand.0.max(unordered_bytes / COMMIT_INTERVALS),
             ..LaneFacts::default()
         }
@@ -323,10 +331,14 @@ impl OwnLanes {
     ) -> Vec<Arc<Batch>> {
         let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
         let has_main_gap = self.has_gap_after(main_tip);
+        let max_bulk_offset = match now < self.late_sealing_until {
+            true => orderer.get_proposed_tip(bulk_tip.lane).offset + self.max_unproposed_bulk_bytes,
+            false => u64::MAX,
+        };
         let Some(writer) = &mut self.writer else { return Vec::new() };
         let seal_fragments = || {
             writer.drop_expired_messages(orderer.get_ledger().get_head().timestamp_ms);
-            writer.seal_fragments(bulk_tip)
+            (writer.get_tips()[1].offset <= max_bulk_offset).then(|| writer.seal_fragments(bulk_tip))?
         };
         let mut batches: Vec<_> = std::iter::from_fn(seal_fragments).flatten().collect();
         // Only a record can end a gap, and every member's main lane may have one.
@@ -435,7 +447,7 @@ impl OwnLanes {
     pub fn restart_sending(&mut self, now: Instant) {
         self.resend_batches();
         self.turn = (0, now);
-        (self.queue_delays, self.bulk_waiting) = Default::default();
+        (self.queue_delays, self.bulk_wait, self.bulk_unexcused_since) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
     }
@@ -466,7 +478,7 @@ impl OwnLanes {
         gossip: &mut Gossip,
         fair_round: Option<Duration>,
     ) {
-        let is_contended = fair_round.is_some();
+        self.update_bulk_wait(context, orderer, fair_round.is_some());
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
@@ -483,6 +495,8 @@ impl OwnLanes {
             let waiting_bytes = self.writer.as_ref().map_or(0, |writer| writer.get_unordered_bytes(tip));
             queue_delay.record_block(now, (tip.offset, waiting_bytes), normal_wait, interval);
         }
+        // Twice the bytes in transit, so that the lane's rate can still rise.
+        self.max_unproposed_bulk_bytes = self.queue_delays[1].estimate_proposed_bytes(2 * normal_wait);
         self.cadence.observe_proposed_sequence(sequence, context.get_block_interval());
         self.unproposed.retain(|&(published_sequence, _)| published_sequence > sequence);
         if sequence != self.advanced.0 {
@@ -506,13 +520,6 @@ impl OwnLanes {
                     idle_time >= 2 * interval || age >= normal_wait + OVERDUE_INTERVAL
                 }
         };
-        let bulk_sequence = bulk_tip.sequence;
-        let is_bulk_waiting = !is_contended && self.senders[1].get_batch(bulk_sequence + 1).is_some();
-        self.bulk_waiting = self
-            .bulk_waiting
-            .filter(|waiting| waiting.0 == bulk_sequence)
-            .or(Some((bulk_sequence, now)))
-            .filter(|_| is_bulk_waiting);
         if leader != context.id
             && now >= self.next_overdue_at
             && self.unproposed.front().is_some_and(is_overdue)
@@ -531,6 +538,26 @@ impl OwnLanes {
                 .members
                 .iter()
                 .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+        }
+    }
+
+    fn update_bulk_wait(&mut self, context: &Context, orderer: &Orderer, is_contended: bool) {
+        let sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
+        // A correct leader makes a limited lane wait.
+        let is_waiting = self.senders[1].get_batch(sequence + 1).is_some()
+            && !context.limited_members.contains(context.id);
+        if self.bulk_wait.take_if(|wait| !is_waiting || wait.0 != sequence).is_some() {
+            self.bulk_unexcused_since = None;
+        }
+        if is_waiting {
+            let (_, wait) = self.bulk_wait.get_or_insert_with(|| {
+                let lanes = context.membership.members.iter().flat_map(LaneId::both_of);
+                (sequence, BulkWait::new(lanes.map(|lane| orderer.get_proposed_tip(lane)).collect()))
+            });
+            let is_within_bound =
+                wait.record_block(context.get_parameters(), |lane| orderer.get_proposed_tip(lane).offset);
+            self.bulk_unexcused_since = (self.bulk_unexcused_since.or(Some(context.now.instant)))
+                .filter(|_| !(is_contended && is_within_bound));
         }
     }
 
@@ -556,6 +583,12 @@ impl OwnLanes {
                     self.dropped_ids.entry(cause).or_default().push(id);
                 }
             }
+        }
+        // The callers of a dropped message have their receipts from the other lane's copy.
+        if writer
+            .drop_saved_messages(|id, expires_at_ms| ledger.find_final_index(id, expires_at_ms).is_some())
+        {
+            self.late_sealing_until = now + LATE_SEALING_DURATION;
         }
     }
 }

@@ -86,6 +86,13 @@ impl QueueDelay {
         }
     }
 
+    /// Returns the bytes that are proposed within `duration`, at the rate of the last target delay.
+    pub fn estimate_proposed_bytes(&self, duration: Duration) -> u64 {
+        let sampled_time =
+            self.samples.front().map_or(Duration::ZERO, |oldest| self.service_time - oldest.service_time);
+        (self.limit_bytes as f64 * duration.div_duration_f64(sampled_time.max(duration))) as u64
+    }
+
     fn update_rates(&mut self, now: Instant, elapsed: Duration) {
         let offered_bytes = std::mem::take(&mut self.offered_bytes) as f64;
         let update_mean = |rate: f64, duration: Duration| {

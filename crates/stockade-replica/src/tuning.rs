@@ -57,9 +57,11 @@ pub(crate) const CHECKS_PER_CHAIN: usize = 4;
 pub(crate) const BULK_TRANSFER_ALLOWANCE: Duration = from_ms(2_000);
 /// Before their delay is measured, all bulk lanes together admit this much of the capacity: half of the API's timeout.
 pub(crate) const MAX_BULK_BURST: Duration = from_ms(5_000);
+/// Large messages are sealed late for this long after another lane has saved one of them. It covers the longest queue.
+pub(crate) const LATE_SEALING_DURATION: Duration = MAX_BULK_BURST;
 /// Large messages are refused once the leader is silent for this long, which outlasts a normal view change.
 pub(crate) const LEADER_LINK_TIMEOUT: Duration = from_ms(1_000);
-/// A large message counts as omitted once it has waited this long while blocks had room.
+/// A large message counts as omitted once it has waited this long without the excuse of contention.
 pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 
 /// The replica is ready while a quorum has echoed a status that it sent within this time and a round trip.

@@ -292,10 +292,11 @@ impl LeaderMonitor {
             .scale_timeout(context, get_silence_timeout(context) + self.succession.get_slack(context))
             - lead;
         let peer = &context.peers[leader];
-        let is_heard = peer.is_heard_within(context.now.instant, timeout)
+        let is_heard = peer.is_linked
+            && peer.get_last_activity().is_some_and(|active_at| context.now.instant - active_at < timeout)
             && (peer.position.is_voter || peer.position.epoch < context.membership.epoch.number);
         if is_heard {
-            self.review_at = peer.heard_at.map(|heard_at| heard_at + timeout);
+            self.review_at = peer.get_last_activity().map(|active_at| active_at + timeout);
         }
         leader != context.id && !is_heard
     }
@@ -314,7 +315,8 @@ impl LeaderMonitor {
             PROGRESS_TIMEOUT + 2 * (allowed.delivery + context.timing.voter_round_trip),
         ) + 2 * orderer.get_paced_interval(context);
         if self.has_view_progress {
-            let heard_at = context.peers[leader].heard_at.filter(|_| leader != context.id).unwrap_or(now);
+            let heard_at =
+                context.peers[leader].get_last_activity().filter(|_| leader != context.id).unwrap_or(now);
             let used_slack = self.delays.get_used_slack(context, orderer, self.succession.get_slack(context));
             self.succession.record_used_slack(
                 used_slack.max((now - heard_at).saturating_sub(get_silence_timeout(context))),

@@ -92,10 +92,13 @@ impl Orderer {
         let block = BlockId::from(proposal.to_block_ref());
         let is_accepted = self.is_height_in_window(block.height)
             && self.accept_proposal(context, proposal.clone()) == Ok(true);
-        if self.blocks.get_proposal(block).is_some() {
+        let is_known = self.blocks.get_proposal(block).is_some();
+        if is_known {
             self.starvation.excuse_blocks(block.height);
         }
-        if !is_accepted || batches.is_empty() || self.bodies.has_decoded_copy(block) {
+        // A block does not wait for the fragments that a later one orders, so it can be final before they are decoded.
+        let is_final = is_known && block.height <= self.get_final_height();
+        if !(is_accepted || is_final) || batches.is_empty() || self.bodies.has_decoded_copy(block) {
             return;
         }
         let mut room_bytes = get_max_decoded_bytes(context);
@@ -105,11 +108,18 @@ impl Orderer {
             room_bytes = room_bytes.checked_sub(batch.charge_bytes)?;
             Some(Arc::new(batch))
         };
-        let batches: Vec<_> = batches.iter().map_while(decode_batch).collect();
+        let mut batches: Vec<_> = batches.iter().map_while(decode_batch).collect();
+        if is_final {
+            batches.retain(|batch| {
+                batch.header.lane.is_bulk()
+                    && batch.header.sequence > self.get_final_tip(batch.header.lane).sequence
+            });
+        }
         // No header states the fragments that travel ahead of their block.
         let fragments = batches.iter().filter(|batch| batch.header.lane.is_bulk());
         self.load.record_bytes(context, fragments.map(|batch| batch.charge_bytes).sum());
-        self.bodies.insert_decoded_copy(block, &proposal.header.cut, batches);
+        let cut = if is_final { &[][..] } else { &proposal.header.cut };
+        self.bodies.insert_decoded_copy(block, cut, batches);
         self.has_new_data = true;
     }
 

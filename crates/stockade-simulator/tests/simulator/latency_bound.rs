@@ -1,4 +1,4 @@
-//! Cases in which promise 2 does not hold under an honest leader. Each test asserts the promise, and is expected to fail.
+//! Cases in which promise 2 does not hold under an honest leader. Each test asserts the promise, and most are expected to fail.
 //! All times are simulated.
 
 use std::{cell::RefCell, collections::VecDeque, rc::Rc, time::Duration};
@@ -85,21 +85,40 @@ fn silent_members_on_uneven_geography_stay_within_the_bound() {
     assert_within_bound(measure(&mut simulation), baseline);
 }
 
-/// The default capacity overstates links of 100 Mbit/s, so bursts delay the votes.
+/// Offers a message of the largest size every `interval_ms` for 10 s. The default capacity overstates the links of 100 Mbit/s.
+fn check_leader_on_slow_links(member_count: usize, round_trip_ms: u64, interval_ms: u64) {
+    let (mut config, round_trip) =
+        (create_wide_area_config(member_count), Duration::from_millis(round_trip_ms));
+    (config.network.round_trip, config.network.uplink_bytes_per_s) =
+        (round_trip..=round_trip, Some(12_500_000));
+    let mut simulation = start_steady_group(config).unwrap();
+    simulation.set_message_rate(100.0);
+    for entry in (0..member_count).cycle().take(10_000 / interval_ms as usize) {
+        offer_payload(&mut simulation, entry, MAX_PAYLOAD_BYTES);
+        simulation.run_for(Duration::from_millis(interval_ms)).unwrap();
+        assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
+    }
+}
+
+#[test]
+fn keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols() {
+    check_leader_on_slow_links(4, 20, 500);
+}
+
+/// Otherwise only the leader holds the fragments, and every member requests them from it.
+#[test]
+fn keeps_fragments_that_are_decoded_after_their_block_is_final() {
+    check_leader_on_slow_links(7, 25, 600);
+}
+
+/// The load exceeds or nearly fills the leader's uplink, whose queue then delays proposals by a second.
 #[test]
 #[should_panic(expected = "an honest leader was replaced")]
 fn keeps_an_honest_leader_on_links_that_are_slower_than_the_capacity() {
-    for round_trip in [20, 10, 15, 25, 30, 40, 60].map(Duration::from_millis) {
-        let mut config = create_wide_area_config(4);
-        (config.network.round_trip, config.network.uplink_bytes_per_s) =
-            (round_trip..=round_trip, Some(12_500_000));
-        let mut simulation = start_steady_group(config).unwrap();
-        simulation.set_message_rate(100.0);
-        for entry in (0..4).cycle().take(60) {
-            offer_payload(&mut simulation, entry, MAX_PAYLOAD_BYTES);
-            simulation.run_for(Duration::from_millis(166)).unwrap();
-            assert_eq!(get_highest_view(&simulation), 0, "an honest leader was replaced");
-        }
+    for round_trip_ms in [60, 15, 10, 20, 25, 30, 40] {
+        [166, 333]
+            .into_iter()
+            .for_each(|interval_ms| check_leader_on_slow_links(4, round_trip_ms, interval_ms));
     }
 }
 

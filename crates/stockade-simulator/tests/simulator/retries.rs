@@ -1,4 +1,4 @@
-//! Clients that retry large messages at other replicas after an outage. Each admitted copy uses capacity.
+//! Clients that retry large messages at other replicas after an outage. Each sealed copy uses capacity.
 
 use std::time::Duration;
 
@@ -32,13 +32,11 @@ fn recovers_at_a_quarter_of_the_capacity_if_clients_retry_every_second() -> Test
 }
 
 #[test]
-#[should_panic(expected = "the group is still saturated")]
 fn recovers_at_half_of_the_capacity_if_clients_retry_every_second() {
     check_recovery(10.0, false).unwrap();
 }
 
 #[test]
-#[should_panic(expected = "the group is still saturated")]
 fn recovers_at_half_of_the_capacity_if_clients_back_off() {
     check_recovery(10.0, true).unwrap();
 }

@@ -1,15 +1,15 @@
-//! A hostile leader and its colluders raise latency without a view change. Each test that CI runs asserts promise 2, and is
-//! expected to fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
+//! A hostile leader and its colluders raise latency without a view change. Each test that CI runs asserts promise 2, and most
+//! are expected to fail. See `journal/independent-attack-coded-path.md`. All times are simulated.
 
 use std::{rc::Rc, time::Duration};
 
 use stockade_consensus::Phase;
 use stockade_replica::{
-    Protocol,
+    Admission, Protocol,
     wire::{Control, Frame},
 };
 use stockade_simulator::{Config, Simulation, Violation, adversaries::*};
-use stockade_types::{Batch, Instant, Message, Parameters};
+use stockade_types::{Batch, Instant, MAX_PAYLOAD_BYTES, Message, Parameters};
 
 use crate::script::*;
 
@@ -128,10 +128,8 @@ fn starving_leader_with_distant_colluders_stays_within_the_bound() {
     check_attack(Attack { colluder_round_trip_ms: Some(600), ..LOADING_ATTACK });
 }
 
-/// Its claim that lanes wait for the budget excuses the omission.
-#[test]
-#[should_panic(expected = "the leader still omits the large messages after 20 s")]
-fn replaces_a_leader_that_omits_the_large_messages_of_all_members() {
+/// It claims that lanes wait for the budget, and host 1 has a load of `payload_bytes` per block.
+fn check_omission_of_large_messages(payload_bytes: usize) {
     let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
     FrameLog::install(&mut simulation, |sender, _, frame| {
         get_status_mut(frame)
@@ -141,8 +139,43 @@ fn replaces_a_leader_that_omits_the_large_messages_of_all_members() {
         !matches!(frame, Frame::Batch(encoding) if Batch::decode_header(encoding).unwrap().lane.is_bulk())
     });
     (1..4).for_each(|entry| _ = submit_payload(&mut simulation, entry, 40_000));
-    run_load(&mut simulation, &[1], 16, 500).unwrap();
+    run_load(&mut simulation, &[1], payload_bytes, 500).unwrap();
     assert!(get_highest_view(&simulation) > 0, "the leader still omits the large messages after 20 s");
+}
+
+#[test]
+fn replaces_a_leader_that_omits_the_large_messages_of_all_members() {
+    check_omission_of_large_messages(16);
+}
+
+/// Two members fill both of their lanes, so the largest messages wait longer than a leader without contention may take.
+#[test]
+fn no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler() -> TestResult {
+    let mut config = create_wide_area_config(7);
+    config.parameters.capacity_bytes_per_s = 1_000_000;
+    let mut simulation = start_steady_group(config)?;
+    for step in 0..300 {
+        for (filler, payload_bytes) in [(5, 30_000), (6, 30_000), (5, MAX_PAYLOAD_BYTES), (6, 1_500_000)] {
+            let is_due = payload_bytes == 30_000 || step % 20 == 0;
+            while is_due && offer_payload(&mut simulation, filler, payload_bytes) == Admission::Admitted {}
+        }
+        if step == 10 {
+            for (entry, payload_bytes) in [(1, MAX_PAYLOAD_BYTES), (2, MAX_PAYLOAD_BYTES), (3, 40_000)] {
+                assert_eq!(offer_payload(&mut simulation, entry, payload_bytes), Admission::Admitted);
+            }
+        }
+        simulation.run_for(Duration::from_millis(100))?;
+        (1..5)
+            .for_each(|host| assert_eq!(simulation.get_status(host).unwrap().suspicion, None, "step={step}"));
+    }
+    Ok(())
+}
+
+/// The ordered bytes of the other lanes extend the wait that a correct leader can need.
+#[test]
+#[should_panic(expected = "the leader still omits the large messages after 20 s")]
+fn replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds() {
+    check_omission_of_large_messages(20_000);
 }
 
 /// Runs each attack for 20 s and prints the view and the latency of the last 12 s.
