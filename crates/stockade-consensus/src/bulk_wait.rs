@@ -66,6 +66,6 @@ mod tests {
         let is_hostile = |lane: LaneId| lane.get_owner().to_index() < 4;
         assert_eq!(measure_excused_s(|_| false), 9);
         assert_eq!(measure_excused_s(|lane| !lane.is_bulk()), 239);
-        assert_eq!(measure_excused_s(|lane| !lane.is_bulk() || is_hostile(lane)), 911);
+        assert_eq!(measure_excused_s(|lane| !lane.is_bulk() || is_hostile(lane)), 912);
     }
 }

@@ -1,0 +1,18 @@
+# A leader omitted the large messages of all members, and stayed
+
+Found by a model's reading of the code, and confirmed in the simulator.
+
+**Cause.** The leader's claim that lanes wait for its budget restarted the timer of a large message, without a limit and even if its blocks were empty.
+
+**Fix.** A correct leader divides at least the least spare rate fairly among the waiting lanes. `BulkWait` adds up that rate, and accepts the claim only while ordered bytes
+account for it. Each lane counts up to the most that fair queueing can give it before the message's turn.
+
+**Cost.** One offset per lane while a large message waits.
+
+**Still open.** The bound is the worst case of a correct leader, since one honest accuser and `f` hostile ones replace a leader. It is about 17 s at light load,
+4 minutes at 13 loaded members, and 15 minutes if four colluders add large messages. A correct leader at the least spare rate really needs minutes
+behind `f` members' filler. The bound is loose in counting established load as spare, which a voter cannot exclude: a restarted leader knows no established load.
+
+**Tests.** `replaces_a_leader_that_omits_the_large_messages_of_all_members`, `each_lane_excuses_a_finite_wait` and
+`no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler`.
+`replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds` is expected to fail.
