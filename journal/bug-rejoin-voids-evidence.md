@@ -15,4 +15,13 @@ epoch. The backoff doubles up to 23 hours, and is reset after a week.
 A second model tried to refute the second point, and could not while an honest start from an old disk must stay unpunished. The first is no impossibility: old
 epochs could be kept on disk only, and a rejoin could need an approval after some number.
 
+A third model built both, and kept neither:
+
+- A proof that ignores the start id passes `lane_that_is_forked_under_two_start_ids_convicts_its_owner`, and expels the honest member of
+  `keeps_a_member_that_signs_a_sequence_again_while_a_hostile_member_holds_the_older_batch`. The two proofs have the same form, and a start cannot await the
+  hostile holder of the older batch, so no rule passes both.
+- Refusing a member's rejoins after 21 in a row passes `epoch_chain_stops_growing_while_one_member_rejoins`, but a week's pause resets that count, so the chain
+  still grows. Only a count that never resets bounds it. That leaves an honest member on a disposable disk without a vote after that many restarts, until a quorum
+  of operators reinstates it. Such a member is more common than months of hostile rejoins, and costs more than 0.4 MB a day. Keeping old epochs on disk only was not built.
+
 **Tests.** `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.

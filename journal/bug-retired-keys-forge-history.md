@@ -19,6 +19,11 @@ A second model tried to refute this, and could not for receipts and evidence in 
 block, or from the block that ordered the evidence, to a closing header in the verifier's group file. Holders would have to fetch it after the epoch closes.
 That was not built.
 
+A third model made `stockade verify` refuse all evidence of a retired key. That passes `refuses_evidence_that_a_removed_members_key_signs_later`, and refuses
+the document of every real conviction once the group file has the removal. Signatures are deterministic, so the forged document equals, byte for byte, the one from
+an execution in which that member equivocated before its removal. The two group files differ only in digests that the verifier cannot open. No verifier that accepts
+the documents of earlier releases can therefore refuse it. Naming the evidence in the epoch that removes the member would cover later removals, and was not built.
+
 **Tests.** `blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block`,
 `closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary`,
 `certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`, and

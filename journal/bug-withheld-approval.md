@@ -1,0 +1,16 @@
+# A hostile member chooses when an approved change takes effect
+
+A model's review of the membership rules found it. Each signer checks that the next epoch has a running quorum, but a proposal stays open for seven days. A hostile
+member can add the last approval days later, when another member is down and nobody is ready to start the added one.
+
+**Cause.** `--add`, `--replace` and `--rekey` count a member before it runs, so that member uses up the fault budget until an operator starts it.
+
+**Attempt.** Proposals without learners ended after one day. The test passes, but the hostile member still picks any moment of that day, and operators who take
+longer must start again. It was not kept.
+
+**Why no rule closes it.** Take two executions with the same first `q - 1` approvals, and the last one ordered a time `t` later. In one the last signer is honest
+and slow, and in the other it is hostile. The logs are equal, so every `t` that operators may take is open to the hostile member too. A check of the running members at
+the adoption does not separate them either: the hostile member runs until the epoch begins, and the other member may fail just after it. Only a change that waits for
+its new member is safe at any time, which `--add-learner` does.
+
+**Test.** `withheld_approval_does_not_adopt_a_change_days_later` is expected to fail.
