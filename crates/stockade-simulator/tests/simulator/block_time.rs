@@ -199,3 +199,18 @@ fn admits_a_message_whose_lifetime_is_less_than_the_lead() {
     let is_expired = matches!(simulation.offer_message(1, message), Admission::PastExpiry);
     assert!(!is_expired, "a message with 30 s to live by the correct clocks is past its expiry");
 }
+
+#[test]
+fn member_of_an_idle_group_rejoins_promptly_during_a_large_lead() -> TestResult {
+    let mut simulation = start_group_with_lead(create_idle_config(4))?;
+    let started_ms = simulation.get_blocks().last().unwrap().header.timestamp_ms;
+    simulation.run_for(Duration::from_secs(10))?;
+    let advance_ms = simulation.get_blocks().last().unwrap().header.timestamp_ms - started_ms;
+    assert!((4_000..6_000).contains(&advance_ms), "block time advanced by {advance_ms} ms in 10 s");
+    simulation.apply_fault(Fault::EraseDisk(3))?;
+    simulation.apply_fault(Fault::Restart(3))?;
+    simulation.run_until(Duration::from_secs(6), |simulation| {
+        simulation.get_status(3).is_some_and(|status| status.is_ready && status.epoch == 1)
+    })?;
+    Ok(())
+}
