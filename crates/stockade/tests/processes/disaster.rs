@@ -153,7 +153,9 @@ fn recovers_from_an_old_backup_and_reports_what_is_lost() {
 #[test]
 fn members_start_after_a_second_recovery_from_one_backup() {
     let mut group = Group::start("--parameter block_interval_ms=10");
-    group.save_message(0, &create_request(b"kept"));
+    // A block that the backup has only as prepared lies above `end_index`.
+    let height = group.save_message(0, &create_request(b"kept"))["height"].as_u64().unwrap();
+    wait_until("the block is synced", || group.get(0, "/v1/status").1["height"].as_u64() > Some(height + 1));
     back_up_replica(&group, 0, "old");
     for options in ["", "--discard-later-epochs"] {
         stop_all(&mut group);
