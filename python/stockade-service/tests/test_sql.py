@@ -221,7 +221,7 @@ def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
         pytest.param("CREATE INDEX new ON items (value)", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
         "CREATE TRIGGER new AFTER DELETE ON items BEGIN SELECT 1; END",
         "ALTER TABLE items ADD COLUMN extra",
-        pytest.param("DROP TRIGGER copy", marks=pytest.mark.xfail(strict=True, raises=AssertionError)),
+        "DROP TRIGGER copy",
         "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; DROP TABLE new",
     ],
 )
@@ -242,6 +242,15 @@ def test_index_that_the_schema_gained_does_not_change_the_digest(tmp_path):
     for height, script in enumerate(["SELECT 1", "CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID"], 2):
         assert apply_statements(upgraded, height, script)[1] == apply_statements(created, height, script)[1]
         assert encode_snapshot(upgraded) == encode_snapshot(created)
+
+
+@pytest.mark.parametrize("is_first", [False, True])
+def test_trigger_that_the_schema_gained_does_not_change_the_digest(tmp_path, is_first):
+    trigger = "; CREATE TRIGGER gained AFTER DELETE ON items BEGIN SELECT 1; END;"
+    text = StatementRunner.schema
+    text = text.replace("CREATE TRIGGER", f"{trigger} CREATE TRIGGER") if is_first else text + trigger
+    state = State(ScriptRunner(text), shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state"))
+    assert apply_statements(state, 2).state_digest.hex() == (RELEASED_DIRECTORY / "digest").read_text()
 
 
 def test_index_that_the_schema_lost_does_not_change_the_digest(tmp_path):
@@ -304,3 +313,58 @@ def test_snapshot_writes_nothing_to_the_database(tmp_path):
 def test_database_in_memory_is_refused():
     with pytest.raises(ValueError, match="must be a file"):
         State(ScriptRunner(), Path(":memory:"))
+
+
+ORDER_SCHEMA = """
+    PRAGMA foreign_keys = ON;
+    CREATE TABLE users (key PRIMARY KEY, mail, phone, credit) WITHOUT ROWID;
+    CREATE TABLE events (key PRIMARY KEY, name) WITHOUT ROWID;
+"""
+ORDERED_OBJECTS = {
+    "INDEX": {"mail": "UNIQUE INDEX mail ON users (mail)", "phone": "UNIQUE INDEX phone ON users (phone)"},
+    "TRIGGER": {
+        name: f"TRIGGER {name} AFTER DELETE ON users "
+        f"BEGIN INSERT INTO events SELECT count(*), '{name}' FROM events; END"
+        for name in ("mail", "phone")
+    },
+    "TABLE": {
+        name: f"TABLE {name} (key PRIMARY KEY REFERENCES users ON DELETE CASCADE) WITHOUT ROWID; CREATE TRIGGER {name} "
+        f"AFTER DELETE ON {name} BEGIN INSERT INTO events SELECT count(*), '{name}' FROM events; END"
+        for name in ("mail", "phone")
+    },
+}
+
+
+@pytest.mark.parametrize("kind", ORDERED_OBJECTS)
+@pytest.mark.parametrize("initial_names", [(), ("mail",), ("phone",), ("mail", "phone")])
+@pytest.mark.parametrize("is_one_block", [False, True])
+def test_restore_keeps_the_order_of_creation_that_decides_results(tmp_path, kind, initial_names, is_one_block):
+    definitions = ORDERED_OBJECTS[kind]
+    service = ScriptRunner(ORDER_SCHEMA + "".join(f"CREATE {definitions[name]};" for name in initial_names))
+    changes = [] if "phone" in initial_names else [f"CREATE {definitions['phone']}"]
+    changes += [f"DROP {kind} IF EXISTS mail", f"CREATE {definitions['mail']}"]
+    state, blocks = State(service, tmp_path / "state"), [changes] if is_one_block else [[item] for item in changes]
+    for height, block in enumerate(blocks, 1):
+        apply_statements(state, height, *block)
+    copy = check_copies(tmp_path, service, state, height)
+    script = """
+        INSERT INTO users VALUES (1, 'a', 1, 0), (2, 'b', 2, 0), (3, 'c', 3, 0);
+        INSERT INTO users VALUES (4, 'a', 2, 0) ON CONFLICT DO UPDATE SET credit = 1;
+    """
+    script += "INSERT INTO mail VALUES (3); INSERT INTO phone VALUES (3);" if kind == "TABLE" else ""
+    script += "DELETE FROM users WHERE key = 3; CREATE VIEW later AS SELECT 1"
+    assert apply_statements(copy, height + 2, script) == apply_statements(state, height + 3, script)
+
+
+def test_schema_change_copies_the_schema_once_for_all_triggers(tmp_path, monkeypatch):
+    script = "".join(
+        f"CREATE TABLE t{number} (key PRIMARY KEY) WITHOUT ROWID; "
+        f"CREATE TRIGGER t{number} AFTER INSERT ON t{number} BEGIN DELETE FROM items; END;"
+        for number in range(20)
+    )
+    state, connect, paths = State(ScriptRunner(), tmp_path / "state"), sqlite3.connect, []
+    monkeypatch.setattr(sqlite3, "connect", lambda path, **options: paths.append(path) or connect(path, **options))
+    apply_statements(state, 1, script)
+    assert paths.count(":memory:") == 1
+    with pytest.raises(ValueError, match="'last' fires itself"):
+        apply_statements(state, 2, "CREATE TRIGGER last AFTER INSERT ON t19 BEGIN INSERT INTO t19 VALUES (1); END")

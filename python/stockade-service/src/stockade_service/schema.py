@@ -5,6 +5,7 @@ cover those changes like other rows. The other objects may differ between replic
 """
 
 import contextlib
+import itertools
 import re
 import sqlite3
 from collections.abc import Iterable, Sequence
@@ -78,34 +79,62 @@ def sort_objects(objects: Objects) -> Objects:
     return dict(sorted(objects.items(), key=lambda item: OBJECT_TYPES.index(item[0][0])))
 
 
-def list_differences(first: Objects, second: Objects) -> set[tuple[str, str]]:
-    return {key for key, _ in first.items() ^ second.items()}
+def list_ordered_types(database: Connection) -> list[str]:
+    """Their order of creation is that in which SQLite checks indexes, fires triggers and runs foreign key actions."""
+    return ["table", "index", "trigger"] if database.read_pragma("foreign_keys") else ["index", "trigger"]
+
+
+def list_differences(database: Connection, first: Objects, second: Objects) -> set[tuple[str, str]]:
+    """Return the objects that differ in their statement, or in an order that affects results."""
+    ordered_types = list_ordered_types(database)
+    common_keys = {key for key in first if key in second and key[0] in ordered_types}
+    orders = ([key for key in objects if key in common_keys] for objects in (first, second))
+    moved_keys = {key for key, other_key in zip(*orders, strict=True) if key != other_key}
+    return moved_keys | {key for key, _ in first.items() ^ second.items()}
 
 
 def record_changes(database: Connection, initial: Objects, changed_keys: Iterable[tuple[str, str]]) -> None:
-    """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed."""
+    """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed.
+
+    A restore creates the recorded objects last, so their successors are recorded too where the order affects results.
+    """
     objects = list_objects(database)
     keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}")).union(changed_keys)
-    keys &= list_differences(objects, initial)
-    # A restore changes the order of creation, except among the triggers, for which it is the order of firing.
-    triggers = [key for key in objects if key[0] == "trigger"]
-    if keys.isdisjoint(triggers):
-        triggers = []
+    keys &= list_differences(database, objects, initial)
+    ordered_keys: list[tuple[str, str]] = []
+    for kind in list_ordered_types(database):
+        ordered_keys += itertools.dropwhile(lambda key: key not in keys, (key for key in objects if key[0] == kind))
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
-    for position, key in enumerate(sorted(keys.difference(triggers)) + triggers):
+    for position, key in enumerate(sorted(keys.difference(ordered_keys)) + ordered_keys):
         database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, *key, objects.get(key, ""))
 
 
 def list_released_changes(database: Connection, initial: Connection) -> set[tuple[str, str]]:
     """Return the objects that messages have changed in the database of a release that recorded no changes.
 
-    An edit of `schema` better explains another text, a missing view or trigger, or the indexes of an initial table.
+    An edit of `schema` better explains another text, a missing view, or the indexes of an initial table. Those also
+    differ between replicas that agreed, because the snapshots of such a release omitted them.
     """
     columns, initial_columns = read_columns(database), read_columns(initial)
     keys = {("table", table) for table in initial_columns if columns.get(table) != initial_columns[table]}
     indexes = database.run_statement("SELECT name, tbl_name FROM main.sqlite_schema WHERE type = 'index'")
     ambiguous_keys = {("index", name) for name, table in indexes if table in initial_columns}
+    keys |= list_dropped_triggers(database, initial)
     return keys | (list_objects(database).keys() - list_objects(initial).keys() - ambiguous_keys)
+
+
+def list_dropped_triggers(database: Connection, initial: Connection) -> set[tuple[str, str]]:
+    """Return the missing triggers, if the row ids show that such a release created `database` from this `schema`.
+
+    It created `PROGRESS_TABLE` after the objects of `schema`. A restore created the triggers again.
+    """
+    query = "SELECT rowid, type, name FROM main.sqlite_schema"
+    rows, expected = set(database.run_statement(query)), set(initial.run_statement(query))
+    progress_row = (max(expected, default=(0,))[0] + 1, "table", PROGRESS_TABLE)
+    triggers, expected_triggers = ({row[1:] for row in own if row[1] == "trigger"} for own in (rows, expected))
+    is_unedited = progress_row in rows and all(row in expected for row in rows if row < progress_row)
+    # An unknown trigger may be one that `schema` has renamed.
+    return expected_triggers - triggers if is_unedited and triggers <= expected_triggers else set()
 
 
 def apply_changes(initial: Objects, changes: Objects) -> Objects:
@@ -127,27 +156,39 @@ def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
         is_deferred = re.search(r"(?<!NOT )\bDEFERRABLE\s+INITIALLY\s+DEFERRED\b", statement, re.IGNORECASE)
         if is_deferred and database.read_pragma("foreign_keys"):
             raise ValueError(f"{kind} {name!r} has a deferred foreign key, whose violation would fail a whole block")
-        is_unconditional = kind == "trigger" and not re.search(r"\bWHEN\b", statement, re.IGNORECASE)
-        if is_unconditional and "recursive_triggers" not in pragmas and is_recursive(database, objects, name):
-            raise ValueError(
-                f"trigger {name!r} fires itself, because the library needs recursive triggers. Give it a WHEN clause, "
-                "or put PRAGMA recursive_triggers = ON in `schema` if its recursion ends"
-            )
+    if "recursive_triggers" not in pragmas and (trigger := find_recursive_trigger(database, objects)) is not None:
+        raise ValueError(
+            f"trigger {trigger!r} fires itself, because the library needs recursive triggers. Give it a WHEN clause, "
+            "or put PRAGMA recursive_triggers = ON in `schema` if its recursion ends"
+        )
 
 
-def is_recursive(database: Connection, objects: Objects, trigger: str) -> bool:
-    """Return whether the trigger's own statements fire it."""
-    query = "SELECT tbl_name FROM main.sqlite_schema WHERE type = 'trigger' AND name = ?"
-    (table,) = database.run_statement(query, trigger).fetchone()
-    if not (columns := {name.lower(): names for name, names in read_columns(database).items()}.get(table.lower())):
-        return False
+def find_recursive_trigger(database: Connection, objects: Objects) -> str | None:
+    """Return a trigger without a WHEN clause whose own statements fire it."""
+    rows = database.run_statement("SELECT name, tbl_name, sql FROM main.sqlite_schema WHERE type = 'trigger'")
+    if not (triggers := [row for row in rows if not re.search(r"\bWHEN\b", row[2], re.IGNORECASE)]):
+        return None
+    columns = {table.lower(): names for table, names in read_columns(database).items()}
+    # A cached EXPLAIN would not notice another trigger.
+    with contextlib.closing(sqlite3.connect(":memory:", cached_statements=0)) as copy:
+        # A statement that does not compile here, such as one with the service's own function, shows nothing.
+        try:
+            for (kind, _), statement in objects.items():
+                if kind != "trigger":
+                    copy.execute(statement)
+        except sqlite3.OperationalError:
+            return None
+        for name, table, statement in triggers:
+            with contextlib.suppress(sqlite3.OperationalError):
+                copy.execute(statement)
+                if table.lower() in columns and has_nested_trigger(copy, table, columns[table.lower()]):
+                    return str(name)
+            copy.execute(f"DROP TRIGGER IF EXISTS {quote_name(name)}")
+    return None
+
+
+def has_nested_trigger(database: sqlite3.Connection, table: str, columns: list[str]) -> bool:
+    """`database` has one trigger. The opcode `Program` calls it, so a second one is inside it."""
     table, assignments = quote_name(table), ", ".join(f"{column} = {column}" for column in columns)
     writes = [f"INSERT INTO {table} DEFAULT VALUES", f"UPDATE {table} SET {assignments}", f"DELETE FROM {table}"]
-    # A statement that does not compile here, such as one with the service's own function, shows nothing.
-    with contextlib.closing(sqlite3.connect(":memory:")) as copy, contextlib.suppress(sqlite3.OperationalError):
-        for (kind, name), statement in objects.items():
-            if kind != "trigger" or name == trigger:
-                copy.execute(statement)
-        # The opcode `Program` calls a trigger, so a second one is inside the only trigger.
-        return any(sum(row[1] == "Program" for row in copy.execute(f"EXPLAIN {write}")) > 1 for write in writes)
-    return False
+    return any(sum(row[1] == "Program" for row in database.execute(f"EXPLAIN {write}")) > 1 for write in writes)

@@ -137,7 +137,7 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 refresh_digest(database)
-                changed_keys = schema.list_differences(self._listed_objects[1], schema.list_objects(database))
+                changed_keys = schema.list_differences(database, self._listed_objects[1], schema.list_objects(database))
                 schema.record_changes(database, self._initial_objects, changed_keys)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
