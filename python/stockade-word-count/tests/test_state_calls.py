@@ -1,9 +1,11 @@
 """The replica's calls of a service that trusts it to send one block at a time."""
 
+import collections
 import threading
 import time
 
 import pytest
+from stockade_client import Client, PrunedError
 from stockade_service import service_pb2 as proto
 from test_group import TIMEOUT_S, group, wait_until  # noqa: F401
 
@@ -13,10 +15,12 @@ from stockade_word_count.application import Application, start_server
 class Counter(Application):
     def __init__(self):
         self.height, self.message_count, self.block_duration_s, self.has_started = 0, 0, 0, threading.Event()
-        self.may_finish = threading.Event()
+        self.may_finish, self.height_request_count = threading.Event(), 0
         self.may_finish.set()
+        self.has_large_block = False
 
     def get_applied_height(self, _request, _context):
+        self.height_request_count += 1
         return proto.AppliedHeightResponse(height=self.height)
 
     def create_snapshot(self, _request, _context):
@@ -29,6 +33,8 @@ class Counter(Application):
             time.sleep(self.block_duration_s)
         self.height, self.message_count = block.height, self.message_count + len(block.messages)
         results = [bytes(17 << 20 if message.payload == b"large" else 3) for message in block.messages]
+        if len(results) > 256 and not self.has_large_block:
+            results, self.has_large_block = [bytes(64 << 10)] * len(results), True
         return proto.ApplyBlockResponse(results=results)
 
 
@@ -55,11 +61,29 @@ def test_stopping_replica_waits_for_the_block_call(group):  # noqa: F811
     assert counter.height == group.send_request(1, "/v1/messages?from_index=0")["messages"][0]["height"]
 
 
+def test_restarted_replica_waits_for_the_block_call_of_the_killed_one(group):  # noqa: F811
+    (counter, *_), _servers = start_group(group)
+    counter.may_finish.clear()
+    group.submit_text(1, "message")
+    assert counter.has_started.wait(TIMEOUT_S)
+    counter.has_started.clear()
+    process = group.processes["replica", 0]
+    process.kill()
+    process.wait(TIMEOUT_S)
+    # The call ends once the new process has asked for the height twice, or has repeated the block.
+    request_count = counter.height_request_count
+    group.start_process("replica", 0)
+    wait_until("it waits", lambda: counter.height_request_count > request_count + 1 or counter.has_started.is_set())
+    counter.may_finish.set()
+    wait_until("it is ready", lambda: group.send_request(0, "/v1/status").get("is_ready"))
+    assert counter.message_count == 1
+
+
 class DuplicateBlockError(Exception):
     pass
 
 
-@pytest.mark.xfail(strict=True, raises=DuplicateBlockError, reason="the new process cannot see the running call")
+@pytest.mark.xfail(strict=True, raises=DuplicateBlockError, reason="the new process waits for only 5 s")
 def test_killed_replica_does_not_repeat_the_running_block_call(group):  # noqa: F811
     (counter, *_), _servers = start_group(group)
     counter.may_finish.clear()
@@ -80,5 +104,17 @@ def test_oversized_response_drops_only_its_results(group):  # noqa: F811
     counters, _servers = start_group(group)
     large, small = (group.submit_text(0, text)["index"] for text in ("large", "small"))
     assert group.send_request(0, f"/v1/results/{small}")["result"] == "AAAA"
-    assert group.send_request(0, f"/v1/results/{large}")["error"]["code"] == "pruned"
+    assert group.send_request(0, f"/v1/results/{large}")["error"]["code"] == "too_large"
     assert counters[0].message_count == 2
+
+
+def test_block_with_over_16_mib_of_results_keeps_the_newest(group):  # noqa: F811
+    _counters, _servers = start_group(group)
+    with Client(group.get_path(0, "../group.toml")) as client:
+        receipts = client.submit_messages([b"text"] * 5000)
+        message_counts = collections.Counter(receipt.height for receipt in receipts)
+        height = min(height for height, count in message_counts.items() if count > 256)
+        indexes = [receipt.index for receipt in receipts if receipt.height == height]
+        assert client.wait_for_result(max(indexes)) == bytes(64 << 10)
+        with pytest.raises(PrunedError):
+            client.wait_for_result(min(indexes))

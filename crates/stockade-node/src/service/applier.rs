@@ -18,10 +18,10 @@ use stockade_storage::{ReadError, Reader};
 use stockade_types::{Digest, MemberSet};
 
 use super::{
-    Application, BlockOutcome, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock,
-    ServiceCallError, ServiceState, lock,
+    Application, MAX_QUERY_RESULT_BYTES, QueryError, ServiceAnswer, ServiceBlock, ServiceCallError,
+    ServiceState, lock,
     progress::Progress,
-    results::ResultsTooLarge,
+    results::PartialOutcome,
     snapshots::{SnapshotJobs, SnapshotStore},
     status::Outage,
 };
@@ -168,9 +168,9 @@ impl Applier {
             false => Err("the replica stops".into()),
         };
         lock(&self.progress.health).applying_since = None;
-        let has_results = !outcome.as_ref().is_err_and(|error| error.is::<ResultsTooLarge>());
-        let outcome = if has_results { outcome } else { Ok(BlockOutcome::default()) };
-        let mut outcome = outcome.map_err(|error| {
+        let outcome = outcome.map(|outcome| PartialOutcome { outcome, dropped_count: 0 });
+        let outcome = outcome.or_else(|error| error.downcast().map(|partial| *partial));
+        let PartialOutcome { mut outcome, dropped_count } = outcome.map_err(|error| {
             Outage::new(
                 ServiceState::Failing,
                 format!("the service fails on the block at height {height}: {error}"),
@@ -181,7 +181,7 @@ impl Applier {
         let reported: MemberSet = outcome.reported_replicas.iter().copied().collect();
         let reports = reported.iter().filter(|member| block.entry_replicas.contains(member));
         lock(&self.progress.reports).extend(reports.map(|member| (member, (epoch, block.timestamp_ms))));
-        let (result_count, message_count) = (outcome.results.len(), block.messages.len());
+        let (result_count, message_count) = (dropped_count + outcome.results.len(), block.messages.len());
         if result_count != 0 && result_count != message_count {
             tracing::warn!(
                 height,
@@ -191,10 +191,7 @@ impl Applier {
             );
             outcome.results.clear();
         }
-        self.progress.results.send_if_modified(|results| match has_results {
-            true => results.append_block(block, &outcome.results),
-            false => results.skip_block(block),
-        });
+        self.progress.results.send_if_modified(|results| results.append_block(block, &outcome.results));
         let is_sampled = parent_timestamp_ms
             .is_some_and(|ms| ms / SAMPLE_PERIOD_MS < block.timestamp_ms / SAMPLE_PERIOD_MS);
         if let Some(digest) = outcome.state_digest.filter(|_| is_sampled) {

@@ -24,7 +24,7 @@ use super::{
 /// A service that is further behind skips the older snapshots.
 const MAX_PENDING_CHECKPOINTS: usize = 2;
 /// A service that takes longer for a block counts as down. An idle group would take minutes to show it as lag.
-const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
+pub(super) const APPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// After a failed admission the replica replies busy for this long, and then tries again.
 const ADMISSION_RETRY_DELAY: Duration = Duration::from_secs(1);
 

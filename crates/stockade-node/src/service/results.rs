@@ -1,21 +1,26 @@
 //! The service's newest results, by message index.
 //!
-//! Memory: [`MAX_STORED_BYTES`]. A block with more results than that keeps none.
+//! Memory: [`MAX_STORED_BYTES`].
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, ops::Range};
 
 use bytes::Bytes;
 
-use super::{MAX_RESULT_BYTES, ServiceBlock, ServiceCallError};
+use super::{BlockOutcome, MAX_RESULT_BYTES, ServiceBlock, ServiceCallError};
 
 /// About 100 s of 32-byte results at 4,000 messages/s.
 pub(super) const MAX_STORED_BYTES: usize = 16 << 20;
 const BLOCK_CHARGE_BYTES: usize = 128;
+/// A block's results are stored, and dropped, in chunks of at most this size.
+const CHUNK_BYTES: usize = 4 * MAX_RESULT_BYTES;
 
-/// The service has applied the block, but its response was not read.
+/// The service has applied the block, and `outcome` lacks its oldest results.
 #[derive(Debug, thiserror::Error)]
-#[error("the results of the block exceed {MAX_STORED_BYTES} bytes")]
-pub(super) struct ResultsTooLarge;
+#[error("the oldest {dropped_count} results of the block exceed {MAX_STORED_BYTES} bytes")]
+pub(super) struct PartialOutcome {
+    pub outcome: BlockOutcome,
+    pub dropped_count: usize,
+}
 
 /// What the service answered, and the height of its state at that time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,33 +56,42 @@ pub(super) struct ResultLog {
 }
 
 impl ResultLog {
-    /// `results` is empty or has one element per message. Returns whether a waiting call may now have its answer.
+    /// `results` is empty or belongs to the block's last messages. Returns whether a waiting call may now have its
+    /// answer.
     pub fn append_block(&mut self, block: &ServiceBlock, results: &[Bytes]) -> bool {
         let end_index = block.first_index + block.messages.len() as u64;
+        if results.is_empty() && !block.messages.is_empty() {
+            self.append_chunk(block.height, block.first_index..end_index, &[]);
+        }
         let parts: Vec<_> =
             results.iter().map(|result| &result[..result.len().min(MAX_RESULT_BYTES + 1)]).collect();
-        let part_bytes: usize = parts.iter().map(|part| part.len()).sum();
-        if !block.messages.is_empty() && part_bytes <= MAX_STORED_BYTES {
-            let end_offsets = parts.iter().scan(0, |offset, part| {
-                *offset += part.len();
-                Some(*offset)
-            });
-            let (height, first_index, bytes) = (block.height, block.first_index, parts.concat().into());
-            let block =
-                BlockResults { height, first_index, end_index, end_offsets: end_offsets.collect(), bytes };
-            self.charged_bytes += block.get_charged_bytes();
-            while let Some(oldest) = self.blocks.pop_front_if(|_| self.charged_bytes > MAX_STORED_BYTES) {
-                self.charged_bytes -= oldest.get_charged_bytes();
-            }
-            self.blocks.push_back(block);
+        let mut remaining = &parts[..];
+        while !remaining.is_empty() {
+            let (first_index, mut size_bytes) = (end_index - remaining.len() as u64, 0);
+            let has_room = |part: &&&[u8]| {
+                size_bytes += size_of::<usize>() + part.len();
+                size_bytes <= CHUNK_BYTES
+            };
+            let chunk;
+            (chunk, remaining) = remaining.split_at(remaining.iter().take_while(has_room).count());
+            self.append_chunk(block.height, first_index..first_index + chunk.len() as u64, chunk);
         }
-        self.skip_block(block)
+        std::mem::replace(&mut self.end_index, end_index) != end_index
     }
 
-    /// Like [`Self::append_block`], for a block whose results count as dropped.
-    pub fn skip_block(&mut self, block: &ServiceBlock) -> bool {
-        let end_index = block.first_index + block.messages.len() as u64;
-        std::mem::replace(&mut self.end_index, end_index) != end_index
+    fn append_chunk(&mut self, height: u64, indexes: Range<u64>, parts: &[&[u8]]) {
+        let end_offsets = parts.iter().scan(0, |offset, part| {
+            *offset += part.len();
+            Some(*offset)
+        });
+        let (first_index, end_index, bytes) = (indexes.start, indexes.end, parts.concat().into());
+        let chunk =
+            BlockResults { height, first_index, end_index, end_offsets: end_offsets.collect(), bytes };
+        self.charged_bytes += chunk.get_charged_bytes();
+        while let Some(oldest) = self.blocks.pop_front_if(|_| self.charged_bytes > MAX_STORED_BYTES) {
+            self.charged_bytes -= oldest.get_charged_bytes();
+        }
+        self.blocks.push_back(chunk);
     }
 
     /// The service will apply the blocks above `height` again.
@@ -149,19 +163,18 @@ mod tests {
     }
 
     #[test]
-    fn keeps_no_result_of_a_block_beyond_the_memory_limit() {
+    fn drops_the_oldest_results_of_a_block_beyond_the_memory_limit() {
         let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
         let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];
         let block =
             ServiceBlock { height: 1, timestamp_ms: 0, first_index: 0, messages, entry_replicas: Vec::new() };
         log.append_block(&block, &vec![result; 300]);
         assert!(log.charged_bytes <= MAX_STORED_BYTES);
-        assert_eq!(log.find_result(299), Some(Err(ServiceCallError::ResultDropped { index: 299 })));
+        assert_eq!(log.find_result(43), Some(Err(ServiceCallError::ResultDropped { index: 43 })));
+        assert!((48..300).all(|index| matches!(log.find_result(index), Some(Ok(_)))));
     }
 
-    /// The replica does not even read such a response of a service in another process.
     #[test]
-    #[should_panic(expected = "the newest result is dropped")]
     fn keeps_the_newest_results_of_a_block_beyond_the_memory_limit() {
         let (mut log, result) = (ResultLog::default(), Bytes::from(vec![7; MAX_RESULT_BYTES]));
         let messages = vec![Message::new(Digest::ZERO, b"", 0, b"").unwrap(); 300];

@@ -4,6 +4,8 @@
 //! service that restarts with an older state therefore gets no block before it has reported its height.
 
 mod artifacts;
+mod block_call;
+mod call_record;
 
 mod proto {
     tonic::include_proto!("stockade.v1");
@@ -30,11 +32,15 @@ use tonic::{
     transport::{Channel, Endpoint},
 };
 
-use self::proto::{application_client::ApplicationClient, validate_artifact_response::Verdict};
+use self::{
+    block_call::call_apply_block,
+    call_record::CallRecord,
+    proto::{application_client::ApplicationClient, validate_artifact_response::Verdict},
+};
 use super::{
     Application, ArtifactVerdict, BlockOutcome, Digest, Message, QueryError, ServiceBlock, ServiceError,
     ServiceHandle, ServiceSetupError, SlotId, lock,
-    results::{MAX_STORED_BYTES, ResultsTooLarge},
+    results::{MAX_STORED_BYTES, PartialOutcome},
 };
 
 /// After this time, an admission is busy, a validation is deferred and a query is unavailable.
@@ -45,10 +51,10 @@ pub(super) struct RemoteApplication {
     socket_path: PathBuf,
     /// Separate from the API's, so that clients cannot delay the service.
     runtime: Arc<Runtime>,
-    client: Mutex<Option<ApplicationClient<Channel>>>,
+    channel: Mutex<Option<Channel>>,
     /// What the service reported when the current connection was opened.
     reported_height: AtomicU64,
-    group_id: Mutex<Bytes>,
+    call_record: CallRecord,
 }
 
 fn to_proto_message(message: &Message) -> proto::ServiceMessage {
@@ -59,6 +65,10 @@ fn to_proto_message(message: &Message) -> proto::ServiceMessage {
         expires_at_ms: message.get_expiry_ms(),
         entry_replica: None,
     }
+}
+
+fn create_client(channel: Channel) -> ApplicationClient<Channel> {
+    ApplicationClient::new(channel).max_decoding_message_size(MAX_STORED_BYTES)
 }
 
 fn describe_status(status: Status) -> String {
@@ -73,6 +83,7 @@ impl RemoteApplication {
     pub fn start(
         socket_path: &Path,
         artifact_path: Option<&Path>,
+        data_directory: &Path,
         handle: &ServiceHandle,
     ) -> Result<Self, ServiceSetupError> {
         let create_error =
@@ -93,13 +104,13 @@ impl RemoteApplication {
         Ok(Self {
             socket_path: socket_path.into(),
             runtime: Arc::new(runtime),
-            client: Mutex::default(),
+            channel: Mutex::default(),
             reported_height: AtomicU64::default(),
-            group_id: Mutex::default(),
+            call_record: CallRecord::open_in(data_directory),
         })
     }
 
-    async fn connect_once(&self) -> Result<ApplicationClient<Channel>, ServiceError> {
+    async fn connect_once(&self) -> Result<Channel, ServiceError> {
         let stream = UnixStream::connect(&self.socket_path).await;
         let path = self.socket_path.display();
         let mut stream =
@@ -109,14 +120,15 @@ impl RemoteApplication {
                 stream.take().map(TokioIo::new).ok_or(io::Error::from(io::ErrorKind::ConnectionReset)),
             )
         });
-        Ok(ApplicationClient::new(
-            Endpoint::from_static("http://localhost").connect_with_connector(connector).await?,
-        )
-        .max_decoding_message_size(MAX_STORED_BYTES))
+        Ok(Endpoint::from_static("http://localhost").connect_with_connector(connector).await?)
+    }
+
+    fn get_channel(&self) -> Result<Channel, Status> {
+        lock(&self.channel).clone().ok_or_else(|| Status::unavailable("the service is not connected"))
     }
 
     fn get_client(&self) -> Result<ApplicationClient<Channel>, Status> {
-        lock(&self.client).clone().ok_or_else(|| Status::unavailable("the service is not connected"))
+        self.get_channel().map(create_client)
     }
 
     fn run_call<T>(
@@ -140,12 +152,12 @@ impl RemoteApplication {
 
 impl Application for RemoteApplication {
     fn bind_group(&self, group_id: Digest) -> Result<Digest, ServiceError> {
-        *lock(&self.client) = None;
-        let mut client = self.runtime.block_on(self.connect_once())?;
+        *lock(&self.channel) = None;
+        let channel = self.runtime.block_on(self.connect_once())?;
         let request = proto::AppliedHeightRequest { group_id: Bytes::copy_from_slice(&group_id.0) };
-        lock(&self.group_id).clone_from(&request.group_id);
-        let response = self.run_call(client.get_applied_height(request))?;
-        *lock(&self.client) = Some(client);
+        let response = self.run_call(create_client(channel.clone()).get_applied_height(request))?;
+        self.call_record.check_previous_call(response.height)?;
+        *lock(&self.channel) = Some(channel);
         self.reported_height.store(response.height, Ordering::Relaxed);
         let size_bytes = response.group_id.len();
         match response.group_id[..].try_into() {
@@ -170,24 +182,18 @@ impl Application for RemoteApplication {
             }
         });
         let request = proto::ServiceBlock { height, timestamp_ms, first_index, messages: messages.collect() };
-        let mut client = self.get_client()?;
-        let response = self.runtime.block_on(client.apply_block(request));
-        // tonic gives this code to a response beyond its limit. The service's height tells that from an error.
-        if response.as_ref().is_err_and(|status| status.code() == Code::OutOfRange) {
-            let request = proto::AppliedHeightRequest { group_id: lock(&self.group_id).clone() };
-            if self.run_call(client.get_applied_height(request))?.height == height {
-                return Err(ResultsTooLarge.into());
-            }
-        }
-        let proto::ApplyBlockResponse { results, state_digest, reported_replicas } =
-            response.map_err(describe_status)?.into_inner();
+        let channel = self.get_channel()?;
+        self.call_record.record_call(height);
+        let (proto::ApplyBlockResponse { results, state_digest, reported_replicas }, dropped_count) =
+            call_apply_block(&self.runtime, channel, &request)?;
         let is_reported = |replica: &ReplicaId| reported_replicas.contains(&(replica.to_index() as u32));
         let entry_replicas: MemberSet = block.entry_replicas.iter().copied().collect();
-        Ok(BlockOutcome {
+        let outcome = BlockOutcome {
             results,
             state_digest: Some(state_digest).filter(|digest| !digest.is_empty()),
             reported_replicas: entry_replicas.iter().filter(is_reported).collect(),
-        })
+        };
+        if dropped_count == 0 { Ok(outcome) } else { Err(PartialOutcome { outcome, dropped_count }.into()) }
     }
 
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {
