@@ -647,10 +647,29 @@ impl Dispatcher {
         pending.is_unadmitted() || matches!(error, ClientError::Expired { .. } | ClientError::Pruned(_))
     }
 
+    /// If the message's expiry suits only an earlier `max_lifetime_ms`, returns the time until it suits the current one,
+    /// unless that is beyond `submit_timeout`. The expiry is part of the id, so it cannot be changed.
+    fn find_lifetime_delay(&self, pending: &Pending) -> Option<Duration> {
+        let epochs = self.group.get_epochs();
+        let get_limit_ms = |membership: &Arc<Membership>| membership.epoch.parameters.max_lifetime_ms / 2;
+        let expiry_ms = pending.submission.message.get_expiry_ms();
+        let lifetime_ms = expiry_ms.saturating_sub(self.group.estimate_block_time_ms());
+        let delay = Duration::from_millis(lifetime_ms.saturating_sub(get_limit_ms(epochs.get_newest())));
+        let mut memberships =
+            (0..epochs.get_newest().epoch.number).filter_map(|number| epochs.get_membership(number));
+        let is_deferred = !delay.is_zero()
+            && delay < self.group.config.submit_timeout.saturating_sub(self.now - pending.submitted_at)
+            && memberships.any(|membership| lifetime_ms <= get_limit_ms(membership));
+        is_deferred.then_some(delay)
+    }
+
     fn handle_epoch_check(&mut self, tags: Vec<u64>, is_confirmed: bool) {
         for tag in tags {
             let Some(pending) = self.pending.take_pending(tag) else { continue };
             match self.find_final_error(&pending) {
+                Some(ClientError::Invalid(_)) if let Some(delay) = self.find_lifetime_delay(&pending) => {
+                    self.wait_for_timer(pending, delay);
+                }
                 Some(error) if is_confirmed && Self::is_conclusive(&pending, &error) => {
                     self.complete_submission(pending, Err(error));
                 }

@@ -18,7 +18,7 @@ use crate::{
     recovered_chain::{append_proofs, has_signing_id, report_other_history},
 };
 
-/// How long one check serves answers that may change anyway, such as the end of the log.
+/// The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 pub(crate) const EPOCH_CHECK_LIFETIME: Duration = Duration::from_secs(2);
 
 pub(crate) struct EpochCheck {

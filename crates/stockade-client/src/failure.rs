@@ -31,6 +31,8 @@ pub enum FailureKind {
     Behind,
     /// The replica's answer has no proof, and too few other members give it.
     Unconfirmed,
+    /// The replica serves a block whose certificate needs retired keys, and no other evidence has proved it yet.
+    Unproven,
 }
 
 /// Why one replica gave no usable answer.
@@ -134,6 +136,13 @@ impl Failures {
 
     pub(crate) fn select_refusals(&self, code: ErrorCode) -> Self {
         self.iter().filter(|failure| failure.kind == FailureKind::Refused(code)).cloned().collect()
+    }
+
+    /// Returns the failures that decide whether history is pruned.
+    pub(crate) fn select_history_failures(&self) -> Self {
+        let is_selected =
+            |kind| matches!(kind, FailureKind::Refused(ErrorCode::Pruned) | FailureKind::Unproven);
+        self.iter().filter(|failure| is_selected(failure.kind)).cloned().collect()
     }
 
     /// Returns the error of an operation that no member has answered. It names a cause only if `f + 1` give it.

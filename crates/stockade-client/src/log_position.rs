@@ -8,10 +8,10 @@ use std::sync::Arc;
 use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, ReplicaId, Thresholds};
 
 use crate::{
-    ClientError, ReplicaFailure,
+    ClientError, ErrorCode, ReplicaFailure,
     group::{Group, Stub},
     proto,
-    query::{Answer, Query, Verdict, run_query},
+    query::{Answer, Query, run_query},
 };
 
 /// A block that a certificate of `epoch` has proved.
@@ -21,14 +21,13 @@ pub(crate) struct LogPosition {
     pub summary: DeliverySummary,
 }
 
+/// Asks whether the members have this summary.
 #[derive(Clone)]
-struct SummaryQuery {
-    height: u64,
-}
+struct SummaryQuery(DeliverySummary);
 
 impl Query for SummaryQuery {
-    type Output = DeliverySummary;
-    type Claim = DeliverySummary;
+    type Output = bool;
+    type Claim = bool;
 
     const HAS_PROOFS: bool = false;
 
@@ -36,24 +35,27 @@ impl Query for SummaryQuery {
         &self,
         group: &Group,
         replica: ReplicaId,
-    ) -> Result<Answer<DeliverySummary, DeliverySummary>, ReplicaFailure> {
-        let request = proto::BlockRequest { height: self.height };
-        let response = group
-            .call_replica(replica, |mut stub: Stub| async move { stub.get_block(request).await })
-            .await?;
+    ) -> Result<Answer<bool, bool>, ReplicaFailure> {
+        let request = proto::BlockRequest { height: self.0.height };
+        let call = |mut stub: Stub| async move { stub.get_block(request).await };
+        let response = match group.call_replica(replica, call).await {
+            Err(failure) if matches!(failure.get_code(), ErrorCode::NotFound | ErrorCode::Pruned) => {
+                return Ok(Answer::Claimed(false));
+            }
+            result => result?,
+        };
         let proof = borsh::from_slice::<BlockProof>(&response.block_proof).ok();
-        (proof.and_then(|proof| proof.summaries.first().copied()).map(Answer::Claimed))
+        (proof.and_then(|proof| proof.summaries.first().map(|summary| Answer::Claimed(*summary == self.0))))
             .ok_or_else(|| ReplicaFailure::from_invalid_answer(replica, "block_proof is malformed"))
     }
 
-    /// `f + 1` members could all be hostile or have missed the recovery.
-    fn evaluate_claims(
-        claims: &[DeliverySummary],
-        thresholds: &Thresholds,
-    ) -> Option<Verdict<DeliverySummary>> {
-        let newest = claims.last()?;
-        let agreeing_count = claims.iter().filter(|&claim| claim == newest).count();
-        (agreeing_count >= thresholds.quorum).then_some(Verdict::Final(*newest))
+    /// `f + 1` members that have the summary could all be hostile or have missed the recovery.
+    fn evaluate_claims(claims: &[bool], thresholds: &Thresholds) -> Option<bool> {
+        let holder_count = claims.iter().filter(|&&has_summary| has_summary).count();
+        if claims.len() - holder_count >= thresholds.one_honest {
+            return Some(false);
+        }
+        (holder_count >= thresholds.quorum).then_some(true)
     }
 
     fn get_max_claim_count(thresholds: &Thresholds) -> usize {
@@ -74,13 +76,8 @@ impl LogPosition {
         }
     }
 
-    /// Returns whether a quorum has this block. A pruned block cannot be compared, and counts as lost.
+    /// Returns whether a quorum has this block. One that `f + 1` members have pruned counts as lost.
     pub async fn confirm_block(self, group: Arc<Group>) -> Result<bool, ClientError> {
-        match run_query(&group, SummaryQuery { height: self.summary.height }, group.config.request_timeout)
-            .await
-        {
-            Err(ClientError::Pruned(_)) => Ok(false),
-            result => result.map(|summary| summary == self.summary),
-        }
+        run_query(&group, SummaryQuery(self.summary), group.config.request_timeout).await
     }
 }

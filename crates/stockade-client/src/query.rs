@@ -1,8 +1,8 @@
 //! Asks members until an answer is established.
 //!
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
-//! only once that epoch is confirmed as current. A refusal such as `pruned` is believed only if no member can still answer, because
-//! members can retain different histories.
+//! only once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed
+//! only if no member can still answer, because members can retain different histories.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
 use std::{sync::Arc, time::Duration};
@@ -28,14 +28,6 @@ pub(crate) enum Answer<Output, Claim> {
     Claimed(Claim),
 }
 
-/// The result that enough claims establish.
-pub(crate) enum Verdict<Output> {
-    /// A later call may get another result.
-    Provisional(Output),
-    /// Callers act on it irreversibly, so it needs an epoch check that starts after the claims.
-    Final(Output),
-}
-
 /// A call that any member can answer.
 pub(crate) trait Query: Clone + Send + Sync + 'static {
     type Output: Send + 'static;
@@ -55,7 +47,7 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     ) -> impl Future<Output = Result<Answer<Self::Output, Self::Claim>, ReplicaFailure>> + Send;
 
     /// Called after each new claim, which is the last. Each claim is from another member.
-    fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Verdict<Self::Output>>;
+    fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Self::Output>;
 
     /// Returns the number of claims to request. A correct replica takes one commit for a claim, so they are requested together.
     fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
@@ -83,7 +75,7 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
 
 enum RoundResult<Q: Query> {
     Proven(Q::Output),
-    Established(Verdict<Q::Output>),
+    Established(Q::Output),
     /// `failures` also names the claimants.
     Undecided {
         claims: Vec<Q::Claim>,
@@ -98,7 +90,7 @@ pub(crate) fn shuffle_members(membership: &Membership) -> Vec<ReplicaId> {
 }
 
 /// Returns the error for `code` if a quorum cannot answer and a correct member gives that code. No member that
-/// could still answer may be left.
+/// could still answer may be left. History that one member serves without sufficient proof is unavailable, not pruned.
 pub(crate) fn find_established_refusal(
     code: ErrorCode,
     failures: &Failures,
@@ -111,6 +103,9 @@ pub(crate) fn find_established_refusal(
         return None;
     }
     Some(match code {
+        ErrorCode::Pruned if failures.iter().any(|failure| failure.kind == FailureKind::Unproven) => {
+            ClientError::Unavailable(failures.clone())
+        }
         ErrorCode::Pruned => ClientError::Pruned(refusals),
         ErrorCode::NotFound => ClientError::NotFound(refusals),
         ErrorCode::TooLarge => ClientError::TooLarge(Rejection::Members(refusals)),
@@ -197,10 +192,9 @@ pub(crate) async fn run_query<Q: Query>(
                 membership.members.len()
             },
         };
-        let (result, max_check_age) = match run_round(group, &membership, &query, hedging).await {
+        let result = match run_round(group, &membership, &query, hedging).await {
             RoundResult::Proven(output) => return Ok(output),
-            RoundResult::Established(Verdict::Provisional(output)) => (Ok(output), EPOCH_CHECK_LIFETIME),
-            RoundResult::Established(Verdict::Final(output)) => (Ok(output), Duration::ZERO),
+            RoundResult::Established(output) => Ok(output),
             RoundResult::Undecided { claims, failures } => {
                 let thresholds = &membership.thresholds;
                 // Without proofs a claim is an answer, and only a refusing quorum excludes `f + 1` equal ones.
@@ -208,7 +202,7 @@ pub(crate) async fn run_query<Q: Query>(
                 let find_refusal =
                     |&code| find_established_refusal(code, &failures, negative_count, thresholds);
                 if let Some(error) = Q::REFUSAL_CODES.iter().find_map(find_refusal) {
-                    (Err(error), Duration::ZERO)
+                    Err(error)
                 } else if is_limited && count_timeouts(&failures) >= thresholds.one_honest {
                     // Small answers distinguish a slow link from an outage.
                     group.refresh_epochs().await?;
@@ -231,10 +225,12 @@ pub(crate) async fn run_query<Q: Query>(
                 }
             }
         };
-        let confirmation = group.confirm_epoch(max_check_age).await;
+        let confirmation = group.confirm_epoch(Duration::ZERO).await;
         if is_epoch_unchanged() {
-            let is_busy = |failures: &Failures| failures.count_refusals(ErrorCode::Busy) > 0;
-            if !confirmation.as_ref().is_err_and(is_busy) || started_at.elapsed() >= timeout {
+            let may_succeed = |failures: &Failures| {
+                failures.count_refusals(ErrorCode::Busy) > 0 || failures.iter().any(Q::is_transient)
+            };
+            if !confirmation.as_ref().is_err_and(may_succeed) || started_at.elapsed() >= timeout {
                 return confirmation.map_err(ClientError::Unavailable).and(result);
             }
             tokio::time::sleep(ROUND_DELAY).await;

@@ -16,7 +16,7 @@ use crate::{
     group::{Group, Stub},
     log_position::LogPosition,
     proto::{self, MessageState},
-    query::{Answer, Query, Verdict, run_query},
+    query::{Answer, Query, run_query},
 };
 
 /// A page from this index has no message, and proves the replica's newest block.
@@ -139,8 +139,8 @@ impl Query for PageQuery {
         Ok(Answer::Claimed(()))
     }
 
-    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Verdict<Self::Output>> {
-        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(Vec::new()))
+    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Self::Output> {
+        (claims.len() >= thresholds.quorum).then_some(Vec::new())
     }
 }
 
@@ -171,12 +171,12 @@ impl Query for LookupQuery {
         })
     }
 
-    fn evaluate_claims(claims: &[MessageState], thresholds: &Thresholds) -> Option<Verdict<Lookup>> {
+    fn evaluate_claims(claims: &[MessageState], thresholds: &Thresholds) -> Option<Lookup> {
         if claims.iter().filter(|&&state| state == MessageState::Expired).count() >= thresholds.one_honest {
-            return Some(Verdict::Final(Lookup::Expired));
+            return Some(Lookup::Expired);
         }
         let lookup = if claims.contains(&MessageState::Pending) { Lookup::Pending } else { Lookup::Unknown };
-        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(lookup))
+        (claims.len() >= thresholds.quorum).then_some(lookup)
     }
 }
 
@@ -218,8 +218,8 @@ impl Query for BlockQuery {
         Ok(Answer::Proven(Some((header, proof))))
     }
 
-    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Verdict<Self::Output>> {
-        (claims.len() >= thresholds.quorum).then_some(Verdict::Provisional(None))
+    fn evaluate_claims(claims: &[()], thresholds: &Thresholds) -> Option<Self::Output> {
+        (claims.len() >= thresholds.quorum).then_some(None)
     }
 }
 

@@ -42,7 +42,7 @@ impl Group {
             proof.certificate.block.epoch,
             epochs.get_newest().thresholds.one_honest
         );
-        Err(ReplicaFailure::from_invalid_answer(replica, detail))
+        Err(ReplicaFailure::new(replica, FailureKind::Unproven, detail))
     }
 
     /// Members that have pruned the block count towards a quorum if a correct member has attested `summary`.

@@ -11,7 +11,7 @@ use crate::{
     Client, ClientError, ErrorCode, FailureKind, ReplicaFailure,
     group::{Group, Stub},
     proto,
-    query::{Answer, Query, ROUND_DELAY, Verdict, run_query},
+    query::{Answer, Query, ROUND_DELAY, run_query},
 };
 
 /// How far ahead of the members a repeated query asks. It then asks for twice the blocks that the last round took,
@@ -81,11 +81,11 @@ impl Query for ServiceQuery {
         Ok(Answer::Claimed(claim))
     }
 
-    fn evaluate_claims(claims: &[QueryResult], thresholds: &Thresholds) -> Option<Verdict<QueryResult>> {
+    fn evaluate_claims(claims: &[QueryResult], thresholds: &Thresholds) -> Option<QueryResult> {
         let newest = claims.last()?;
         let agreeing: Vec<_> = claims.iter().filter(|claim| claim.result == newest.result).collect();
         let lowest = agreeing.iter().copied().min_by_key(|claim| claim.height)?;
-        (agreeing.len() >= thresholds.one_honest).then(|| Verdict::Provisional(lowest.clone()))
+        (agreeing.len() >= thresholds.one_honest).then(|| lowest.clone())
     }
 
     fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {

@@ -7,7 +7,13 @@
 //! A recovery that abandons a block below `next_index` ends the subscription.
 //! Memory: two pages and one HTTP/2 stream window.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use stockade_types::{MemberSet, Membership, RecoveryId, ReplicaId};
 use tokio::{sync::mpsc, task::JoinSet, time::Instant};
@@ -44,6 +50,8 @@ struct Source {
     /// When the stream was opened, or last proved a recent block.
     current_at: Instant,
     has_sent_page: bool,
+    /// Proving a block of retired keys can take longer than the stall timeout.
+    is_verifying: Arc<AtomicBool>,
     /// Dropping it ends the stream.
     _reader: JoinSet<()>,
 }
@@ -52,6 +60,7 @@ async fn read_pages(
     group: &Group,
     replica: ReplicaId,
     mut from_index: u64,
+    is_verifying: &AtomicBool,
     sender: &mpsc::Sender<(Instant, PageResult)>,
 ) -> Result<(), ReplicaFailure> {
     let request = proto::ReadRequest { from_index, limit: 0 };
@@ -60,7 +69,9 @@ async fn read_pages(
     while let Some(page) =
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
+        is_verifying.store(true, Ordering::Relaxed);
         let (messages, position) = verify_page(group, replica, from_index, page).await?;
+        is_verifying.store(false, Ordering::Relaxed);
         from_index += messages.len() as u64;
         // The receiver is dropped only together with this task.
         let _ = sender.send((Instant::now(), Ok((messages, position)))).await;
@@ -71,8 +82,10 @@ async fn read_pages(
 impl Source {
     fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64) -> Self {
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
+        let is_verifying = Arc::<AtomicBool>::default();
+        let reader_flag = is_verifying.clone();
         reader.spawn(async move {
-            if let Err(failure) = read_pages(&group, replica, from_index, &sender).await {
+            if let Err(failure) = read_pages(&group, replica, from_index, &reader_flag, &sender).await {
                 let _ = sender.send((Instant::now(), Err(failure))).await;
             }
         });
@@ -83,6 +96,7 @@ impl Source {
             waiting_since: None,
             current_at: Instant::now(),
             has_sent_page: false,
+            is_verifying,
             _reader: reader,
         }
     }
@@ -90,6 +104,10 @@ impl Source {
     async fn receive_page(&mut self, timeout: Duration) -> PageResult {
         let replica = self.replica;
         let report_stall = || {
+            if !self.has_sent_page && self.is_verifying.load(Ordering::Relaxed) {
+                let detail = format!("the replica has not proved its page within {timeout:?}");
+                return ReplicaFailure::new(replica, FailureKind::Unproven, detail);
+            }
             ReplicaFailure::new(replica, FailureKind::Timeout, format!("no recent block within {timeout:?}"))
         };
         let remaining = timeout.checked_sub(self.waited).ok_or_else(report_stall)?;
@@ -190,8 +208,8 @@ impl Subscription {
     /// Waits for at least one message. It is safe to cancel, and to call again after an error.
     ///
     /// # Errors
-    /// If the history is pruned or replaced, `f + 1` members refuse the client, or every member has failed and the group was
-    /// never reached. Otherwise the subscription waits through outages.
+    /// If the history is pruned, replaced, or served only without sufficient proof, `f + 1` members refuse the client, or every
+    /// member has failed and the group was never reached. Otherwise the subscription waits through outages.
     pub async fn receive_messages(&mut self) -> Result<Vec<LogMessage>, ClientError> {
         loop {
             self.check_position().await?;
@@ -274,11 +292,8 @@ impl Subscription {
         }
         (self.failing_since, self.outage) = (None, None);
         // An empty block does not show that the next message is still available.
-        self.failures = if message_count == 0 {
-            self.failures.select_refusals(ErrorCode::Pruned)
-        } else {
-            Failures::default()
-        };
+        self.failures =
+            if message_count == 0 { self.failures.select_history_failures() } else { Failures::default() };
         self.timestamp_ms = self.timestamp_ms.max(timestamp_ms);
         // Verified blocks correct a local clock that is behind.
         let now_ms =
@@ -296,7 +311,7 @@ impl Subscription {
         tracing::debug!(%failure, "subscription fails over");
         let has_sent_page = self.source.take().is_some_and(|source| source.has_sent_page);
         self.has_reached_group |= failure.is_answer();
-        if failure.kind == FailureKind::Timeout && !has_sent_page {
+        if matches!(failure.kind, FailureKind::Timeout | FailureKind::Unproven) && !has_sent_page {
             self.silent_members.insert(failure.replica);
         }
         if self.silent_members.len() >= self.membership.thresholds.one_honest {

@@ -54,7 +54,7 @@ impl TestGroup {
         let signatures = (0..self.membership.thresholds.quorum).map(|index| CommitSignature {
             signer: ReplicaId::from_index(index),
             attests_summary: true,
-            signature: self.keys[index].sign_statement(self.membership.group_id, &statement),
+            signature: self.keys[index].sign_statement(self.membership.signing_id, &statement),
         });
         Certificate { block, summary, signatures: signatures.collect() }
     }

@@ -39,12 +39,12 @@ def run_command(*arguments):
 
 
 def find_base_port():
-    """Return the first of eight ports below the ephemeral range that are free for TCP and UDP."""
+    """Return the first of ten ports below the ephemeral range that are free for TCP and UDP."""
     while True:
-        base_port = random.SystemRandom().randrange(19000, 19492)
+        base_port = random.SystemRandom().randrange(19000, 19490)
         try:
             with ExitStack() as stack:
-                for port in range(base_port, base_port + 8):
+                for port in range(base_port, base_port + 10):
                     for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
                         stack.enter_context(socket.socket(type=kind)).bind(("127.0.0.1", port))
             return base_port
@@ -53,13 +53,13 @@ def find_base_port():
 
 
 class LocalGroup:
-    def __init__(self, directory, *init_options):
+    def __init__(self, directory, *init_options, replica_count=4):
         self.directory = directory / "group"
         self.group_file = self.directory / "group.toml"
         self.base_port = find_base_port()
         self.processes = {}
         self.run_command = run_command
-        options = ["--replicas", 4, "--output-directory", self.directory, "--base-port", self.base_port]
+        options = ["--replicas", replica_count, "--output-directory", self.directory, "--base-port", self.base_port]
         run_command("init", *options, *init_options)
 
     def get_config_path(self, replica):
@@ -115,8 +115,8 @@ def rank_replicas_by_id(monkeypatch):
 def create_group(tmp_path):
     with ExitStack() as stack:
 
-        def create_group(*init_options):
-            group = LocalGroup(tmp_path, *init_options)
+        def create_group(*init_options, replica_count=4):
+            group = LocalGroup(tmp_path, *init_options, replica_count=replica_count)
             stack.callback(group.kill_replicas)
             return group
 

@@ -177,3 +177,15 @@ def test_bypasses_proxy_for_loopback(shared_group, monkeypatch):
             monkeypatch.setenv(name, f"http://127.0.0.1:{proxy.getsockname()[1]}")
         with Client(shared_group.group_file) as client:
             assert client.read_messages(0, 1)[0].index == 0
+
+
+def test_idle_client_saves_its_first_message_after_the_lifetime_was_lowered(create_group):
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file, ClientOptions(lifetime_s=20, timeout_s=60)) as client:
+        client.submit_message(b"earlier")
+        group.start_next_epoch("max_lifetime_ms=10000")
+        with Client(group.group_file) as observer:
+            while observer.refresh_epochs() == 0:
+                pass
+        assert client.submit_message(b"first").index == 1

@@ -113,3 +113,22 @@ def test_query_does_not_wait_for_abandoned_height(create_group, create_mocked_cl
     lost_height = client.submit_message(b"lost").height
     recover_group(group, backup)
     assert client.query_service(b"key").result == b"value"
+
+
+def test_subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its_height(create_group, tmp_path):
+    group, backup = create_group(), tmp_path / "backup"
+    group.start_replicas()
+    group.wait_until_ready()
+    group.run_command("backup", "create", "--config", group.get_config_path(0), "--output-directory", backup)
+    # The recovery and the rejoin of the member that signs no plan reuse the numbers 1 and 2.
+    for block_interval_ms in (20, 10):
+        group.start_next_epoch(f"block_interval_ms={block_interval_ms}")
+    with Client(group.group_file) as client:
+        while (lost := client.submit_message(b"lost")).height < 400 or client.group.get_newest_epoch().number < 2:
+            pass
+        subscription = client.subscribe(lost.index)
+        assert next(subscription).payload == b"lost"
+        recover_group(group, backup)
+        with pytest.raises(HistoryReplacedError):
+            subscription.receive_messages(timeout_s=60)
+        assert client.submit_message(b"new").height < lost.height

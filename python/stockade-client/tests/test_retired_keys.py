@@ -7,6 +7,7 @@ from hashlib import sha256
 
 import grpc
 import pytest
+from conftest import METHODS
 from nacl.signing import SigningKey
 
 from stockade_client import Client, Group, UnavailableError, verify_receipt
@@ -78,6 +79,25 @@ def test_certificate_of_retired_keys_needs_confirmation_by_current_members(creat
 def refuse_as_pruned(forward, request, context):
     context.set_trailing_metadata([("stockade-error-code", "pruned")])
     context.abort(grpc.StatusCode.OUT_OF_RANGE, "pruned")
+
+
+def test_history_that_one_member_serves_without_sufficient_proof_is_not_pruned(create_mocked_client, create_group):
+    def refuse_call(forward, request, context):
+        context.abort(grpc.StatusCode.UNAVAILABLE, "refused")
+
+    group = create_group()
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        client.submit_message(b"archived")
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    handlers = dict.fromkeys(METHODS.keys() - {"GetEpochs"}, refuse_as_pruned)
+    handlers[0] = dict.fromkeys(METHODS.keys() - {"GetEpochs", "Read", "Subscribe"}, refuse_call)
+    client = create_mocked_client(handlers, range(4), group)
+    with pytest.raises(UnavailableError, match="retired keys"):
+        client.read_messages(0)
+    with pytest.raises(UnavailableError, match="retired keys"):
+        client.subscribe().receive_messages(timeout_s=60)
 
 
 @pytest.fixture

@@ -1,11 +1,12 @@
 """Results and queries, which have no proof. The shared group has no service, so mocks answer for it."""
 
 import itertools
+import json
 import time
 
 import pytest
 
-from stockade_client import NotFoundError, UnavailableError
+from stockade_client import Client, NotFoundError, UnavailableError
 from stockade_client import stockade_pb2 as pb
 
 
@@ -67,3 +68,24 @@ def test_finds_common_height_if_many_blocks_pass_during_call(create_mocked_clien
 
     answer = create_mocked_client({"Query": handle_query}, replicas=range(4), timeout_s=10).query_service(b"key")
     assert answer.result == b"%d" % answer.height
+
+
+def test_member_that_was_just_removed_does_not_confirm_a_result(create_group, create_mocked_client):
+    def create_result_handler(replica):
+        return {"GetResult": lambda *_: pb.ResultResponse(height=1, result=results[replica])}
+
+    group, results = create_group(replica_count=5), [b"true"] * 5
+    group.start_replicas(range(5))
+    group.wait_until_ready()
+    options = ["--json", "--config", group.get_config_path(1), "--remove", 0]
+    proposal_id = json.loads(group.run_command("member", "propose", *options))["id"]
+    for replica in (2, 3):
+        group.run_command("member", "approve", "--config", group.get_config_path(replica), proposal_id)
+    client = create_mocked_client({replica: create_result_handler(replica) for replica in range(5)}, range(5), group)
+    assert client.wait_for_result(0) == b"true"
+    group.run_command("member", "approve", "--config", group.get_config_path(4), proposal_id)
+    with Client(group.group_file) as observer:
+        while observer.refresh_epochs() == 0:
+            observer.submit_message(b"closes the epoch")
+    results[:2] = [b"false"] * 2
+    assert client.wait_for_result(0) == b"true"

@@ -72,6 +72,8 @@ pub struct Log {
     pub epoch_hiders: Vec<usize>,
     /// The correct replicas that have missed the end of the first epoch.
     pub stale_replicas: Vec<usize>,
+    /// The replicas that answer `GetBlock` with `pruned`.
+    pub pruned_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
     pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
     /// The time that each replica takes to answer `GetEpochs`.
@@ -162,6 +164,9 @@ impl Log {
     fn start_epoch_with_keys(&mut self, last_member: ReplicaId, view: u64, keys: Vec<SecretKey>) {
         let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
         let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
+        if view == RECOVERY_VIEW {
+            epoch.format_version = RECOVERED_EPOCH_VERSION;
+        }
         epoch
             .members
             .iter_mut()
@@ -448,7 +453,8 @@ impl Stockade for MockReplica {
             .iter()
             .map(|proof| encode(proof).into())
             .collect();
-        Ok(Response::new(proto::EpochsResponse { proofs, ..Default::default() }))
+        let signing_id = encode(&self.log.lock().unwrap().signers.membership.signing_id).into();
+        Ok(Response::new(proto::EpochsResponse { proofs, signing_id, ..Default::default() }))
     }
 
     async fn submit(&self, _: Request<proto::Submission>) -> Reply<proto::SubmitResponse> {
@@ -464,7 +470,12 @@ impl Stockade for MockReplica {
     }
 
     async fn get_block(&self, request: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
-        let proof = self.log.lock().unwrap().blocks[request.get_ref().height as usize - 1].proof.clone();
+        if self.log.lock().unwrap().pruned_replicas.contains(&self.index) {
+            return Err(create_refusal(ErrorCode::Pruned));
+        }
+        let index = request.get_ref().height as usize - 1;
+        let proof = self.log.lock().unwrap().blocks.get(index).map(|block| block.proof.clone());
+        let proof = proof.ok_or_else(|| create_refusal(ErrorCode::NotFound))?;
         Ok(Response::new(proto::BlockResponse { block_proof: encode(&proof).into(), ..Default::default() }))
     }
 
@@ -533,6 +544,7 @@ impl MockGroup {
             behaviors,
             epoch_hiders: Vec::new(),
             stale_replicas: Vec::new(),
+            pruned_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),
             timestamp_offset_ms: 0,

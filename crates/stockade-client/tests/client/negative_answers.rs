@@ -146,3 +146,18 @@ async fn clock_that_is_behind_does_not_skip_the_epoch_check() {
     client.wait_for_result(0).await.unwrap();
     assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
 }
+
+#[tokio::test]
+async fn history_that_one_member_serves_without_sufficient_proof_is_not_pruned() {
+    let (group, _) = start_with_message(&[Behavior::ForgeFirstBlock, PRUNED, PRUNED, PRUNED]);
+    group.lock_log().replace_keys();
+    let client = group.create_client(ClientConfig::default());
+    client.refresh_epochs().await.unwrap();
+    for error in [
+        client.read_messages(0, 1).await.unwrap_err(),
+        client.subscribe(0).receive_messages().await.unwrap_err(),
+    ] {
+        assert!(matches!(error, ClientError::Unavailable(_)), "{error}");
+        assert!(error.to_string().contains("replica 0"), "{error}");
+    }
+}

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use stockade_client::{ClientConfig, ClientError};
+use stockade_types::testing::TestGroup;
 
 use crate::{
     mock::MockGroup,
@@ -74,4 +75,39 @@ async fn query_does_not_wait_for_a_height_that_a_recovery_has_abandoned() {
     client.read_messages(7, 1).await.unwrap();
     group.lock_log().recover_from_height(1);
     assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
+}
+
+/// The position has the number of the recovered epoch, so no closing header excludes it.
+#[tokio::test]
+async fn subscription_in_a_lost_epoch_fails_before_the_recovered_log_reaches_its_height() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().replace_keys();
+    (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
+    let client = group.create_client(ClientConfig::default());
+    let mut subscription = client.subscribe(7);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    group.lock_log().signers = TestGroup::new(4);
+    group.lock_log().recover_from_height(0);
+    let result = tokio::time::timeout(Duration::from_secs(60), async {
+        client.refresh_epochs().await.unwrap();
+        subscription.receive_messages().await
+    });
+    assert_eq!(result.await, Ok(Err(ClientError::HistoryReplaced { height: 9, next_index: 8 })));
+}
+
+#[tokio::test]
+async fn subscription_fails_after_a_recovery_if_half_of_the_members_have_pruned_its_block() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().append_block(1, &[]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    assert_eq!(subscription.receive_messages().await.unwrap().len(), 1);
+    {
+        let mut log = group.lock_log();
+        (0..4).for_each(|_| log.append_block(0, &[]));
+        log.recover_from_height(5);
+        log.append_block(1, &[]);
+        log.pruned_replicas = vec![0, 1];
+    }
+    let result = tokio::time::timeout(Duration::from_secs(60), subscription.receive_messages()).await;
+    assert_eq!(result, Ok(Err(ClientError::HistoryReplaced { height: 1, next_index: 1 })));
 }

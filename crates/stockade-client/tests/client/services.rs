@@ -61,9 +61,8 @@ async fn silent_member_does_not_delay_a_refusal() {
     assert!(matches!(result, Ok(Err(ClientError::Pruned(_)))), "{result:?}");
 }
 
-/// One epoch check serves the answers of the next 2 s. A pause of the test can exceed that, so it has several attempts.
+/// A pause of the test could hide a cached epoch check, so it has several attempts.
 #[tokio::test]
-#[should_panic(expected = "the client counts a removed member")]
 async fn member_that_was_just_removed_does_not_confirm_a_result() {
     for _ in 0..5 {
         let group = MockGroup::start(&[]);

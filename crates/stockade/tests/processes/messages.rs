@@ -143,7 +143,6 @@ fn timeout_of_submit_also_limits_the_search_for_later_epochs() {
 
 /// `create_message` is synchronous, and the expiry is part of the message's id.
 #[tokio::test]
-#[should_panic(expected = "the expiry follows the group file's max_lifetime_ms")]
 async fn first_message_of_a_client_is_valid_after_the_lifetime_was_lowered() {
     let group = Group::start("");
     let client = Client::new(group.read_epochs(), ClientConfig::default());

@@ -391,7 +391,7 @@ class Connections:
             if confirmation_count > epoch.get_max_faulty() or confirmation_count + pruned_count >= epoch.get_quorum():
                 return
         raise ReplicaError(
-            "invalid_proof",
+            "unproven",
             f"the certificate of height {summary.height} rests on retired keys, "
             f"and only {confirmation_count} members of epoch {epoch.number} confirm its block",
         )

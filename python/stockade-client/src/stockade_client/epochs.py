@@ -16,10 +16,12 @@ from .codec import Epoch
 from .connections import Connections, OtherHistoryError
 from .failures import REPLICA_ERRORS, Failures, ReplicaError
 
-# How long one check serves answers that may change anyway, such as the end of the log.
+# The interval between the searches for a later epoch while members fail. No answer rests on a check that old.
 EPOCH_CHECK_LIFETIME_S = 2.0
 # A confirmation takes one commit.
 MIN_CHECK_TIMEOUT_S = 5.0
+# A check leaves its calls to silent members open, and each occupies a thread until its timeout.
+MAX_OPEN_CALLS_PER_MEMBER = 16
 
 
 class EpochChecker:
@@ -29,6 +31,7 @@ class EpochChecker:
         self._started_at = -math.inf
         self._is_confirmed = False
         self._has_loaded_parameters = False
+        self._call_permits: dict[int, threading.Semaphore] = {}
         # Of the newest check.
         self.failures: Failures = {}
 
@@ -76,14 +79,21 @@ class EpochChecker:
                 with suppress(*REPLICA_ERRORS):
                     self._connections.adopt_recovered_chain(replica, signing_id, timeout_s)
 
+    def _request_confirmation(self, replica: int, timeout_s: float) -> None:
+        permits = self._call_permits.setdefault(replica, threading.Semaphore(MAX_OPEN_CALLS_PER_MEMBER))
+        if not permits.acquire(blocking=False):
+            raise ReplicaError("timeout", f"no answer to {MAX_OPEN_CALLS_PER_MEMBER} earlier calls of GetEpochs")
+        try:
+            self._connections.fetch_epochs(replica, timeout_s, is_confirmation_required=True)
+        finally:
+            permits.release()
+
     def _check_epoch(self) -> bool | None:
         """Return whether a quorum has answered, or None if one has proved a later epoch."""
         group, options = self._connections.group, self._connections.options
         timeout_s = min(max(options.stall_timeout_s, MIN_CHECK_TIMEOUT_S), options.timeout_s)
         epoch, deadline = group.get_newest_epoch(), time.monotonic() + timeout_s
-        calls = CallSet(
-            lambda replica: self._connections.fetch_epochs(replica, timeout_s, is_confirmation_required=True)
-        )
+        calls = CallSet(lambda replica: self._request_confirmation(replica, timeout_s))
         failures = {member.replica: ReplicaError("timeout", "no answer to GetEpochs") for member in epoch.members}
         for member in epoch.members:
             calls.start_call(member.replica)

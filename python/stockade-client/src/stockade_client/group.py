@@ -116,6 +116,10 @@ class Group:
     def get_newest_epoch(self) -> Epoch:
         return self._epochs[-1][0]
 
+    def get_max_lifetime_ms(self) -> int:
+        """Return the longest lifetime that any epoch has allowed."""
+        return max(epoch.parameters["max_lifetime_ms"] for epoch, _, _ in self._epochs)
+
     def append_epoch(self, epoch_proof: bytes) -> None:
         """Verify an encoded EpochProof and append its epoch. A known epoch is ignored."""
         decoder = Decoder(epoch_proof)

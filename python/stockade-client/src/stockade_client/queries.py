@@ -1,8 +1,8 @@
 """Asks members until an answer is established.
 
 Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
-once that epoch is confirmed as current. A refusal such as `pruned` is believed only if no member can still answer,
-because members can retain different histories.
+once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed only if
+no member can still answer, because members can retain different histories.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
@@ -32,7 +32,7 @@ class Proven(Generic[T]):
 
 @dataclass
 class Established(Generic[T]):
-    """What enough claims show. An error is final, so it needs an epoch check that starts after the claims."""
+    """What enough claims show."""
 
     value: T | StockadeError
 
@@ -96,9 +96,8 @@ class QueryRun(Generic[T, Claim]):
                 return result.value
             if connections.is_misconfigured(self._failures):
                 raise connections.describe_misconfiguration(self._query.description, self._failures)
-            is_final = result is not None and isinstance(result.value, StockadeError)
             # Replaced members refuse calls, but can prove the epoch that names their successors.
-            is_confirmed = self._checker.confirm_epoch(0 if is_final else EPOCH_CHECK_LIFETIME_S)
+            is_confirmed = self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
             if connections.group.get_newest_epoch() is not epoch:
                 self._failures = {}
             elif result and is_confirmed:
@@ -166,5 +165,7 @@ class QueryRun(Generic[T, Claim]):
         negative_count = len(self._claims) if query.HAS_PROOFS else 0
         for code, error_type in query.REFUSAL_ERRORS.items():
             if is_refusal_established(failures, code, negative_count, epoch):
+                if code == "pruned" and list_claimants(failures, "unproven"):
+                    return Established(UnavailableError(self._describe_outcome("served without sufficient proof")))
                 return Established(error_type(self._describe_outcome(code)))
         return None

@@ -9,8 +9,8 @@ from . import stockade_pb2 as pb
 from .codec import Epoch, Summary
 from .connections import Connections, LogPosition
 from .epochs import EpochChecker
-from .errors import ExpiredError, PrunedError, VerificationError
-from .failures import ReplicaError
+from .errors import ExpiredError, VerificationError
+from .failures import REPLICA_ERRORS, ReplicaError, convert_error
 from .group import decode_block_proof
 from .hashing import verify_multiproof
 from .messages import MAX_NONCE_BYTES, LogMessage, Message, compute_message_id
@@ -95,32 +95,38 @@ class LogEndQuery(Query[int, int]):
         return Established(max(claims)) if len(claims) >= epoch.get_quorum() else None
 
 
-class SummaryQuery(Query[Summary, Summary]):
-    """Returns the summary that a quorum has at a height. That of an abandoned block may have a valid proof too."""
+class SummaryQuery(Query[bool, bool]):
+    """Returns whether the members have a summary. That of an abandoned block may have a valid proof too."""
 
     HAS_PROOFS = False
 
-    def __init__(self, height: int) -> None:
-        self.description, self._request = f"block at height {height}", pb.BlockRequest(height=height)
+    def __init__(self, summary: Summary) -> None:
+        self.description, self._summary = f"block at height {summary.height}", summary
 
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> Summary:
-        response = connections.call_method(replica, "GetBlock", self._request, pb.BlockResponse, timeout_s)
-        return decode_block_proof(response.block_proof)[0][0]
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> bool:
+        request = pb.BlockRequest(height=self._summary.height)
+        try:
+            response = connections.call_method(replica, "GetBlock", request, pb.BlockResponse, timeout_s)
+        except REPLICA_ERRORS as error:
+            if convert_error(error).code in ("not_found", "pruned"):
+                return False
+            raise
+        return decode_block_proof(response.block_proof)[0][0] == self._summary
 
-    def evaluate_claims(self, claims: list[Summary], epoch: Epoch) -> Established[Summary] | None:
-        return Established(claims[-1]) if claims.count(claims[-1]) >= epoch.get_quorum() else None
+    def evaluate_claims(self, claims: list[bool], epoch: Epoch) -> Established[bool] | None:
+        """f + 1 members that have the summary could all be hostile or have missed the recovery."""
+        if claims.count(False) > epoch.get_max_faulty():
+            return Established(False)
+        return Established(True) if claims.count(True) >= epoch.get_quorum() else None
 
     def get_max_claim_count(self, epoch: Epoch) -> int:
         return len(epoch.members)
 
 
 def confirm_block(connections: Connections, checker: EpochChecker, position: LogPosition) -> bool:
-    """Return whether a quorum has the block. A pruned block cannot be compared, and counts as lost."""
-    run = QueryRun(connections, checker, SummaryQuery(position.summary.height), 0)
-    try:
-        return not connections.is_abandoned(position) and run.collect_result() == position.summary
-    except PrunedError:
-        return False
+    """Return whether a quorum has the block. One that f + 1 members have pruned counts as lost."""
+    run = QueryRun(connections, checker, SummaryQuery(position.summary), 0)
+    return not connections.is_abandoned(position) and run.collect_result()
 
 
 class LookupQuery(Query[Receipt | None, bool]):

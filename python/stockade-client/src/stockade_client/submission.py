@@ -79,6 +79,8 @@ class ChunkSubmission:
         # Tags that a replica may have admitted without a final answer.
         self._uncertain: set[int] = set()
         self._hedge_time = 0.0
+        # No attempt starts earlier, because the expiries are too far ahead until then.
+        self._resume_time = 0.0
         self._busy_tags: set[int] = set()
         self._busy_reply_count = 0
 
@@ -96,7 +98,7 @@ class ChunkSubmission:
                         )
                         self._pending.remove(tag)
                     self._fail_pending(OutcomeUnknownError, "no member answers, and the message may be saved")
-                self._settle_claims()
+                self._settle_claims(deadline)
                 self._settle_busy_replies()
                 if not self._pending:
                     break
@@ -144,6 +146,8 @@ class ChunkSubmission:
 
     def _start_attempt_if_due(self, now: float) -> float:
         """Return the time at which to call again, unless a response arrives earlier."""
+        if now < self._resume_time:
+            return self._resume_time
         active = {stream.replica for stream in self._attempts}
         if active and now < self._hedge_time and not self._is_probe_due(active):
             return self._hedge_time
@@ -270,7 +274,7 @@ class ChunkSubmission:
     def _list_unadmitted_tags(self) -> set[int]:
         return self._pending.difference(self._uncertain, *self._attempts.values())
 
-    def _settle_claims(self) -> None:
+    def _settle_claims(self, deadline: float) -> None:
         """Fail the messages whose refusal is established. Others are retried until they are saved or have expired."""
         epoch, unadmitted = self._epoch, self._list_unadmitted_tags() if self._claimants else set()
         established = [
@@ -290,10 +294,25 @@ class ChunkSubmission:
             self._epoch = newest
             self._claimants.clear()
             return
+        is_refused = any(code == "invalid" for _, code in established)
+        delay_s = self._compute_lifetime_delay_s() if is_refused else 0
+        if is_deferred := 0 < delay_s < deadline - time.monotonic():
+            self._resume_time = time.monotonic() + delay_s
         for tag, code in established:
             claimants = self._claimants.pop((tag, code))
-            if is_confirmed and tag in self._pending:
+            if is_confirmed and tag in self._pending and not (is_deferred and code == "invalid"):
                 self._fail_message(tag, FINAL_ERRORS[code], f"replicas {sorted(claimants)} replied {code}")
+
+    def _compute_lifetime_delay_s(self) -> float:
+        """Return the time for which all pending expiries suit only an earlier `max_lifetime_ms`, or else 0.
+
+        An expiry is part of the message's id, so it cannot be changed.
+        """
+        group, expiry_ms = self._connections.group, min(self._messages[tag].expires_at_ms for tag in self._pending)
+        lifetime_ms = expiry_ms - self._connections.estimate_block_time_ms()
+        if lifetime_ms > group.get_max_lifetime_ms() / 2:
+            return 0
+        return max(lifetime_ms - group.get_newest_epoch().parameters["max_lifetime_ms"] / 2, 0) / 1000
 
     def _settle_busy_replies(self) -> None:
         if self._options.retries_busy or not self._busy_tags or self._list_untried_replicas():

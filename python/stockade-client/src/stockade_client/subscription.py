@@ -163,7 +163,9 @@ class Subscription:
         is_index_unserved, self._round_index = self._round_index == self._stream_index, self._stream_index
         if is_index_unserved and is_refusal_established(self._failures, "pruned", 0, self._epoch):
             if self._checker.confirm_epoch(0) and self._connections.group.get_newest_epoch() is self._epoch:
-                raise PrunedError(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
+                # One member may serve the history without sufficient proof.
+                error_type = UnavailableError if list_claimants(self._failures, "unproven") else PrunedError
+                raise error_type(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
         else:
             self._checker.refresh_epoch()
         if self._connections.includes_honest_member(list_claimants(self._failures, "stalled")):
@@ -230,8 +232,8 @@ class Subscription:
         if messages or timestamp_ms > self._timestamp_ms:
             self._failing_since = self._outage = None
             # An empty block does not show that the next message is still available.
-            kept_replicas = set() if messages else list_claimants(self._failures, "pruned")
-            self._failures = {replica: self._failures[replica] for replica in kept_replicas}
+            kept_codes = () if messages else ("pruned", "unproven")
+            self._failures = {replica: error for replica, error in self._failures.items() if error.code in kept_codes}
         self._timestamp_ms = max(self._timestamp_ms, timestamp_ms)
         self._stream_index += len(messages)
         return messages
