@@ -51,7 +51,8 @@ impl MemoryBudget {
         let parameters = &membership.epoch.parameters;
         let limits = config.to_transport_limits(parameters, member_count);
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
-        let send_bytes = max_faulty * MemoryBound::from_limits(&limits).send_bytes_per_peer;
+        // A correct member on a slow link fills its queue as a hostile one does.
+        let send_bytes = (member_count - 1) * MemoryBound::from_limits(&limits).send_bytes_per_peer;
         let queue_bytes =
             MAX_QUEUED_SUBMISSION_BYTES + 2 * get_max_event_bytes(parameters) + BACK_PRESSURE_BYTES;
         Self {
@@ -88,13 +89,11 @@ impl MemoryBudget {
 
 #[cfg(test)]
 mod tests {
-    use stockade_types::{ReplicaId, testing::TestGroup};
+    use stockade_types::{MAX_MEMBERS, ReplicaId, testing::TestGroup};
 
     use super::*;
 
-    /// A known bug: a correct member on a slow link fills its queue as a hostile one does.
     #[test]
-    #[should_panic(expected = "omits the frames to correct members")]
     fn transport_budget_covers_the_send_queues_of_all_links() {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
@@ -110,11 +109,23 @@ mod tests {
     }
 
     #[test]
-    fn default_configuration_of_40_members_declares_at_most_768_mib() {
+    fn default_configuration_of_40_members_declares_at_most_768_mib_beside_the_send_queues_to_correct_members()
+     {
         let membership = TestGroup::with_parameters(40, Parameters::for_new_group()).membership;
         let address = "127.0.0.1:1".parse().unwrap();
         let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
         let budget = MemoryBudget::from_config(&config, &membership);
-        assert!(budget.get_total_bytes() <= 768 << 20, "{budget:?}");
+        let limits = config.to_transport_limits(&membership.epoch.parameters, 40);
+        let send_bytes = 26 * MemoryBound::from_limits(&limits).send_bytes_per_peer as u64;
+        assert!(budget.get_total_bytes() - send_bytes <= 768 << 20, "{budget:?}");
+        assert!(budget.get_total_bytes() <= 960 << 20, "{budget:?}");
+    }
+
+    #[test]
+    fn default_limit_admits_the_largest_group_with_a_service() {
+        let membership = TestGroup::with_parameters(MAX_MEMBERS, Parameters::for_new_group()).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        MemoryBudget::from_parts(&config, &membership, true).check_limit(config.max_memory_bytes).unwrap();
     }
 }
