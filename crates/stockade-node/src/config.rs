@@ -294,6 +294,8 @@ impl NodeConfig {
         let group_window_bytes = parameters.capacity_bytes_per_s.max(MIN_GROUP_WINDOW_BYTES);
         let window_bytes = (group_window_bytes / member_count.saturating_sub(1).max(1) as u64)
             .clamp(default.window_bytes as u64, MAX_DEFAULT_WINDOW_BYTES) as usize;
+        // The slices that `f` lagging members are not sent, and get history for, are about half of the capacity.
+        let sync_bytes_per_s = default.sync_bytes_per_s.max(parameters.capacity_bytes_per_s / 16 * 15);
         Limits {
             peer_bytes_per_s: self.peer_bytes_per_s,
             uplink_bytes_per_s: self.uplink_bytes_per_s,
@@ -305,7 +307,8 @@ impl NodeConfig {
             throttled_packets_per_s: overrides
                 .throttled_packets_per_s
                 .unwrap_or(default.throttled_packets_per_s),
-            sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
+            sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(sync_bytes_per_s),
+            sync_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
             queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
             window_bytes: overrides.window_bytes.unwrap_or(window_bytes),
             socket_buffer_bytes: overrides.socket_buffer_bytes.unwrap_or(default.socket_buffer_bytes),

@@ -74,6 +74,8 @@ pub struct Limits {
     pub uplink_bytes_per_s: u64,
     /// [`Channel::Repair`] and [`Channel::Sync`] data to all members together.
     pub sync_bytes_per_s: u64,
+    /// Limits the part of `sync_bytes_per_s` that is not sent in place of omitted slices.
+    pub sync_budget_bytes_per_s: u64,
     /// Largest frame on [`Channel::Repair`], [`Channel::Bulk`] and [`Channel::Sync`].
     pub max_frame_bytes: usize,
     /// Frames that wait for one member, on its streams together and on its unreliable channels together. The
@@ -105,6 +107,7 @@ impl Default for Limits {
             throttled_packets_per_s: 200,
             uplink_bytes_per_s: 125_000_000,
             sync_bytes_per_s: 30_000_000,
+            sync_budget_bytes_per_s: u64::MAX,
             max_frame_bytes: 3 << 20,
             queue_bytes: 1 << 20,
             window_bytes: 1 << 20,
@@ -124,7 +127,7 @@ impl Limits {
         const GIB: u128 = 1 << 30;
         let unbounded = u128::from(u64::MAX);
         let udp_payload_bytes = self.max_udp_payload_bytes.into();
-        let ranges: [(&'static str, u128, u128, u128); 16] = [
+        let ranges: [(&'static str, u128, u128, u128); 17] = [
             ("peer_bytes_per_s", self.peer_bytes_per_s.into(), 100_000, unbounded),
             ("peer_packets_per_s", self.peer_packets_per_s.into(), 400, unbounded),
             ("peer_datagrams_per_s", self.peer_datagrams_per_s.into(), 300, unbounded),
@@ -133,6 +136,7 @@ impl Limits {
             ("throttled_packets_per_s", self.throttled_packets_per_s.into(), 10, unbounded),
             ("uplink_bytes_per_s", self.uplink_bytes_per_s.into(), 100_000, unbounded),
             ("sync_bytes_per_s", self.sync_bytes_per_s.into(), 10_000, unbounded),
+            ("sync_budget_bytes_per_s", self.sync_budget_bytes_per_s.into(), 10_000, unbounded),
             ("max_frame_bytes", self.max_frame_bytes as u128, MAX_URGENT_FRAME_BYTES as u128, GIB),
             ("queue_bytes", self.queue_bytes as u128, 64 << 10, GIB),
             ("window_bytes", self.window_bytes as u128, 2 * MAX_URGENT_FRAME_BYTES as u128, GIB),

@@ -157,7 +157,7 @@ impl Scheduler {
         size_bytes
     }
 
-    /// Grants history outside the budgets, from the part of the uplink that urgent frames leave.
+    /// Grants history outside the pacers, from the part of the uplink that urgent frames leave.
     fn grant_live_shares(
         &mut self,
         granted_bytes: usize,
@@ -166,15 +166,24 @@ impl Scheduler {
         now: Instant,
     ) {
         let Some(stream_index) = stream::get_stream_index(Channel::Sync) else { return };
+        let has_credit = |index: &&usize| {
+            peers[**index]
+                .link
+                .as_ref()
+                .is_some_and(|link| link.live_share.credit_bytes as f64 >= MIN_GRANT_BYTES)
+        };
+        let credited_count = self.backlogged_indexes.iter().filter(has_credit).count();
+        let max_share_bytes = self.sync_budget.get_live_share_bytes(now) / credited_count.max(1) as f64;
         for &index in &self.backlogged_indexes {
             let Peer { link: Some(link), account, .. } = &mut peers[index] else { continue };
             let spare_bytes =
                 context.uplink.get_tokens(now) - granted_bytes as f64 - context.uplink.get_burst() / 2.0;
-            let share_bytes = spare_bytes / self.backlogged_indexes.len() as f64;
+            let share_bytes = max_share_bytes.min(spare_bytes / self.backlogged_indexes.len() as f64);
             if share_bytes.min(link.live_share.credit_bytes as f64) >= MIN_GRANT_BYTES {
                 let size_bytes =
                     link.write_live_share(stream_index, share_bytes as usize, account, &context.limits, now);
                 self.pacer.record_unpaced_bytes(size_bytes);
+                self.sync_budget.charge_live_share(size_bytes);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! The budget of the `Repair` and `Sync` channels, which shrinks while this host is short of CPU.
 //!
 //! Invariant: the rate never exceeds the configured one, and never falls below a tenth of it or [`MIN_BYTES_PER_S`].
+//! History in place of omitted slices bypasses that rate, and both together stay within `sync_bytes_per_s`.
 //! With fewer than ten peers the fraction is larger, so that the holders together still offer the configured rate.
 //! Rationale: any member may request data without end, and nothing shows whether it needs the data. Responses
 //! therefore get only the CPU that the votes leave. The link pacers cannot see this shortage, because they follow
@@ -19,9 +20,14 @@ const MIN_BYTES_PER_S: f64 = 3_000_000.0;
 const MAX_RATE_DIVISOR: usize = 10;
 /// The time in which the rate would grow from zero to the configured one.
 const RECOVERY_DURATION: Duration = Duration::from_secs(2);
+/// The part of `sync_bytes_per_s` that history in place of slices may take first. The rest keeps repairs possible.
+const LIVE_SHARE_FRACTION: f64 = 0.75;
 
 pub(crate) struct SyncBudget {
     bucket: TokenBucket,
+    live_share: TokenBucket,
+    /// Charged for both. Its debt is at most the burst of `live_share`.
+    total: TokenBucket,
     bytes_per_s: f64,
     max_bytes_per_s: f64,
     max_loop_delay: Duration,
@@ -32,9 +38,13 @@ pub(crate) struct SyncBudget {
 
 impl SyncBudget {
     pub fn new(limits: &Limits, now: Instant) -> Self {
-        let bytes_per_s = limits.sync_bytes_per_s as f64;
+        let budget_bytes_per_s = limits.sync_budget_bytes_per_s.min(limits.sync_bytes_per_s);
+        let bytes_per_s = budget_bytes_per_s as f64;
+        let live_bytes_per_s = LIVE_SHARE_FRACTION * limits.sync_bytes_per_s as f64;
         Self {
-            bucket: create_budget(limits.sync_bytes_per_s, now),
+            bucket: create_budget(budget_bytes_per_s, now),
+            live_share: TokenBucket::new(live_bytes_per_s, BUDGET_BURST, MIN_BURST_BYTES / 2.0, now),
+            total: create_budget(limits.sync_bytes_per_s, now),
             bytes_per_s,
             max_bytes_per_s: bytes_per_s,
             max_loop_delay: limits.max_queue_delay * 2 / 5,
@@ -44,11 +54,23 @@ impl SyncBudget {
     }
 
     pub fn get_available_bytes(&mut self, now: Instant) -> f64 {
-        self.bucket.get_tokens(now)
+        self.bucket.get_tokens(now).min(self.total.get_tokens(now))
+    }
+
+    pub fn get_live_share_bytes(&mut self, now: Instant) -> f64 {
+        // A refill after the charge would repay it from time in which the bucket was already full.
+        self.total.get_tokens(now);
+        self.live_share.get_tokens(now)
+    }
+
+    pub fn charge_live_share(&mut self, size_bytes: usize) {
+        self.live_share.charge_tokens(size_bytes as f64);
+        self.total.charge_tokens(size_bytes as f64);
     }
 
     pub fn charge_bytes(&mut self, size_bytes: usize) {
         self.bucket.charge_tokens(size_bytes as f64);
+        self.total.charge_tokens(size_bytes as f64);
         self.sent_bytes += size_bytes;
     }
 

@@ -9,7 +9,7 @@ use crate::group::{Group, create_frame};
 #[test]
 fn history_takes_the_bandwidth_of_omitted_slices_and_no_more() {
     const HISTORY_BYTES: usize = 2_000_000;
-    let limits = Limits { sync_bytes_per_s: 10_000, ..Limits::default() };
+    let limits = Limits { sync_budget_bytes_per_s: 10_000, ..Limits::default() };
     let mut group = Group::connect(&[&limits; 7], None);
     for member in [1, 5, 6] {
         assert!(group.send_frame(0, member, Channel::Sync, create_frame(member, HISTORY_BYTES)));
@@ -27,9 +27,7 @@ fn history_takes_the_bandwidth_of_omitted_slices_and_no_more() {
     assert!(group.get_frames(1, Channel::Sync).is_empty());
 }
 
-/// Without the bandwidth of the omitted slices, a member could fall behind a load above `sync_bytes_per_s` for good.
 #[test]
-#[should_panic(expected = "catch-up data exceeds sync_bytes_per_s")]
 fn catch_up_data_stays_within_its_cap_while_slices_are_omitted() {
     let (limits, start) = (Limits { sync_bytes_per_s: 10_000, ..Limits::default() }, Instant::now());
     let mut group = Group::connect(&[&limits; 7], None);
