@@ -9,3 +9,13 @@ Found by a model tester of the core. Connected replicas reported `no_quorum`.
 **Cost.** A cut-off replica reports ready for one round trip longer.
 
 **Test.** `saves_messages_at_a_round_trip_above_two_seconds`.
+
+## Above 4 s
+
+The estimate stays capped, since timeouts follow it and a peer can inflate its own link's. Readiness now also takes the `f + 1`-th largest of the
+uncapped base round trips, which a correct link has. Real processes behind a delaying proxy saved their first message 37 s after the start at 4.1 s,
+and 40 s after it at 4.5 s; before, they saved none in 150 s. The test is `saves_messages_at_a_round_trip_above_four_seconds`.
+
+**Cost.** Beside `f` members that inflate theirs, a cut-off replica reports ready for the longest correct round trip, instead of the quorum's.
+
+**Open.** Above 4.8 s no dial completes, and above `idle_timeout` no link would last: `link_starts_at_a_round_trip_of_five_seconds`.

@@ -66,6 +66,8 @@ pub struct Peer {
     pub round_trip: Duration,
     /// The round trip without queueing.
     pub base_round_trip: Duration,
+    /// The same without the limit of [`MAX_ROUND_TRIP`], which the peer can therefore inflate. `None` until it is measured.
+    pub unlimited_round_trip: Option<Duration>,
     /// The lowest round trip since this replica started.
     pub lowest_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
@@ -88,6 +90,7 @@ impl Default for Peer {
             is_linked: false,
             round_trip: INITIAL_ROUND_TRIP,
             base_round_trip: MAX_ROUND_TRIP,
+            unlimited_round_trip: None,
             lowest_round_trip: MAX_ROUND_TRIP,
             status_round_trip: Duration::ZERO,
             position: Position::default(),
@@ -105,6 +108,9 @@ impl Peer {
         self.round_trip = round_trip.min(MAX_ROUND_TRIP);
         self.lowest_round_trip = self.lowest_round_trip.min(self.round_trip);
         self.base_round_trip = self.round_trip.min(self.base_round_trip + BASE_ROUND_TRIP_RISE);
+        self.unlimited_round_trip = Some(
+            self.unlimited_round_trip.map_or(round_trip, |base| round_trip.min(base + BASE_ROUND_TRIP_RISE)),
+        );
     }
 
     pub fn record_batch(&mut self, statement: BatchStatement, signature: Signature) {

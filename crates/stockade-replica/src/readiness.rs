@@ -67,7 +67,10 @@ impl Readiness {
     ) {
         let voters = group.peers.select_members(|peer| peer.is_linked && peer.position.is_voter);
         let expiries = voters.iter().map(|voter| self.echo_expiries[voter.to_index()]);
-        self.round_trip = group.timing.round_trip;
+        // The group's estimate is limited, and a correct member has measured at least the value of this rank.
+        let round_trips = voters.iter().filter_map(|voter| group.peers[voter].unlimited_round_trip);
+        let round_trip = select_largest(round_trips, group.membership.thresholds.one_honest);
+        self.round_trip = group.timing.round_trip.max(round_trip.unwrap_or_default());
         let mut has_lapsed = group.now.instant >= self.quorum_until;
         if final_height != self.progress.0 {
             has_lapsed |= group.now.instant - self.progress.1 > MAX_DELIVERY_GAP;

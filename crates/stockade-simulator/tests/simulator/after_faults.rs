@@ -36,7 +36,6 @@ fn saves_messages_at_a_round_trip_above_two_seconds() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "no message is saved")]
 fn saves_messages_at_a_round_trip_above_four_seconds() {
     let mut config = create_idle_config(4);
     config.network.round_trip = Duration::from_millis(4_500)..=Duration::from_millis(4_500);

@@ -42,6 +42,17 @@ fn link_starts_at_a_round_trip_of_two_seconds() {
     Group::connect(&[&Limits::default(); 2], create_delay(1000));
 }
 
+/// A known bug: an unanswered dial is abandoned after at most 4.8 s.
+#[test]
+#[should_panic(expected = "no link starts")]
+fn link_starts_at_a_round_trip_of_five_seconds() {
+    let configs = (0..2).map(|index| create_config(index, &Limits::default())).collect();
+    let mut group = Group::start(configs, create_delay(2500));
+    let deadline = Instant::now() + Duration::from_secs(30);
+    group.run_until(|group| group.is_connected() || Instant::now() >= deadline);
+    assert!(group.is_connected(), "no link starts");
+}
+
 #[test]
 fn packets_of_an_ended_link_do_not_delay_a_dial_from_an_unadvertised_address() {
     let silent_socket = UdpSocket::bind("127.0.0.1:0").unwrap();
