@@ -63,7 +63,7 @@ impl Account {
     /// Sends a handshake or closing packet from `context.packet_buffer`.
     pub fn send_setup_packet(&mut self, route: Route, context: &mut Context) {
         if self.get_socket_for(route).is_some() {
-            self.send_packets(route, None, context);
+            self.send_packets(route, None, 0, context);
             self.send_quota.charge_quic_send();
         } else if !context.packet_buffer.is_empty() {
             context.listen_socket.send(route, &context.packet_buffer, None);
@@ -72,16 +72,29 @@ impl Account {
         }
     }
 
-    /// Sends `context.packet_buffer` and charges it to the member and the uplink.
-    pub fn send_packets(&mut self, route: Route, segment_bytes: Option<usize>, context: &mut Context) {
+    /// Sends `context.packet_buffer` and charges it to the member and the uplink. The first `single_count` packets
+    /// leave singly.
+    pub fn send_packets(
+        &mut self,
+        route: Route,
+        segment_bytes: Option<usize>,
+        single_count: usize,
+        context: &mut Context,
+    ) {
         let packets = &context.packet_buffer;
         if packets.is_empty() {
             return;
         }
-        let segment_bytes = segment_bytes.filter(|size_bytes| *size_bytes < packets.len());
-        self.get_socket_for(route).unwrap_or(&context.listen_socket).send(route, packets, segment_bytes);
+        let segment_bytes = segment_bytes.unwrap_or(packets.len());
+        let socket = self.get_socket_for(route).unwrap_or(&context.listen_socket);
+        let (single_packets, other_packets) =
+            packets.split_at(packets.len().min(single_count.saturating_mul(segment_bytes)));
+        single_packets.chunks(segment_bytes).for_each(|packet| socket.send(route, packet, None));
+        if !other_packets.is_empty() {
+            socket.send(route, other_packets, (segment_bytes < other_packets.len()).then_some(segment_bytes));
+        }
         self.stats.sent_bytes += packets.len() as u64;
-        let packet_count = segment_bytes.map_or(1, |size_bytes| packets.len().div_ceil(size_bytes));
+        let packet_count = packets.len().div_ceil(segment_bytes);
         self.stats.sent_packets += packet_count as u64;
         self.stats.send_count += 1;
         self.send_quota.charge_bytes(packets.len());

@@ -66,6 +66,7 @@ mod quota;
 mod reassembly;
 mod resolver;
 mod scheduler;
+mod segmentation;
 mod sequencer;
 mod shard;
 mod socket;

@@ -19,6 +19,7 @@ use crate::{
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     quota::ReadQuota,
+    segmentation::SegmentationMonitor,
     sequencer::Sequencer,
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received, Route},
@@ -76,6 +77,7 @@ pub(crate) struct Link {
     queues: [FrameQueue; STREAM_COUNT],
     opened_stream_count: usize,
     datagrams: DatagramPath,
+    segmentation: SegmentationMonitor,
     route: Route,
     /// The path MTU as UDP payload. Like the next field it is a copy, so that a block does not touch QUIC's memory.
     udp_payload_bytes: u16,
@@ -138,6 +140,7 @@ impl Link {
             queues: Default::default(),
             opened_stream_count: 0,
             datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
+            segmentation: SegmentationMonitor::default(),
             route,
             udp_payload_bytes: connection.current_mtu(),
             quic_lost_packets: 0,
@@ -232,7 +235,8 @@ impl Link {
             &mut account.send_quota,
             &mut context.packet_buffer,
         );
-        account.send_packets(self.route, Some(segment_bytes), context);
+        let single_count = self.segmentation.record_send(context.packet_buffer.len(), segment_bytes);
+        account.send_packets(self.route, Some(segment_bytes), single_count, context);
         self.pacer.record_unpaced_bytes(context.packet_buffer.len());
         self.live_share.round_bytes += context.packet_buffer.len();
         context.packet_buffer.len()
@@ -362,7 +366,8 @@ impl Link {
                 let is_full = (MIN_UDP_PAYLOAD_BYTES.into()..=packet_bytes).contains(&packet.len());
                 self.full_packets.sent_count += usize::from(is_full);
             }
-            account.send_packets(self.route, transmit.segment_size, context);
+            let single_count = if self.segmentation.is_segmentation_broken() { usize::MAX } else { 0 };
+            account.send_packets(self.route, transmit.segment_size, single_count, context);
             account.send_quota.charge_quic_send();
             account.read_quota.refund_acknowledgements(transmit.size);
             spare_bytes = spare_bytes.saturating_sub(transmit.size.saturating_sub(self.granted_bytes));
@@ -539,6 +544,10 @@ impl Link {
         stats.rtt = self.monitor.get_recent_rtt();
         self.datagrams.reordering_window.update_bounds(stats.rtt, now);
         self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
+        let feedback = &self.datagrams.feedback;
+        if self.segmentation.check_totals(feedback.delivered_bytes, feedback.lost_packets) {
+            tracing::warn!(address = %self.route.remote, "the path loses segmented sends, so packets leave singly");
+        }
         // QUIC cannot see that datagram packets stopped fitting the path, so their loss restarts its MTU discovery.
         if self.datagrams.take_black_hole_suspicion() && self.udp_payload_bytes > MIN_UDP_PAYLOAD_BYTES {
             self.session.connection.path_changed(now);
