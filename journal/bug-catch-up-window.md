@@ -12,3 +12,10 @@ but 10 to 13 MB/s of history, so at 14 MB/s of load its lag only grew.
 round trip, so a group at its full capacity needs a larger `window_bytes` above 250 ms with loss.
 
 **Test.** `windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_200_ms`.
+
+## Open: 400 ms
+
+Sizing the windows for the links of the correct members alone, up to 16 MiB, passes `windows_of_the_correct_members_exceed_the_capacity_on_a_lossy_round_trip_of_400_ms`.
+It was not kept. It adds 15 to 48 MiB to the memory bound, which fails the test for 40 members. By calculation it would also not fix the bug: history sync
+requests at most 24 MiB ahead, which over two round trips of 400 ms is 31 MB/s, below the capacity. Both windows would have to follow the measured
+round trip, within a larger memory bound.

@@ -8,3 +8,13 @@ discarded their signing states.
 **Fix.** Such a replica starts from its newest intact snapshot, which needs no replay range, and repairs the block.
 
 **Test.** `starts_a_pruned_log_from_a_snapshot_if_no_checkpoint_is_usable`.
+
+## Open: every snapshot is damaged too
+
+The replica then starts from height 0 and syncs from its peers. The deduplication table at the last intact height needs pruned blocks, and that at the
+checkpoint needs the damaged one.
+
+**Attempt.** Pruning kept an older checkpoint below the newest one's replay range, so that no single damaged block spoils both. That passed
+`continues_the_intact_blocks_of_a_pruned_log_without_a_usable_checkpoint_or_snapshot` only by pruning less, and failed six tests that expect the requested first height. It doubles
+the least log to two message lifetimes, and helps neither after a restore nor while space is low. A log that is retained that long has such a checkpoint anyway. It was not kept.
+A full fix would repair the block from peers before the replay, for which a starting replica has no mode.

@@ -21,3 +21,10 @@ per packet cost only bytes. The testbed's emulator can now reorder and duplicate
 repaired later by the waiting time. The first burst after 20 s without any reordering is treated as before.
 
 **Tests.** `reordering.rs`, and `packets_that_wait_for_overtaken_ones_share_the_window_with_stream_data`.
+
+## Open: more than three duplicates
+
+With a limit of 50, `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` passes and `further_duplicates_count_toward_the_packet_quota` fails.
+No receiver can pass both, because they are one execution: a sender whose packets arrive 51 times. A duplicate has the same bytes and source whether the
+network or the member made it, so what the first test admits from a path, the second must admit from a hostile member. That is 40,800 packets/s per member instead of
+3,200, and 530,000 from 13 colluders, on the thread that handles votes. The cap on hostile members was kept.
