@@ -10,11 +10,13 @@ ledger, the number of live messages and the governance state. If damage or pruni
 
 **Cost.** One more pass over the block records per starting point. A restore omits a snapshot that was not yet certified.
 
-**Still open.** Earlier releases stored no signatures, and their backups must stay usable, so a snapshot at a height that they wrote is accepted without any.
-If no backup's state can be verified, `plan` says so and uses it.
+**Second fix.** Earlier releases stored no signatures, so a snapshot at a height that they wrote was accepted without any. One restore from a hostile member's backup then
+gave the `f` hostile members the signature that they lacked. A restore now omits such a snapshot, and the service waits for a download. A recovery keeps one only in place of
+missing blocks. If `f + 1` backups have the same one, the plan uses it with the checkpoint of one of those backups, which can cost a merged copy.
 
-A second model tried to refute this, and could not for a single backup. Equal snapshots in the backups of `f + 1` members would replace the signatures. That was
-not built.
+**Still open.** With at most `f` backups of a pruned log, an edited service state is indistinguishable from an intact one: nothing signed covers it, and the blocks from which it
+could be computed are gone. Refusing both would lose the state of every such group, so `plan` prints `Unverified` and uses it. A second model tried to refute this, and could not.
 
-**Test.** `refuses_a_checkpoint_that_omits_live_messages`, `uses_only_a_snapshot_that_a_correct_member_has_signed` and
-`replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute`. `refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote` is expected to fail.
+**Test.** `refuses_a_checkpoint_that_omits_live_messages`, `uses_only_a_snapshot_that_a_correct_member_has_signed`, `replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute`,
+`refuses_an_unsigned_snapshot_of_a_log_that_an_earlier_release_wrote`, `replaces_an_unsigned_snapshot_by_one_that_f_plus_one_backups_have` and
+`recovers_no_unsigned_snapshot_of_a_log_that_has_every_block`. `refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release` is expected to fail.

@@ -1,12 +1,15 @@
-# An empty member cannot pass a batch that a recovery has lost
+# An empty member could not pass a batch that a recovery had lost
 
-Open. A model tester of storage found it by reading, and a model developer reproduced it on real processes.
+A model tester of storage found it by reading, and a model developer reproduced it on real processes.
 
-**Cause.** If the only backup has a damaged batch, no member of the recovered group has it. A member that starts empty must execute that block, and takes
-a snapshot only in place of blocks that its peers have pruned. Without retention it waits for good, and is not ready. Nothing further is lost, and no answer is wrong.
+**Cause.** If the only backup has a damaged batch, no member of the recovered group has it. A member that started empty had to execute that block, and takes
+a snapshot only in place of blocks that its peers have pruned. Without retention it waited for good, and was not ready.
 
-**Workaround.** `backup restore` from a running member's backup gives it the blocks with their delivery results; it then catches up and rejoins.
+**Fix.** A member that cannot read a requested entry says so, instead of answering as if it lacked the block. Once `q - 1` members have said that, the syncing replica fetches the block's
+record from `f + 1` members, as a repair does, and delivers its result without that entry. Storage keeps the block as damaged, so a repair still takes an intact copy if one appears.
+No timeout is involved, so a slow link skips nothing.
 
-**Attempt.** None. A fix would accept that block's delivery result from `f + 1` members, as a block repair does, and store it as damaged.
+**Cost.** One more response body. The intact batches of the same lane in that block are not copied. A replica that fetches retained blocks below a snapshot still waits at such a block, until it leaves the retention.
 
-**Test.** `empty_member_catches_up_after_a_recovery_that_lost_a_batch` is expected to fail.
+**Test.** `empty_member_catches_up_after_a_recovery_that_lost_a_batch`, `skips_an_entry_only_if_it_is_damaged_at_a_quorum_without_the_replica` and
+`takes_the_result_of_a_block_with_a_lost_entry_only_from_f_plus_one_members`.

@@ -11,4 +11,8 @@ member of five unready while another was down, because members prune whole segme
 **Cost.** While fewer than `f + 1` peers hold the next block and fewer than `f + 1` have pruned it, the replica votes but is
 not ready. That takes `f` members that are down, and ends when one returns or the block expires.
 
-**Test.** `gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it`.
+**Attempt.** Members that are down were counted like those that have pruned the block. That passed the open test, and brought this bug back on real processes: after the loss of one
+holder, the ready replica answered `pruned` for a message of 22 s with `retention_s = 40`. The two cases are one execution, so the replica could only be ready by taking the block from `f` holders. No
+digest covers a record's batch list or message locations, and those holders may all be hostile while the others are merely slow. The replica therefore waits.
+
+**Test.** `gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it`. `becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block` is expected to fail.

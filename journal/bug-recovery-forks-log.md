@@ -11,10 +11,14 @@ already has the plan's epoch. A first fix had only that rule, and a model tester
 is for any block outside the plan, and a restore keeps that vote.
 
 **Cost.** Members that share one group file, have an empty disk and did not sign must rejoin, as must a signer that changes its disk before `apply`.
-A key whose disk and group file are both replaced by old ones cannot know that it has signed, and can sign again.
 
-A second model tried to refute that, and could not for a host that reaches no member of the first recovery. Where it reaches one, `sign` could ask for the
-newest epoch and refuse. That was not built.
+**Second fix.** A key whose disk and group file were both replaced by old ones signed again. `sign` now asks the members of the backup's newest epoch for their epochs, and
+refuses if one proves a later recovery than the plan names. The signer's group file is compared in the same way: its epoch number hid a recovery that had reused the
+number of a discarded epoch. This costs up to 5 s per run if a host drops packets. A hostile member can present a complete plan that was discarded; `--force` skips the question.
+
+**Still open.** Let a quorum lose its disks and get the old group files back, with every other member stopped or unreachable. Its inputs are the same as if the first
+recovery had never happened, and in that execution the plan must be signed. A second model tried to refute that, and could not.
 
 **Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.
+`signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable` and `signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoch_number` show the second fix.
 `signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file` is expected to fail.

@@ -13,5 +13,16 @@ so no plan both keeps every receipt and honors every `expired`. The plan keeps B
 A second model tried to refute this, and could not for a plan that reads only the backups. Either half alone is possible: a plan that drops B keeps `expired`
 final, and loses only receipts at or above `M`, which it already reports as possibly lost. Keeping B is thus a choice.
 
+**Attempts.** A third model examined the three places where the executions could be made to differ.
+
+- *The plan drops B.* On real processes, four members with 40 ms round trips were killed at once under load, and three disks were deleted. In 5 of 10 runs, 2 to 6 receipts
+  were at or above `M`, and all of them were in the uncertain blocks. Dropping B would lose them in the usual disaster. The wrong `expired` needs a second one: the survivor
+  must have stopped earlier, as the only holder of a certificate.
+- *`expired` waits for evidence that every recovery sees.* A recovery may have any one disk or old backup, so that evidence would have to be on all `n` disks. The members prepare a header
+  without its body, so those who replace B need not know its messages. After a leader's crash they could answer `expired` for no message that B could hold, until that member returns.
+- *The receipt waits until all `n` disks have the block as final.* One crashed member would then stop every receipt.
+
+With more than `n - q` intact disks the evidence already suffices: `expired` rests on a final block, and one of those disks has a certificate that ranks at least as high.
+
 **Test.** `counts_only_the_disks_that_are_intact_when_they_close_the_epoch`, `does_not_count_a_disk_whose_incarnation_the_tail_ends` and
 `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `omits_a_prepared_block_that_the_lost_disks_replaced` is expected to fail.

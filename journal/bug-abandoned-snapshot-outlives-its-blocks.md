@@ -1,0 +1,13 @@
+# A member that had lost its abandoned blocks kept their snapshots
+
+A model developer found it on real processes. A member missed a recovery, and every block record above the recovered log was damaged on its disk. It rejoined with two confirmed snapshots of
+the abandoned history, from which its service could have restored, and took none of its own below their heights.
+
+**Cause.** Only stored blocks were compared with a recovery. Checkpoints and snapshots above the final height stay on the disk, and are used once the log reaches them.
+
+**Fix.** The newest checkpoint and the newest snapshot above the final height count as a part of the log. A start and each new epoch proof are checked against the blocks after which they were taken, so
+the member stops like any other whose log was abandoned. Those of an epoch that the log has already left are ignored, because `66b9789` left such files in logs that it had recovered.
+
+**Cost.** A start reads the replica's part of one more snapshot, if one is above the final height.
+
+**Test.** `member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks`, `reports_the_checkpoint_above_unreadable_blocks` and `refuses_only_the_checkpoints_of_abandoned_blocks`.
