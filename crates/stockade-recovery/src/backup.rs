@@ -23,6 +23,8 @@ use crate::{
 };
 
 const DESCRIPTION_FILE: &str = "backup";
+/// Read if the description is damaged. Earlier releases wrote none.
+const DESCRIPTION_COPY_FILE: &str = "backup.copy";
 const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 1);
 
 /// A final block with the batches that it orders.
@@ -82,14 +84,25 @@ pub(crate) fn write_description(
     heights: (u64, u64),
     prepared: Option<Arc<PrepareCertificate>>,
 ) -> Result<(), RecoveryError> {
-    write_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_FORMAT, &Description { heights, prepared })
+    let description = Description { heights, prepared };
+    ([DESCRIPTION_COPY_FILE, DESCRIPTION_FILE].into_iter())
+        .try_for_each(|name| write_document(&directory.join(name), DESCRIPTION_FORMAT, &description))
+}
+
+fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
+    let read_file = |name| read_document(&directory.join(name), DESCRIPTION_FORMAT);
+    match read_file(DESCRIPTION_FILE) {
+        Err(error @ RecoveryError::MalformedDocument { .. }) => {
+            read_file(DESCRIPTION_COPY_FILE).or(Err(error))
+        }
+        result => result,
+    }
 }
 
 impl Backup {
     /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
-        let Description { heights, prepared } =
-            read_document(&directory.join(DESCRIPTION_FILE), DESCRIPTION_FORMAT)?;
+        let Description { heights, prepared } = read_description(directory)?;
         let LogCopy { recovered, reader, epoch_proofs, .. } =
             open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
@@ -126,6 +139,10 @@ impl Backup {
             return Err(backup.report_invalid(actual_heights.0, cause));
         }
         backup.check_history()?;
+        let height = backup.recovered.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.height);
+        if height > backup.certified_height {
+            return Err(RecoveryError::NoCertifiedBlock { directory: backup.directory, height });
+        }
         Ok(backup)
     }
 

@@ -26,6 +26,11 @@ pub enum RecoveryError {
     MalformedDocument { path: PathBuf, kind: &'static str, version: u16 },
     #[error("backup {directory} is invalid at height {height}: {cause}")]
     InvalidBackup { directory: PathBuf, height: u64, cause: String },
+    #[error(
+        "backup {directory} has no certified block at or above its checkpoint at height {height}, as when its replica \
+         has just restored a snapshot; use another member's backup, or create it again once that replica is ready"
+    )]
+    NoCertifiedBlock { directory: PathBuf, height: u64 },
     #[error("the logs in {first} and {second} have different blocks at height {height}")]
     ConflictingLogs { first: PathBuf, second: PathBuf, height: u64 },
     #[error("a recovery needs at least one backup")]

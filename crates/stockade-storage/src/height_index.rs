@@ -2,9 +2,9 @@
 //!
 //! Invariant: the index is derived data. It is synced before each new segment; recovery rewrites the entries of
 //! the newest segment, and a read rebuilds an invalid entry from the segment of its height.
-//! Memory: none.
+//! Memory: none, except for the rebuilt entries of a read-only copy, at most one per stored block.
 
-use std::{fs::File, path::PathBuf, sync::Arc};
+use std::{collections::BTreeMap, fs::File, path::PathBuf, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -43,6 +43,8 @@ pub struct HeightIndex {
     file: File,
     /// Held while writing. A read that overlaps a write may see a mixed entry, and then repeats under this lock.
     write_lock: Mutex<()>,
+    /// Replaces the writes to a read-only file. Keyed by height.
+    rebuilt_entries: Mutex<BTreeMap<u64, HeightEntry>>,
 }
 
 impl HeightIndex {
@@ -54,7 +56,7 @@ impl HeightIndex {
             disk::open_or_create(&path)?
         };
         disk::reload_file(&file, &path)?;
-        Ok(Self { file, disk, path, write_lock: Mutex::new(()) })
+        Ok(Self { file, disk, path, write_lock: Mutex::new(()), rebuilt_entries: Mutex::default() })
     }
 
     pub fn read_entry(&self, height: u64) -> Option<HeightEntry> {
@@ -65,6 +67,11 @@ impl HeightIndex {
     }
 
     fn read_unlocked(&self, height: u64) -> Option<HeightEntry> {
+        if self.disk.is_read_only
+            && let Some(&entry) = self.rebuilt_entries.lock().get(&height)
+        {
+            return Some(entry);
+        }
         let mut unit = [0; ENTRY_BYTES as usize];
         let result = disk::read_exact(&self.file, &self.path, &mut unit, height.checked_mul(ENTRY_BYTES)?);
         self.disk.record_read(result)?.then_some(())?;
@@ -92,6 +99,10 @@ impl HeightIndex {
     }
 
     fn write_unlocked(&self, height: u64, entry: HeightEntry) -> Result<(), StorageError> {
+        if self.disk.is_read_only {
+            self.rebuilt_entries.lock().insert(height, entry);
+            return Ok(());
+        }
         let mut unit = encode(&(0u64, entry));
         self.disk.seal_unit(height, &mut unit);
         self.disk.write_file(&self.file, &self.path, &unit, height * ENTRY_BYTES)

@@ -24,7 +24,7 @@ use crate::{
     files::replace_file,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
-    output::OutputFormat,
+    output::{OutputFormat, print_progress},
     parameters::check_changed_parameters,
     resources::check_epoch_limits,
 };
@@ -214,6 +214,20 @@ fn print_recovery(recovery: &Recovery, format: OutputFormat) -> anyhow::Result<(
     format.print_result(&report, describe_recovery(recovery, &report))
 }
 
+/// Skips the backups of replicas that had just restored a snapshot, from which no log can be continued.
+fn open_usable_backups(directories: &[PathBuf], epochs: &EpochChain) -> anyhow::Result<Vec<Backup>> {
+    let mut backups = Vec::new();
+    for directory in directories {
+        match open_backup(directory, epochs) {
+            Err(error) if matches!(error.downcast_ref(), Some(RecoveryError::NoCertifiedBlock { .. })) => {
+                print_progress(format_args!("Skipped: {}", error.root_cause()));
+            }
+            result => backups.push(result?),
+        }
+    }
+    Ok(backups)
+}
+
 /// Returns the copy that replaces `backup`, if `action` discards a damaged block.
 fn apply_damage_action(
     backup: &Backup,
@@ -241,10 +255,7 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     } = arguments;
     ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
     let epochs = group.read_epochs()?;
-    let mut backups = backups
-        .iter()
-        .map(|directory| open_backup(directory, &epochs))
-        .collect::<anyhow::Result<Vec<_>>>()?;
+    let mut backups = open_usable_backups(&backups, &epochs)?;
     let now_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
     let create_changes = |epochs: &EpochChain| {
         let changes = changes.into_changes(&epochs.get_newest().epoch)?;

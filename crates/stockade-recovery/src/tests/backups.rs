@@ -209,6 +209,41 @@ fn refuses_an_edited_snapshot_in_the_only_backup_of_an_earlier_release() {
 }
 
 #[test]
+fn uses_a_backup_whose_height_index_or_description_is_damaged() {
+    for name in ["heights", "backup"] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(8);
+        let path =
+            fixture.write_disk(0, list_records(&chain[..7], &chain[7..]), chain.last()).directory.join(name);
+        let mut content = fs::read(&path).unwrap();
+        let offset = content.len() / 2;
+        content[offset] ^= 4;
+        fs::write(&path, &content).unwrap();
+        let backups = [fixture.open_backup(0)];
+        assert_eq!(backups[0].verify().unwrap().damaged_heights, [], "name={name}");
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        fixture.check_recovery(&recovery, backup, &chain);
+        assert!(fs::read(&path).unwrap() == content, "the backup was written");
+    }
+}
+
+#[test]
+fn does_not_report_the_backup_of_a_just_restored_snapshot_as_invalid() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(8), fixture.get_member(0).storage);
+    let checkpoint = Checkpoint { replay_from_height: 9, ..fixture.create_checkpoint(&chain) };
+    let writer = stockade_storage::open(&storage, drop).unwrap().writer;
+    writer.install_checkpoint(checkpoint.into(), Vec::new(), 8);
+    writer.sync(0, None);
+    drop(writer);
+    create_backup(&storage, &fixture.get_backup_directory(0)).unwrap();
+    let result = Backup::open(&fixture.get_backup_directory(0), &fixture.group.epochs)
+        .and_then(|backup| backup.verify());
+    assert!(matches!(result, Err(RecoveryError::NoCertifiedBlock { height: 8, .. })), "{result:?}");
+}
+
+#[test]
 fn continues_from_a_snapshot_after_a_damaged_block_that_cannot_be_rebuilt() {
     for is_pruned in [false, true] {
         let fixture = Fixture::new();
