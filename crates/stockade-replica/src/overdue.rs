@@ -7,6 +7,9 @@
 //! Invariant: an honest leader can always propose a chain that an honest member hands to it, or has proposed or holds a
 //! chain that reaches its sequence. So a hostile owner cannot get an honest leader suspected. Only the last signature
 //! of a chain is verified, so the leader orders it whole.
+//!
+//! An owner without a link to the leader also sends the fragments of its large messages this way, each to one member.
+//! That member only forwards it, and suspects nobody.
 //! Memory: one chain of the main lane per member.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -65,15 +68,18 @@ pub(crate) struct OverdueBatches {
     chains: BTreeMap<ReplicaId, OverdueChain>,
     /// When each owner's next chain is accepted; indexed by replica id.
     next_chain_at: [Instant; MAX_MEMBERS],
+    /// The same for its next fragment.
+    next_fragment_at: [Instant; MAX_MEMBERS],
 }
 
 impl OverdueBatches {
     pub fn new() -> Self {
-        Self { chains: BTreeMap::new(), next_chain_at: [Instant::default(); MAX_MEMBERS] }
+        let times = [Instant::default(); MAX_MEMBERS];
+        Self { chains: BTreeMap::new(), next_chain_at: times, next_fragment_at: times }
     }
 
     /// Handles a chain from its owner or, at the leader, from any member. Nothing is blamable, because the sender may
-    /// be in another view or epoch.
+    /// be in another view or epoch. Returns a fragment that its owner has signed, for the leader to collect.
     pub fn handle_batch(
         &mut self,
         context: &Context,
@@ -81,19 +87,19 @@ impl OverdueBatches {
         gossip: &mut Gossip,
         peer: ReplicaId,
         encoding: Bytes,
-    ) {
+    ) -> Option<Batch> {
         // Until the view has started, the leader may know other tips than this replica.
         let is_usable = orderer.has_anchor() && encoding.len() as u64 <= MAX_CHAIN_BYTES;
-        let Some(Ok(encodings)) = is_usable.then(|| borsh::from_slice::<Vec<Bytes>>(&encoding)) else {
-            return;
-        };
-        let Some(Ok(last)) = encodings.last().map(|encoding| Batch::decode_header(encoding)) else { return };
+        let mut encodings = is_usable.then(|| borsh::from_slice::<Vec<Bytes>>(&encoding))?.ok()?;
+        let last = Batch::decode_header(encodings.last()?).ok()?;
         let (now, membership, owner) = (context.now.instant, context.membership, last.lane.get_owner());
+        if last.lane.is_bulk() {
+            return self.relay_fragment(context, orderer, gossip, (peer, owner), encodings.pop()?);
+        }
         self.drop_proposed_batches(context, orderer);
         let proposed = orderer.get_proposed_tip(last.lane);
         let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
-        let is_expected = !last.lane.is_bulk()
-            && last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
+        let is_expected = last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
             && (context.peers.members - context.limited_members).contains(owner)
             && membership
                 .epoch
@@ -104,11 +110,11 @@ impl OverdueBatches {
         if !is_expected
             || !gossip.charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_CHAIN)
         {
-            return;
+            return None;
         }
         let (mut tip, mut batches) = (proposed, Vec::new());
         for encoding in encodings {
-            let Ok(batch) = Batch::decode(membership.group_id, encoding) else { return };
+            let batch = Batch::decode(membership.group_id, encoding).ok()?;
             if batch.to_parent_tip() == tip && batch.header.incarnation == last.incarnation {
                 tip = batch.to_tip();
                 batches.push(Arc::new(batch));
@@ -137,6 +143,37 @@ impl OverdueBatches {
                 },
             );
         }
+        None
+    }
+
+    /// Forwards a fragment from its owner to the leader. The leader verifies it, since it blames the owner for a forgery.
+    fn relay_fragment(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        (peer, owner): (ReplicaId, ReplicaId),
+        encoding: Bytes,
+    ) -> Option<Batch> {
+        let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        (context.peers.members - context.limited_members).contains(owner).then_some(())?;
+        if leader == context.id {
+            gossip
+                .charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_CHAIN)
+                .then_some(())?;
+            let batch = Batch::decode(context.membership.group_id, encoding).ok()?;
+            return batch.verify_signature(context.membership).then_some(batch);
+        }
+        if peer == owner && now >= self.next_fragment_at[owner.to_index()] {
+            // The owners share one rate, so `f` of them cannot load the leader through every member.
+            let owner_count = 1 + self.next_fragment_at.iter().filter(|&&due_at| due_at > now).count();
+            self.next_fragment_at[owner.to_index()] =
+                now + OVERDUE_INTERVAL.mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE * owner_count as f64);
+            if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN) {
+                gossip.send_batch(leader, Channel::Batch, &encode(&vec![encoding]).into(), true);
+            }
+        }
+        None
     }
 
     fn drop_proposed_batches(&mut self, context: &Context, orderer: &Orderer) {

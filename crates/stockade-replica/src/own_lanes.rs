@@ -78,6 +78,11 @@ pub(crate) struct OwnLanes {
     max_unproposed_bulk_bytes: u64,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
+    /// Without a link to the leader: the last fragment that was sent through a relay, the number of passes over the
+    /// unproposed ones, and when the relays accept the next ones.
+    relayed_sequence: u64,
+    relay_pass_count: u64,
+    next_relay_at: Instant,
     /// Admitted messages that this replica will not save, until the end of the step.
     dropped_ids: BTreeMap<DropCause, Vec<Digest>>,
 }
@@ -108,7 +113,7 @@ fn get_max_ahead_ms(parameters: &Parameters) -> u64 {
     parameters.max_lifetime_ms - parameters.max_lifetime_ms / LIFETIME_PER_CLOCK_MARGIN
 }
 
-/// Returns whether the leader was heard recently. Large messages have no overdue path, so they need its link.
+/// Returns whether the leader was heard recently. Without its link, large messages get only a low rate.
 fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
     let leader = orderer.get_leader(context.membership);
     let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
@@ -479,6 +484,9 @@ impl OwnLanes {
         fair_round: Option<Duration>,
     ) {
         self.update_bulk_wait(context, orderer, fair_round.is_some());
+        if !has_leader_link(context, orderer) && context.now.instant >= self.next_relay_at {
+            self.send_fragments_to_relays(context, orderer, gossip);
+        }
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
@@ -538,6 +546,27 @@ impl OwnLanes {
                 .members
                 .iter()
                 .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+        }
+    }
+
+    /// Sends each other member one unproposed fragment for the leader. No acknowledgement arrives, so the fragments are
+    /// repeated, in each pass through other relays.
+    fn send_fragments_to_relays(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
+        let proposed_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
+        let mut first_sequence = self.relayed_sequence.max(proposed_sequence) + 1;
+        if self.senders[1].get_batch(first_sequence).is_none() {
+            (first_sequence, self.relay_pass_count) = (proposed_sequence + 1, self.relay_pass_count + 1);
+        }
+        let relays: Vec<_> = context
+            .select_responsive_members()
+            .without(orderer.get_leader(context.membership))
+            .iter()
+            .collect();
+        for fragment in self.senders[1].get_batches_after(first_sequence - 1).take(relays.len()) {
+            self.relayed_sequence = fragment.header.sequence;
+            self.next_relay_at = context.now.instant + OVERDUE_INTERVAL;
+            let relay = relays[(self.relayed_sequence + self.relay_pass_count) as usize % relays.len()];
+            gossip.send_batch(relay, Channel::Bulk, &encode_chain([fragment]), true);
         }
     }
 

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use stockade_replica::Admission;
+use stockade_replica::{Admission, wire::Frame};
 use stockade_simulator::{Fault, HostId, Simulation, Violation};
-use stockade_types::{Change, MAX_PAYLOAD_BYTES, Message, Parameters};
+use stockade_types::{Change, LaneId, MAX_PAYLOAD_BYTES, Message, Parameters, encode};
 
 use crate::script::*;
 
@@ -96,9 +96,58 @@ fn refuses_large_messages_without_a_link_to_the_leader() -> TestResult {
     Ok(())
 }
 
-/// Only the main lane has an overdue path.
 #[test]
-#[should_panic(expected = "the admitted large message was not saved within 10 s")]
+fn saves_the_largest_message_without_a_link_to_the_leader_although_f_relays_drop_its_fragments() -> TestResult
+{
+    let mut simulation = start_sized_group(13)?;
+    cut_leader_link(&mut simulation, 12)?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        !(matches!(frame, Frame::OverdueBatch(_)) && (1..5).contains(&sender))
+    });
+    let message = admit_largest_message(&mut simulation, 12);
+    simulation.run_until(TIMEOUT, |simulation| {
+        count_saved_messages(simulation, std::slice::from_ref(&message)) == 1
+    })?;
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+#[test]
+fn relay_forwards_about_two_fragments_per_second_for_all_owners_together() -> TestResult {
+    let mut simulation = start_sized_group(13)?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    for _ in 0..100 {
+        for owner in 9..13 {
+            let tip = get_final_tip(&simulation, LaneId::bulk_of(to_replica(owner)));
+            let fragment = seal_chain(&mut simulation, 8, tip, [1_000]).remove(0);
+            simulation.inject_frame(
+                owner,
+                1,
+                Frame::OverdueBatch(encode(&vec![fragment.encoding]).into()).encode(),
+            );
+        }
+        simulation.run_for(Duration::from_millis(100))?;
+    }
+    let relayed_count =
+        frames.list_frames().iter().filter(|frame| matches!(frame, Frame::OverdueBatch(_))).count();
+    assert!((15..=24).contains(&relayed_count), "relayed_count={relayed_count}");
+    Ok(())
+}
+
+#[test]
+fn leader_does_not_blame_the_owner_for_a_fragment_that_a_relay_forges() -> TestResult {
+    let mut simulation = start_sized_group(4)?;
+    let tip = get_final_tip(&simulation, LaneId::bulk_of(to_replica(3)));
+    let forgery = seal_chain(&mut simulation, 2, tip, [40_000]).remove(0);
+    simulation.inject_frame(2, 0, Frame::OverdueBatch(encode(&vec![forgery.encoding]).into()).encode());
+    simulation.run_for(Duration::from_secs(1))?;
+    let peers = simulation.get_status(0).unwrap().peers;
+    assert!(peers.iter().all(|peer| !peer.has_violated_protocol));
+    assert_eq!(get_final_tip(&simulation, tip.lane), tip);
+    Ok(())
+}
+
+#[test]
 fn saves_a_large_message_that_is_admitted_just_after_the_link_to_the_leader_fails() {
     let mut simulation = start_sized_group(4).unwrap();
     cut_leader_link(&mut simulation, 3).unwrap();
