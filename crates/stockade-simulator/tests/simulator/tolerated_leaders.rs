@@ -178,6 +178,25 @@ fn replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds() {
     check_omission_of_large_messages(20_000);
 }
 
+/// It claims that lanes wait for the budget, and orders only overdue batches: about 30 of 150 kB per second and lane.
+#[test]
+#[should_panic(expected = "the leader still throttles every lane after 15 s")]
+fn replaces_a_leader_that_holds_every_lane_at_the_overdue_rate() {
+    let mut simulation = start_steady_group(create_wide_area_config(4)).unwrap();
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        if let Some(status) = get_status_mut(frame).filter(|_| sender == 0) {
+            status.position.is_limiting = true;
+        }
+        !matches!(frame, Frame::Batch(_))
+    });
+    for _ in 0..375 {
+        (1..4).for_each(|entry| _ = offer_payload(&mut simulation, entry, 6_000));
+        offer_payload(&mut simulation, 0, 16);
+        simulation.run_for(Duration::from_millis(40)).unwrap();
+    }
+    assert!(get_highest_view(&simulation) > 0, "the leader still throttles every lane after 15 s");
+}
+
 /// Runs each attack for 20 s and prints the view and the latency of the last 12 s.
 #[test]
 #[ignore = "a measurement; run it with --profile simulation --nocapture"]
