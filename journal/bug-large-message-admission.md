@@ -12,7 +12,10 @@ Hedges of large messages get a third of the submitted bytes and 256 KiB/s; witho
 
 **Cost.** A burst of large messages at one replica gets `busy` earlier: from 12 MB with 13 members and 4 MB with 40, by default.
 
-**Open.** A large message that is admitted before the cut is noticed waits for the link or the next leader.
+**A message that is admitted before the cut is noticed** waited for the link or the next leader. Its owner now sends each other member one fragment per 800 ms, which that
+member forwards and the leader verifies. Each pass uses other relays, so `f + 1` passes suffice. A relay forwards about 100 kB/s for all owners together, which is the cost that
+hostile owners can impose on it. With 13 members, of which four drop every fragment, 2 MiB take 20 s. The tests are
+`saves_a_large_message_that_is_admitted_just_after_the_link_to_the_leader_fails` and the three before it.
 
 **Tests.** `burst_of_large_messages_leaves_a_queue_of_a_few_seconds`, `refuses_large_messages_without_a_link_to_the_leader` and
 `sustained_hedges_of_large_messages_are_about_half_of_their_load`.

@@ -13,5 +13,19 @@ only once every correct leader applies it.
 **Still open.** `f` hostile members and one correct member that is low stop all admission. The others receive the same frames as if all `f + 1` were correct and low,
 and then admitting would use up the reserves without which the group has no quorum. That argument covers every rule that relies on claims. Give the correct member space.
 
+No other rule helps. In the test, hosts 2 and 3 send exactly what correct members with low space send, and host 3 could really fill its disk, so no proof of space tells the cases apart.
+Even a group that knew of the lie could not keep its throughput. Each admitted byte uses host 2's finite reserve, and host 3 can then go silent, which leaves two voters of four.
+Admitting would postpone the refusals by the reserve, about 4 minutes at 2 MB/s, and then also end reads, snapshots and membership changes.
+
+**Filler still uses the reserves,** at 8 KiB/s per lane: with 13 hostile members, for about half an hour. No code was changed, for these reasons.
+
+- Refusing only messages would pass the test, but a record of 60 KiB uses the same space in either lane.
+- Refusing records too would refuse the rejoin of a member that got a larger disk. Hostile members can sign valid proposals without end, and correct members relay them.
+  So the use of space cannot be zero while the log accepts every valid record.
+- A lower rate would block correct lanes: hostile members can make them relay one record per second, charged 16 KiB, and read barriers queue behind those.
+- A lower rate of stored bytes instead of charges, with fewer blocks, was computed to last about three hours under a correct leader. It was not built.
+
+`filler_uses_no_space_while_f_plus_one_members_have_low_space` is expected to fail.
+
 **Tests.** `correct_leader_stays_if_only_the_voters_get_a_claim_of_low_space` and `correct_leader_stays_if_it_alone_gets_a_claim_of_low_space`.
 `admits_messages_while_only_one_correct_member_has_low_space` is expected to fail.

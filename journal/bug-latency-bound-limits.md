@@ -1,0 +1,48 @@
+# Executions in which the 20% bound does not hold
+
+Found by model reviews of attacks. Each is an expected failure in the simulator. A model developer wrote the arguments, and measured the attempts in simulated time.
+
+## No protocol keeps the bound
+
+**`silent_members_on_uneven_geography_stay_within_the_bound`.** Five of seven members are within 40 ms, and two are 120 ms from all. With two nearby ones silent, a receipt
+needs five signatures, so a message must reach a distant member and its signature must return: 120 ms. A protocol whose nearby quorum needs under 100 ms therefore misses the bound. This one has two
+voting phases, and takes 263 ms against 142. Only delaying the all-honest case would close the gap.
+
+**`slow_member_keeps_up_so_that_the_group_can_lose_f_others`.** Host 3 handles 1 MB/s, and host 5 offers 2.1 MB/s for 6 s. If host 5 is hostile and goes silent with host 6, every
+certificate needs host 3, which must first hold the blocks: at least 6 s of backlog, unless the group had refused half of that load. But the others receive the same frames if host 5 is
+honest, and host 3 is hostile and pretends to be slow. Then refusing half breaks the bound. A pace that follows the slowest member only exchanges the two failures, and needs just one hostile member.
+
+**`admits_new_load_of_half_the_capacity_beside_filler`.** Let hosts 1, 5 and 6 each begin to offer 2.3 MB/s at a capacity of 4.5. Any one of them can be the honest one, and
+one of them gets at most 1.5, which is 65%. The test's fillers offer more, so serving the lowest demand first might pass it, but they need only offer as much as host 1.
+The argument does not cover the whole loss: host 1 gets 28%, because the controller also protects the latency of established load.
+
+**`replaces_a_leader_that_chooses_who_can_decode`.** The leader withholds data from `f` honest members. The other `f + 1` honest members receive the same frames as under an honest
+leader whose `f` hostile members claim to lack the data, and a missing frame has no proof. If they replace the first, `f` members can replace the second.
+This rules out a view change, but not a cheaper repair. The two tests of a starving leader in `tolerated_leaders.rs` are therefore open rather than impossible, and got no new attempt.
+
+## The fix costs more than the bug
+
+**`onset_of_filler_stays_within_the_bound`.** The first bytes of filler equal an honest burst at two members, so only a limit on all new load prevents the delay.
+
+| Largest spare fraction | p99 at the onset (bound: 168 ms) | One honest message of 2 MiB |
+|---|---|---|
+| 1, as now | 198 ms | 0.73 s |
+| 0.25 | 189 ms | 1.04 s |
+| 0.15 | 183 ms | 1.55 s |
+| 0.05 | 159 ms | 4.11 s |
+
+From 3 s after the onset, p99 is 161 ms as it is.
+
+**`admits_normal_load_after_a_burst_has_filled_the_deduplication_table`.** Entries stay until they expire, so whatever a burst is given is missing later. The replies are `busy`, as promised for an overload.
+
+| Room that admission holds back | Burst admitted | Refused in the test's 15 s | Refused in the next 80 s |
+|---|---|---|---|
+| A quarter, as now | 2,664 | 38 | 1,044 |
+| A third | 2,379 | 3 | 863 |
+| Half | 1,579 | 0 | 360 |
+
+Half passes the test, but refuses more messages in total and does not remove the later refusals.
+
+**`replaces_a_leader_that_holds_every_lane_at_the_overdue_rate`.** A correct leader can hold the new load of fewer than half of the members at the least spare rate, 533 kB/s for all of them, and a hostile
+one can imitate the late commits that justify it. The test's leader stays below even that. A check like `BulkWait` for the main lane was considered and not built. It would raise the
+floor only two to four times, and one timely batch would restart it, since admission keeps a throttled lane's queue short.
