@@ -18,11 +18,12 @@ check_replacement no-recoding-under-load $recoding '|| orderer.is_load_heavy(con
 
 overdue=stockade-replica/src/overdue.rs
 check_replacement verify-overdue-chain $overdue '&& batch.verify_signature(membership)' ''
-check_replacement overdue-from-owner-only $overdue 'peer == owner &&' ''
+check_replacement overdue-from-owner-only $overdue 'peer == owner && held.is_none()' 'held.is_none()'
 check_replacement overdue-interval $overdue '&& now >= self.next_chain_at[owner.to_index()]' ''
 check_replacement overdue-chain-size $overdue 'if charged_bytes <= MAX_CHAIN_BYTES &&' if
 check_replacement spread-relays $overdue 'OVERDUE_INTERVAL.mul_f64(share)' 'OVERDUE_INTERVAL.mul_f64(0.0)'
 check_replacement repeat-relay $overdue '(!is_repeated).then_some' false.then_some
+check_replacement verify-relayed-fragment $overdue 'batch.verify_signature(context.membership)' true
 
 statuses=stockade-replica/src/status_sender.rs
 check_replacement vote-in-next-status $statuses 'version > earlier_version || !is_new' '!is_new'
