@@ -14,7 +14,7 @@ Hedges of large messages get a third of the submitted bytes and 256 KiB/s; witho
 
 **A message that is admitted before the cut is noticed** waited for the link or the next leader. Its owner now sends each other member one fragment per 800 ms, which that
 member forwards and the leader verifies. Each pass uses other relays, so `f + 1` passes suffice. A relay forwards about 100 kB/s for all owners together, which is the cost that
-hostile owners can impose on it. With 13 members, of which four drop every fragment, 2 MiB take 20 s. The tests are
+hostile owners can impose on it. With 13 members, of which four drop every fragment, 2 MiB take 20 s in simulation. Four real processes save 40 kB in 1 s and 400 kB in 3.5 s. The tests are
 `saves_a_large_message_that_is_admitted_just_after_the_link_to_the_leader_fails` and the three before it.
 
 **Tests.** `burst_of_large_messages_leaves_a_queue_of_a_few_seconds`, `refuses_large_messages_without_a_link_to_the_leader` and

@@ -153,7 +153,9 @@ fn recovers_from_an_old_backup_and_reports_what_is_lost() {
 #[test]
 fn members_start_after_a_second_recovery_from_one_backup() {
     let mut group = Group::start("--parameter block_interval_ms=10");
-    group.save_message(0, &create_request(b"kept"));
+    // A block that the backup has only as prepared lies above `end_index`.
+    let height = group.save_message(0, &create_request(b"kept"))["height"].as_u64().unwrap();
+    wait_until("the block is synced", || group.get(0, "/v1/status").1["height"].as_u64() > Some(height + 1));
     back_up_replica(&group, 0, "old");
     for options in ["", "--discard-later-epochs"] {
         stop_all(&mut group);
@@ -165,6 +167,32 @@ fn members_start_after_a_second_recovery_from_one_backup() {
         group.start_all();
         assert_eq!(group.save_message(2, &create_request(b"new"))["index"], end_index);
     }
+}
+
+#[test]
+fn signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"kept"));
+    back_up_replica(&group, 0, "old");
+    let old_group_file = fs::read(path.join("group.toml")).unwrap();
+    let plan_arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} old");
+    stop_all(&mut group);
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    run_command(&path, &plan_arguments);
+    complete_recovery(&group, "old");
+    group.start_all();
+    group.save_message(3, &create_request(b"after the first recovery"));
+
+    for replica in 0..3 {
+        group.stop_replica(replica, Signal::SIGKILL);
+        delete_data(&group, replica);
+    }
+    fs::write(path.join("group.toml"), old_group_file).unwrap();
+    fs::remove_file(path.join("recovery.plan")).unwrap();
+    run_command(&path, &plan_arguments);
+    assert_command_fails(&path, &format_step("sign", 0, "old"), "has started epoch 1");
+    run_command(&path, &format!("{} --force", format_step("sign", 0, "old")));
 }
 
 #[test]
@@ -342,9 +370,44 @@ fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() 
     check_missed_recovery(true, true);
 }
 
-/// Open, see `journal/bug-lost-batch-blocks-catch-up.md`.
+/// Replica 3 misses a recovery, and its log is put back to a prefix of the recovered one. Its snapshots remain.
 #[test]
-#[should_panic(expected = "the empty member does not pass the block whose batch is lost")]
+fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks() {
+    let mut group = Group::start("--parameter block_interval_ms=10 --set snapshots.interval_blocks=16");
+    let path = group.get_path().to_owned();
+    let get_status = |group: &Group, key: &str| group.get(3, "/v1/status").1[key].as_u64();
+    group.save_message(3, &create_request(b"kept"));
+    let kept_height = back_up_replica(&group, 3, "old")["certified_height"].as_u64().unwrap();
+    // The prepared blocks and the recovery's own blocks follow the backup's.
+    wait_until("a snapshot is above the heights of the recovery", || {
+        group.save_message(3, &create_request(b"lost"));
+        get_status(&group, "certified_snapshot_height") > Some(kept_height + 40)
+    });
+    stop_all(&mut group);
+    fs::rename(path.join("replica-3/data/snapshots"), path.join("snapshots")).unwrap();
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    run_command(&path, "backup restore --config replica-3/config.toml --backup old");
+    fs::remove_dir_all(path.join("replica-3/data/snapshots")).unwrap();
+    fs::rename(path.join("snapshots"), path.join("replica-3/data/snapshots")).unwrap();
+
+    fs::copy(path.join("group.toml"), path.join("old.toml")).unwrap();
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    for step in ["sign", "sign", "apply"] {
+        (0..3).for_each(|replica| drop(run_command(&path, &format_step(step, replica, "old"))));
+    }
+    let config_path = path.join("replica-3/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, config.replace("group.toml", "old.toml")).unwrap();
+    (0..REPLICA_COUNT).for_each(|replica| group.start_replica(replica));
+    let marker_path = path.join("replica-3/data/abandoned");
+    wait_until("replica 3 stops", || marker_path.exists());
+    assert!(!group.stop_replica(3, Signal::SIGKILL));
+
+    fs::remove_file(marker_path).and_then(|()| fs::write(&config_path, config)).unwrap();
+    assert_command_fails(&path, "run --config replica-3/config.toml", "abandoned the stored log");
+}
+
+#[test]
 fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
     let (mut group, payload) =
         (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
@@ -371,4 +434,28 @@ fn empty_member_catches_up_after_a_recovery_that_lost_a_batch() {
         );
         std::thread::sleep(std::time::Duration::from_millis(20));
     }
+}
+
+#[test]
+fn ends_the_recovered_log_below_a_lost_batch_on_request() {
+    let (mut group, payload) =
+        (Group::start("--parameter block_interval_ms=10"), b"payload of the lost batch");
+    let kept = group.save_message(0, &create_request(b"kept"));
+    let lost_height = group.save_message(0, &create_request(payload))["height"].as_u64();
+    wait_until("the block is synced", || {
+        group.get(0, "/v1/status").1["height"].as_u64() > lost_height.map(|height| height + 1)
+    });
+    stop_all(&mut group);
+    assert!(damage_pattern(&group, 0, payload) > 0);
+    let arguments = "backup create --config replica-0/config.toml --output-directory damaged";
+    assert_command_fails(group.get_path(), arguments, "usable except for damage");
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let arguments =
+        format!("recovery plan --group group.toml --damaged-blocks discard {PLAN_OPTIONS} damaged");
+    let report = run_json_command(group.get_path(), &arguments);
+    assert_eq!((&report["end_index"], &report["backup_report"]["damaged_heights"]), (&json!(1), &json!([])));
+    complete_recovery(&group, report["backup"].as_str().unwrap());
+    group.start_all();
+    assert_eq!(group.save_message(1, &create_request(b"new"))["index"], 1);
+    check_receipt(&group, &group.read_common_log(2), &kept);
 }
