@@ -1,13 +1,16 @@
 //! Makes a backup's certified log the log of a data directory.
 //!
-//! Invariant: the directory gets every intact block and usable snapshot up to the certified height, and nothing above it.
+//! Invariant: the directory gets every intact block and selected snapshot up to the certified height, and nothing above it.
+
+use std::sync::Arc;
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
-use stockade_types::{LogRecord, RECOVERY_VIEW, SigningState};
+use stockade_types::{Checkpoint, LogRecord, RECOVERY_VIEW, SigningState};
 
 use crate::{
     Backup, RecoveryError,
     locked_disk::{LockedDisk, list_block_records},
+    verification::UsableSnapshot,
 };
 
 /// Fills the data directory of `target`, which must hold no block, from any member's backup. Its replica then rejoins.
@@ -15,14 +18,16 @@ pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), Rec
     // The vote is what keeps the member from signing a second plan. Its state has no incarnation, so it cannot vote.
     let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
-    import_backup(backup, target, recovery_vote, false)
+    // The running members supply a certified snapshot in place of one without signatures.
+    import_backup(backup, target, recovery_vote, false, |snapshot| snapshot.is_certified)
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
-/// The checkpoint and the epochs are those of the first source.
+/// The epochs are those of the first source.
 pub(crate) fn stage_blocks(
     import: &LogImport,
     sources: &[&Backup],
+    checkpoint: Option<Arc<Checkpoint>>,
     last_height: u64,
 ) -> Result<(), RecoveryError> {
     let starts =
@@ -36,13 +41,14 @@ pub(crate) fn stage_blocks(
     };
     let read_records = |height| {
         let block = (height >= first_height).then(|| read_block(height));
-        let checkpoint =
-            sources[0].recovered.checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
+        let checkpoint = checkpoint.clone().filter(|checkpoint| checkpoint.height == height);
         let checkpoint = checkpoint.map(|checkpoint| Some(vec![LogRecord::Checkpoint(checkpoint)]));
         block.into_iter().chain(checkpoint).map(move |records| (height, records))
     };
     let records = (first_height - 1..=last_height).flat_map(read_records);
-    import.write_log((first_height, first_index), sources[0].epochs.get_proofs(), records)?;
+    let proofs = sources[0].epochs.get_proofs();
+    let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
+    import.write_log((first_height, first_index), proofs, records)?;
     // A failed read would otherwise pass for damage.
     Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
 }
@@ -54,6 +60,7 @@ pub(crate) fn import_backup(
     target: &StorageConfig,
     signing_state: Option<SigningState>,
     replaces_blocks: bool,
+    is_snapshot_selected: impl Fn(&UsableSnapshot) -> bool,
 ) -> Result<(), RecoveryError> {
     let import = LogImport::start(target)?;
     if import.stored_height > 0 && !replaces_blocks {
@@ -65,9 +72,9 @@ pub(crate) fn import_backup(
     if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2] {
         copy_log(&backup.directory, &import.staging)?;
     } else {
-        stage_blocks(&import, &[backup], last_height)?;
+        stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), last_height)?;
     }
-    backup.copy_usable_snapshots(&import.staging.directory, last_height)?;
+    backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {
         LockedDisk::open(&import.staging)?.sync_state(signing_state)?;
     }

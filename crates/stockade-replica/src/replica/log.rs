@@ -38,7 +38,7 @@ impl Replica {
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
         let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed } = config;
-        let ReplayedLog { ledger, governance, epochs, newest_certificates } =
+        let ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads } =
             replay_log(&known_epochs, &recovered, replay)?;
         epochs
             .get_proofs()
@@ -65,7 +65,8 @@ impl Replica {
             ),
             early_bodies: Default::default(),
             monitor: LeaderMonitor::new(now.instant),
-            catch_up: CatchUp::new(id).with_unreplayed_headers(recovered.unreplayed_headers),
+            catch_up: CatchUp::new(id)
+                .with_unreplayed_headers(recovered.unreplayed_headers, unreplayed_heads),
             guard: SigningGuard::new(&seed, signing_state.clone()),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
@@ -165,7 +166,7 @@ impl Replica {
             let Some(block) = self.catch_up.poll_block(&self.group.to_sync_context(&self.orderer)) else {
                 return;
             };
-            let (SyncedBlock { header, certificate, batches }, parent) =
+            let (SyncedBlock { header, certificate, batches, record }, parent) =
                 (block, self.orderer.get_ledger().get_head());
             let is_epoch_closed = header.epoch < self.group.known_epochs.get_newest().epoch.number;
             let delivered = self.orderer.finalize_synced_block(
@@ -173,6 +174,7 @@ impl Replica {
                 &header,
                 certificate,
                 &batches,
+                record,
                 is_epoch_closed,
             );
             delivered.into_iter().for_each(|delivered| self.deliver_block(delivered, parent.timestamp_ms));
