@@ -66,6 +66,16 @@ fn leaves_no_file_of_a_failed_import_and_completes_a_repeated_one() {
 
 #[test]
 fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
+    check_snapshots_of_reused_heights(true);
+}
+
+/// Earlier releases stored no signatures with a snapshot.
+#[test]
+fn deletes_the_unsigned_snapshots_of_the_heights_that_the_recovery_reuses() {
+    check_snapshots_of_reused_heights(false);
+}
+
+fn check_snapshots_of_reused_heights(is_reused_height_signed: bool) {
     let fixture = Fixture::new();
     let (chain, records) = build_uncertified_log(&fixture);
     fixture.write_disk(0, records, None);
@@ -74,8 +84,10 @@ fn deletes_the_snapshots_of_the_heights_that_the_recovery_reuses() {
     fixture.write_disk(1, list_records(&chain[..6], &[]), None);
     let [first, second] = [1, 2].map(|index| fixture.get_member(index).storage.directory);
     for directory in [fixture.get_backup_directory(0), first, second] {
-        for height in [5, 7] {
-            fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..height]), 2);
+        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..5]), 2);
+        let manifest_path = fixture.write_snapshot(&directory, &chain[..7]);
+        if is_reused_height_signed {
+            fixture.certify_snapshot(&manifest_path, 2);
         }
     }
     let backups = [fixture.open_backup(0)];
