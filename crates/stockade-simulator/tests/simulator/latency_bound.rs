@@ -103,6 +103,7 @@ fn check_leader_on_slow_links(member_count: usize, round_trip_ms: u64, interval_
 #[test]
 fn keeps_an_honest_leader_whose_statuses_queue_behind_its_symbols() {
     [10, 20].into_iter().for_each(|round_trip_ms| check_leader_on_slow_links(4, round_trip_ms, 700));
+    check_leader_on_slow_links(4, 20, 500);
 }
 
 /// Otherwise only the leader holds the fragments, and every member requests them from it.
