@@ -10,8 +10,15 @@ block, but a view change can drop a block with fewer than `q` commit votes. A ke
 **Cost.** After any removal or key rotation, most earlier certificates need one `GetBlock` call per member, and `f + 1` reachable members that have the
 block. Reading that history takes a further round trip per block. This was not measured.
 
-**Not fixed.** If a quorum has pruned the block, the client accepts the certificate as before. Refusing it would make the history of a member without retention
-unreadable after every removal. Proving it needs the chain of summaries up to the closing block, which the API serves only one block at a time.
+**Pruned heights.** The first version accepted the certificate if a quorum had pruned the block and more than `f` current keys attested it. That still accepted a dropped
+block. It refused every other certificate, so a model tester of the clients could not read an archive after two key rotations.
 
-**Tests.** `refuses_a_dropped_block_whose_certificate_one_retired_key_completes` and `test_certificate_that_one_retired_key_completes_needs_confirmation_unless_pruned`.
-`test_refuses_dropped_block_that_a_retired_key_completes_after_pruning` is expected to fail.
+The member that served such a block now proves it with the summaries of its descendants, through `GetBlockRange`. One call suffices if more than `f` current keys attest
+a block 1,024 heights later: no release holds that many blocks above the final ones, so the first correct member that prepared it had finalized the earlier block. Otherwise
+the client follows the summaries down from the epoch's closing block, and keeps one digest per 1,024 heights.
+
+That walk reads every later block record of the epoch once per client. In a long epoch it exceeds the request timeout, so calls fail as `unavailable` until their
+repetitions have completed it. A replica of an earlier release cannot serve the call.
+
+**Tests.** `refuses_a_dropped_block_whose_certificate_one_retired_key_completes`, `descendants_prove_pruned_blocks_that_rest_on_retired_keys`,
+`refuses_a_forged_block_at_a_height_that_a_quorum_has_pruned`, and `test_retired_keys.py`.

@@ -26,6 +26,7 @@ use crate::{
     epochs::EpochCheck,
     linger::compute_linger_time,
     proto::{self, stockade_client::StockadeClient},
+    retired_keys::ClosingAncestors,
 };
 
 const MAX_CACHED_PROOFS: usize = 1024;
@@ -59,6 +60,7 @@ pub(crate) struct Group {
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
+    pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
     /// Each with the address that it connects to.
     stubs: Mutex<BTreeMap<ReplicaId, (String, Stub)>>,
 }
@@ -72,6 +74,7 @@ impl Group {
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
             proofs: Arc::default(),
+            closing_ancestors: Arc::default(),
             stubs: Mutex::default(),
         }
     }
@@ -84,6 +87,7 @@ impl Group {
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
             proofs: self.proofs.clone(),
+            closing_ancestors: self.closing_ancestors.clone(),
             stubs: Mutex::default(),
         }
     }

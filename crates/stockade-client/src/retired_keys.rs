@@ -1,19 +1,37 @@
 //! Confirms blocks whose certificates retired keys could have forged.
 //!
-//! Invariant: the client accepts a summary only if a correct member has attested it: in the certificate, with a key
-//! that is still current, or as one of `f + 1` current members that return it. A commit vote alone does not make a
-//! block final, so a certificate whose quorum needs a retired key gets the same confirmation, unless a quorum has either
-//! returned or pruned the block. That exception keeps the history readable that only an archive still holds.
-//! Bound: one call per member for each such certificate.
+//! Invariant: if a certificate has a quorum, or more than `f` attesters, only with retired keys, the client accepts its
+//! summary only with further evidence that the block is final. Either `f + 1` current members return the summary, or, for
+//! history that a quorum has pruned, a chain of summaries leads from it to the epoch's closing block or to a distant
+//! descendant that a correct member has attested.
+//! Bound: one call per member for each such certificate, and one `request_timeout` for the chain. Memory: `MAX_ANCESTORS` digests.
 
-use stockade_types::{BlockProof, DeliverySummary, ReplicaId};
+use std::collections::BTreeMap;
+
+use stockade_types::{BlockProof, DeliverySummary, Digest, EpochChain, ReplicaId};
 use tokio::task::JoinSet;
 
 use crate::{
     FailureKind, ReplicaFailure,
-    group::Group,
-    proto::{self, ErrorCode},
+    group::{Group, Stub, lock},
+    proto::{self, ErrorCode, MAX_DESCENDANT_COUNT},
 };
+
+/// No release votes for a block that is this far above the final ones, so such a vote proves the finality of its ancestor.
+const FINALITY_DEPTH: u64 = MAX_DESCENDANT_COUNT as u64;
+/// Beyond this many, every second one is dropped.
+const MAX_ANCESTORS: usize = 16_384;
+
+/// The digests of summaries that lead to that of a closing block, by the closing summary's digest and their height.
+/// A later call continues from them, so a long epoch is traversed once.
+pub(crate) type ClosingAncestors = BTreeMap<(Digest, u64), Digest>;
+
+enum Confirmation {
+    Confirmed,
+    /// A quorum has either returned or pruned the block.
+    Pruned,
+    Unconfirmed,
+}
 
 impl Group {
     /// Succeeds unless `proof`, which `replica` sent, rests on retired keys and too few members have its last summary.
@@ -23,17 +41,25 @@ impl Group {
         proof: &BlockProof,
     ) -> Result<(), ReplicaFailure> {
         let epochs = self.get_epochs();
-        let is_attested = !epochs.rests_on_retired_keys(&proof.certificate);
-        let Some(&summary) =
-            proof.summaries.last().filter(|_| !is_attested || epochs.needs_retired_keys(&proof.certificate))
-        else {
+        let certificate = &proof.certificate;
+        let is_ambiguous =
+            epochs.rests_on_retired_keys(certificate) || epochs.needs_retired_keys(certificate);
+        let Some(&summary) = proof.summaries.last().filter(|_| is_ambiguous) else {
             return Ok(());
         };
         if self.get_cached_proof(summary.height).is_some_and(|known| known.summaries[0] == summary) {
             return Ok(());
         }
         proof.verify(&epochs).map_err(|error| ReplicaFailure::from_invalid_answer(replica, error))?;
-        if self.confirm_summary(summary, is_attested).await {
+        let is_final = match self.confirm_summary(summary).await {
+            Confirmation::Confirmed => true,
+            Confirmation::Pruned => {
+                let check = self.check_descendants(replica, &epochs, certificate.block.epoch, summary);
+                tokio::time::timeout(self.config.request_timeout, check).await == Ok(Some(true))
+            }
+            Confirmation::Unconfirmed => false,
+        };
+        if is_final {
             return Ok(());
         }
         let detail = format!(
@@ -45,8 +71,60 @@ impl Group {
         Err(ReplicaFailure::new(replica, FailureKind::Unproven, detail))
     }
 
-    /// Members that have pruned the block count towards a quorum if a correct member has attested `summary`.
-    async fn confirm_summary(&self, summary: DeliverySummary, is_attested: bool) -> bool {
+    /// Returns a linked chain of summaries. Its certificate is not verified.
+    async fn fetch_summaries(&self, replica: ReplicaId, height: u64, last_height: u64) -> Option<BlockProof> {
+        let request = proto::BlockRangeRequest { height, descendant_count: (last_height - height) as u32 };
+        let call = |mut stub: Stub| async move { stub.get_block_range(request).await };
+        let proof: BlockProof =
+            borsh::from_slice(&self.call_replica(replica, call).await.ok()?.block_proof).ok()?;
+        (proof.verify_summary_chain().ok()?.height == height).then_some(proof)
+    }
+
+    /// Returns whether the summaries that `replica` has prove that `summary`, of the closed `epoch`, is final.
+    async fn check_descendants(
+        &self,
+        replica: ReplicaId,
+        epochs: &EpochChain,
+        epoch: u64,
+        summary: DeliverySummary,
+    ) -> Option<bool> {
+        let closing = &epochs.get_proofs().get(epoch as usize)?.certificate;
+        let keys = (closing.summary, summary.height)..=(closing.summary, u64::MAX);
+        let ancestor = lock(&self.closing_ancestors).range(keys).next().map(|(key, &digest)| (key.1, digest));
+        let (mut proven_height, mut proven_digest) =
+            ancestor.unwrap_or((closing.block.height, closing.summary));
+        let distant_height = summary.height.checked_add(FINALITY_DEPTH)?;
+        if distant_height < proven_height
+            && let Some(proof) = self.fetch_summaries(replica, summary.height, distant_height).await
+            && proof.summaries[0] == summary
+            && proof.certificate.block.height >= distant_height
+            && !epochs.rests_on_retired_keys(&proof.certificate)
+            && proof.verify(epochs).is_ok()
+        {
+            return Some(true);
+        }
+        while proven_height > summary.height {
+            let height = summary.height.max(proven_height.saturating_sub(MAX_DESCENDANT_COUNT.into()));
+            let summaries = self.fetch_summaries(replica, height, proven_height).await?.summaries;
+            summaries
+                .get((proven_height - height) as usize)
+                .filter(|last| last.compute_digest() == proven_digest)?;
+            (proven_height, proven_digest) = (height, summaries[0].compute_digest());
+            if height > summary.height {
+                let (mut ancestors, mut is_kept) = (lock(&self.closing_ancestors), false);
+                if ancestors.len() >= MAX_ANCESTORS {
+                    ancestors.retain(|_, _| {
+                        is_kept = !is_kept;
+                        is_kept
+                    });
+                }
+                ancestors.insert((closing.summary, height), proven_digest);
+            }
+        }
+        Some(proven_digest == summary.compute_digest())
+    }
+
+    async fn confirm_summary(&self, summary: DeliverySummary) -> Confirmation {
         let (membership, timeout) = (self.get_membership(), self.config.request_timeout);
         let mut calls = JoinSet::new();
         for member in membership.members.iter() {
@@ -65,15 +143,16 @@ impl Group {
                     confirmation_count +=
                         usize::from(proof.is_ok_and(|proof| proof.summaries.first() == Some(&summary)));
                 }
-                Some(Err(FailureKind::Refused(ErrorCode::Pruned))) if is_attested => pruned_count += 1,
+                Some(Err(FailureKind::Refused(ErrorCode::Pruned))) => pruned_count += 1,
                 _ => {}
             }
-            if confirmation_count == membership.thresholds.one_honest
-                || confirmation_count + pruned_count == membership.thresholds.quorum
-            {
-                return true;
+            if confirmation_count == membership.thresholds.one_honest {
+                return Confirmation::Confirmed;
+            }
+            if confirmation_count + pruned_count == membership.thresholds.quorum {
+                return Confirmation::Pruned;
             }
         }
-        false
+        Confirmation::Unconfirmed
     }
 }

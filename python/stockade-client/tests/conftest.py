@@ -26,6 +26,7 @@ METHODS = {
     "Read": ("unary_unary", pb.ReadRequest, pb.Page),
     "Lookup": ("unary_unary", pb.LookupRequest, pb.LookupResponse),
     "GetBlock": ("unary_unary", pb.BlockRequest, pb.BlockResponse),
+    "GetBlockRange": ("unary_unary", pb.BlockRangeRequest, pb.BlockResponse),
     "GetResult": ("unary_unary", pb.ResultRequest, pb.ResultResponse),
     "Query": ("unary_unary", pb.QueryRequest, pb.QueryResponse),
     "GetEpochs": ("unary_unary", pb.EpochsRequest, pb.EpochsResponse),

@@ -100,6 +100,20 @@ def test_history_that_one_member_serves_without_sufficient_proof_is_not_pruned(c
         client.subscribe().receive_messages(timeout_s=60)
 
 
+def test_descendants_prove_the_history_that_only_one_member_has(create_mocked_client, create_group, monkeypatch):
+    monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 3)
+    group, payloads = create_group(), [b"%d" % number for number in range(20)]
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        for payload in payloads:
+            client.submit_message(payload)
+    handlers = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+        client = create_mocked_client(handlers, (1, 2, 3), group)
+        assert [client.read_messages(index, 1)[0].payload for index in range(20)] == payloads
+
+
 @pytest.fixture
 def look_up_after_one_rotation(create_group, create_mocked_client):
     """Return a function that looks a message up while `pruned_replicas` serve a receipt that needs a retired key.
@@ -134,7 +148,6 @@ def test_certificate_that_one_retired_key_completes_needs_confirmation_unless_pr
     assert look_up_after_one_rotation(is_genuine=True, pruned_replicas=range(4)).index == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member can confirm a block that a quorum has pruned")
 def test_refuses_dropped_block_that_a_retired_key_completes_after_pruning(look_up_after_one_rotation):
     with suppress(UnavailableError):
         assert look_up_after_one_rotation(is_genuine=False, pruned_replicas=range(4)) is None

@@ -53,6 +53,8 @@ pub enum Behavior {
     SaveAndDisconnect,
     /// Ends reads and submission streams with a `grpc-status-details-bin` value that is not base64.
     MalformedStatus,
+    /// Refuses pages and blocks as pruned.
+    PruneLog,
     /// Sends a subscriber one block per page.
     ShortPages,
 }
@@ -83,6 +85,8 @@ pub struct Log {
     /// The time for which each page of `Read` occupies a link that all replicas share.
     pub page_transfer_time: Duration,
     pub submission_counts: [usize; SERVER_COUNT],
+    /// The calls of `GetBlockRange`.
+    pub block_range_count: usize,
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
     /// Added to the height of each replica's service. Each query first raises it by `blocks_per_query`.
@@ -318,6 +322,11 @@ fn create_malformed_status() -> Status {
 }
 
 impl MockReplica {
+    fn check_retention(&self) -> Result<(), Status> {
+        let is_pruned = self.log.lock().unwrap().behaviors[self.index] == Behavior::PruneLog;
+        if is_pruned { Err(create_refusal(ErrorCode::Pruned)) } else { Ok(()) }
+    }
+
     fn check_refusal(&self) -> Result<(), Status> {
         match self.log.lock().unwrap().behaviors[self.index] {
             Behavior::Refuse(code) => Err(create_refusal(code)),
@@ -371,6 +380,7 @@ impl Stockade for MockReplica {
     }
 
     async fn read(&self, request: Request<proto::ReadRequest>) -> Reply<proto::Page> {
+        self.check_retention()?;
         self.check_refusal()?;
         let slice = Duration::from_millis(100);
         let slice_count = self.log.lock().unwrap().page_transfer_time.as_millis() / slice.as_millis();
@@ -470,12 +480,28 @@ impl Stockade for MockReplica {
     }
 
     async fn get_block(&self, request: Request<proto::BlockRequest>) -> Reply<proto::BlockResponse> {
+        self.check_retention()?;
         if self.log.lock().unwrap().pruned_replicas.contains(&self.index) {
             return Err(create_refusal(ErrorCode::Pruned));
         }
         let index = request.get_ref().height as usize - 1;
         let proof = self.log.lock().unwrap().blocks.get(index).map(|block| block.proof.clone());
         let proof = proof.ok_or_else(|| create_refusal(ErrorCode::NotFound))?;
+        Ok(Response::new(proto::BlockResponse { block_proof: encode(&proof).into(), ..Default::default() }))
+    }
+
+    async fn get_block_range(
+        &self,
+        request: Request<proto::BlockRangeRequest>,
+    ) -> Reply<proto::BlockResponse> {
+        self.check_retention()?;
+        let (proto::BlockRangeRequest { height, descendant_count }, mut log) =
+            (request.into_inner(), self.log.lock().unwrap());
+        log.block_range_count += 1;
+        let blocks: Vec<_> =
+            log.blocks[height as usize - 1..].iter().take(descendant_count as usize + 1).collect();
+        let summaries = blocks.iter().map(|block| block.proof.summaries[0]).collect();
+        let proof = BlockProof { summaries, certificate: blocks.last().unwrap().proof.certificate.clone() };
         Ok(Response::new(proto::BlockResponse { block_proof: encode(&proof).into(), ..Default::default() }))
     }
 
@@ -550,6 +576,7 @@ impl MockGroup {
             timestamp_offset_ms: 0,
             page_transfer_time: Duration::ZERO,
             submission_counts: [0; SERVER_COUNT],
+            block_range_count: 0,
             commit_latency: Duration::ZERO,
             service_height: 0,
             blocks_per_query: 0,

@@ -4,7 +4,7 @@ use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
 use stockade_types::{Digest, Message};
 
 use crate::{
-    mock::{Behavior, FIRST_REPLICA, MockGroup},
+    mock::{Behavior, FIRST_REPLICA, Log, MockGroup},
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
@@ -141,5 +141,39 @@ async fn refuses_a_dropped_block_whose_certificate_one_retired_key_completes() {
         client.refresh_epochs().await.unwrap();
         let page = client.read_messages(0, 1).await.unwrap();
         assert!(page[0].message == expected[0], "the client returned a message of a dropped block");
+    }
+}
+
+/// Only replica 0 has the closed epoch, which is longer than three ranges of summaries. Returns the number of ranges that
+/// each of two consecutive pages took.
+async fn read_archive(behavior: Behavior, close_epoch: fn(&mut Log)) -> Result<[usize; 2], ClientError> {
+    let (group, expected) =
+        start_with_history(&[behavior, Behavior::PruneLog, Behavior::PruneLog, Behavior::PruneLog]);
+    (0..3_100).for_each(|_| group.lock_log().append_block(0, &[]));
+    close_epoch(&mut group.lock_log());
+    // A timeout would repeat ranges, and a forged page is only refused at the timeout.
+    let request_timeout = Duration::from_secs(if behavior == Behavior::Honest { 120 } else { 3 });
+    let client = group.create_client(ClientConfig { request_timeout, ..ClientConfig::default() });
+    client.refresh_epochs().await.unwrap();
+    let mut range_counts = [0; 2];
+    for (index, range_count) in [0, 8].into_iter().zip(&mut range_counts) {
+        let page = client.read_messages(index as u64, 1).await?;
+        assert!(page[0].message == expected[index], "the client returned a message of a forged block");
+        *range_count = std::mem::take(&mut group.lock_log().block_range_count);
+    }
+    Ok(range_counts)
+}
+
+#[tokio::test]
+async fn descendants_prove_pruned_blocks_that_rest_on_retired_keys() {
+    assert_eq!(read_archive(Behavior::Honest, |log| log.replace_key(2)).await.unwrap(), [1, 1]);
+    assert_eq!(read_archive(Behavior::Honest, Log::replace_keys).await.unwrap(), [5, 1]);
+}
+
+#[tokio::test]
+async fn refuses_a_forged_block_at_a_height_that_a_quorum_has_pruned() {
+    for close_epoch in [|log: &mut Log| log.replace_key(2), Log::replace_keys] {
+        let result = read_archive(Behavior::ForgeFirstBlock, close_epoch).await;
+        assert!(matches!(result, Err(ClientError::Unavailable(_))), "{result:?}");
     }
 }

@@ -69,7 +69,8 @@ where
 /// A method that is not listed needs the highest role.
 pub(super) fn get_required_role(path: &str) -> ClientRole {
     match path.strip_prefix("/stockade.v1.Stockade/") {
-        None | Some("GetStatus" | "GetBlock" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
+        None
+        | Some("GetStatus" | "GetBlock" | "GetBlockRange" | "GetEpochs" | "GetEvidence" | "GetProposals") => {
             ClientRole::Monitor
         }
         Some("Read" | "Subscribe" | "ReadIds" | "Lookup" | "GetResult" | "Query") => ClientRole::Read,
@@ -196,6 +197,21 @@ pub(super) fn split_request<T>(request: Request<T>) -> (Caller, T) {
 
 struct GrpcService(Arc<Api>);
 
+impl GrpcService {
+    async fn read_block_response(
+        &self,
+        caller: &Caller,
+        height: u64,
+        descendant_count: u32,
+    ) -> GrpcResult<proto::BlockResponse> {
+        let (header, proof) = self.0.read_block(&caller.client, height, descendant_count).await?;
+        Ok(Response::new(proto::BlockResponse {
+            header: encode(&header).into(),
+            block_proof: encode(&proof).into(),
+        }))
+    }
+}
+
 #[tonic::async_trait]
 impl Stockade for GrpcService {
     type SubmitStreamStream = ResultStream;
@@ -311,11 +327,15 @@ impl Stockade for GrpcService {
 
     async fn get_block(&self, request: Request<proto::BlockRequest>) -> GrpcResult<proto::BlockResponse> {
         let (caller, request) = split_request(request);
-        let (header, proof) = self.0.read_block(&caller.client, request.height).await?;
-        Ok(Response::new(proto::BlockResponse {
-            header: encode(&header).into(),
-            block_proof: encode(&proof).into(),
-        }))
+        self.read_block_response(&caller, request.height, 0).await
+    }
+
+    async fn get_block_range(
+        &self,
+        request: Request<proto::BlockRangeRequest>,
+    ) -> GrpcResult<proto::BlockResponse> {
+        let (caller, request) = split_request(request);
+        self.read_block_response(&caller, request.height, request.descendant_count).await
     }
 
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> GrpcResult<proto::EpochsResponse> {

@@ -365,7 +365,7 @@ async fn handle_route(
         Route::Lookup(id) => lookup_message(api, client, parse_value("message_id", id)?, &query).await?,
         Route::Block(height) => {
             let height: u64 = parse_value("height", height)?;
-            let (header, proof) = api.read_block(client, height).await?;
+            let (header, proof) = api.read_block(client, height, 0).await?;
             json!({
                 "height": height,
                 "digest": proof.summaries[0].block,

@@ -10,7 +10,7 @@ use serde::Serialize;
 use stockade_accountability::{
     ComplaintTally, EvidenceReport, MemberStatus, ProposalReport, SanctionSummary,
 };
-use stockade_client::proto::ErrorCode;
+use stockade_client::proto::{ErrorCode, MAX_DESCENDANT_COUNT};
 use stockade_replica::ReplicaStatus;
 use stockade_types::{BlockHeader, BlockProof, Digest, EpochProof, Receipt, ReplicaId, Thresholds, encode};
 
@@ -201,10 +201,12 @@ impl Api {
         self.read_history(client, read).await
     }
 
+    /// The proof includes the summaries of up to `descendant_count` further blocks.
     pub async fn read_block(
         &self,
         client: &Arc<ClientQuota>,
         height: u64,
+        descendant_count: u32,
     ) -> Result<(BlockHeader, BlockProof), ApiError> {
         if height == 0 {
             return Err(ApiError::new(
@@ -222,7 +224,14 @@ impl Api {
                 let message = format!("height {height} is above the newest certified height {newest_height}");
                 return Err(ApiError::new(ErrorCode::NotFound, message));
             }
-            Ok((history.reader.read_block(height)?.header.clone(), history.reader.read_block_proof(height)?))
+            let last_height =
+                newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
+            let summaries =
+                (height..last_height).map(|height| Ok(history.reader.read_block(height)?.summary));
+            let summaries: Vec<_> = summaries.collect::<Result<_, ApiError>>()?;
+            let mut proof = history.reader.read_block_proof(last_height)?;
+            proof.summaries.splice(..0, summaries);
+            Ok((history.reader.read_block(height)?.header.clone(), proof))
         };
         self.read_large(client, read).await
     }

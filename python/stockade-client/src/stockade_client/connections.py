@@ -1,7 +1,8 @@
 """One gRPC channel per replica, and the order in which to try the replicas.
 
 A failure only moves a replica to the end of the order for a while. No replica is ever excluded.
-Memory: O(members), MAX_CACHED_CERTIFICATES certificates, and two responses of MAX_RESPONSE_BYTES per open stream.
+Memory: O(members), MAX_CACHED_CERTIFICATES certificates, MAX_CACHED_ANCESTORS digests, and two responses of
+MAX_RESPONSE_BYTES per open stream.
 """
 
 import ipaddress
@@ -9,6 +10,7 @@ import random
 import threading
 import time
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from queue import SimpleQueue
 from typing import Any, NamedTuple, Protocol, TypeVar
@@ -18,7 +20,7 @@ from google.protobuf.message import Message as ProtobufMessage
 
 from . import stockade_pb2 as pb
 from .calls import CallSet
-from .codec import SUMMARY_BYTES, Summary
+from .codec import SUMMARY_BYTES, Certificate, Summary
 from .errors import ClosedError, ConfigurationError, ForbiddenError, StockadeError, UnavailableError, VerificationError
 from .failures import (
     CONNECTION_CODES,
@@ -39,6 +41,11 @@ Response = TypeVar("Response", bound=ProtobufMessage)
 SERVICE_PATH = "/stockade.v1.Stockade/"
 MAX_RESPONSE_BYTES = 16 * 1024 * 1024
 MAX_CACHED_CERTIFICATES = 256
+# The most that one GetBlockRange returns. No release votes for a block that is this far above the final ones, so such
+# a vote proves the finality of its ancestor.
+MAX_DESCENDANT_COUNT = 1024
+# Beyond this many, every second one is dropped.
+MAX_CACHED_ANCESTORS = 16_384
 KEEPALIVE_INTERVAL_MS = 10_000
 KEEPALIVE_TIMEOUT_MS = 10_000
 MIN_AVOIDANCE_S = 1.0
@@ -143,6 +150,8 @@ class Connections:
         # The newest recovery when `_certificates` and `_newest_position` were last emptied.
         self._cached_recovery = group.last_recovery
         self._certificate_lock = threading.Lock()
+        # The digests of a closing summary's ancestors, by the digest of that summary and their height.
+        self._closing_ancestors: dict[tuple[bytes, int], bytes] = {}
         # Replica: the end of its congestion.
         self._congestions: dict[int, float] = {}
         self.has_connected = False
@@ -351,10 +360,10 @@ class Connections:
         with self._certificate_lock:
             if self._cached_recovery != self.group.last_recovery:
                 self._certificates, self._newest_position, self._cached_recovery = {}, None, self.group.last_recovery
-        is_attested = not self.group.rests_on_retired_keys(certificate)
-        if (not is_attested or self.group.needs_retired_keys(certificate)) and key not in self._certificates:
+        is_ambiguous = self.group.rests_on_retired_keys(certificate) or self.group.needs_retired_keys(certificate)
+        if is_ambiguous and key not in self._certificates:
             self.group.verify_certificate(certificate)
-            self._confirm_summary(summaries[-1], is_attested)
+            self._confirm_summary(replica, position)
         # Threads that receive one block together wait for the first one's check.
         with self._certificate_lock:
             if self.is_abandoned(position):
@@ -370,12 +379,51 @@ class Connections:
                 self._newest_position = position
         return summaries, block_proof, certificate.epoch
 
-    def _confirm_summary(self, summary: Summary, is_attested: bool) -> None:
-        """Raise ReplicaError unless f + 1 members of the newest epoch return `summary` for its height.
+    def _fetch_summaries(
+        self, replica: int, height: int, last_height: int, deadline: float
+    ) -> tuple[list[Summary], Certificate]:
+        """Return linked summaries from `height` to at least `last_height`. The certificate is not verified."""
+        request = pb.BlockRangeRequest(height=height, descendant_count=last_height - height)
+        response = self.call_method(replica, "GetBlockRange", request, pb.BlockResponse, deadline - time.monotonic())
+        summaries, certificate = decode_block_proof(response.block_proof)
+        if summaries[0].height != height or len(summaries) <= last_height - height:
+            raise VerificationError(f"the summaries do not cover heights {height} to {last_height}")
+        return summaries, certificate
 
-        If a correct member has attested it, a quorum that has either returned or pruned the block also suffices.
+    def _check_descendants(self, replica: int, position: LogPosition) -> bool:
+        """Return whether the replica's summaries lead from `position` to the closing block of its epoch, or to a
+        distant descendant that a correct member has attested. A later call continues where this one has timed out.
         """
-        epoch, timeout_s = self.group.get_newest_epoch(), self.options.stall_timeout_s
+        summary, deadline = position.summary, time.monotonic() + self.options.stall_timeout_s
+        if (closing := self.group.find_closing_summary(position.epoch)) is None:
+            return False
+        with self._certificate_lock:
+            ancestors = [(key[1], digest) for key, digest in self._closing_ancestors.items() if key[0] == closing[1]]
+        proven_height, proven_digest = min((item for item in ancestors if item[0] >= summary.height), default=closing)
+        if (distant_height := summary.height + MAX_DESCENDANT_COUNT) < proven_height:
+            summaries, certificate = self._fetch_summaries(replica, summary.height, distant_height, deadline)
+            if summaries[0] == summary and not self.group.rests_on_retired_keys(certificate):
+                self.group.verify_certificate(certificate)
+                return True
+        while proven_height > summary.height:
+            height = max(summary.height, proven_height - MAX_DESCENDANT_COUNT)
+            summaries, _ = self._fetch_summaries(replica, height, proven_height, deadline)
+            if summaries[proven_height - height].digest != proven_digest:
+                return False
+            proven_height, proven_digest = height, summaries[0].digest
+            if height > summary.height:
+                with self._certificate_lock:
+                    if len(self._closing_ancestors) >= MAX_CACHED_ANCESTORS:
+                        self._closing_ancestors = dict(sorted(self._closing_ancestors.items())[::2])
+                    self._closing_ancestors[closing[1], height] = proven_digest
+        return proven_digest == summary.digest
+
+    def _confirm_summary(self, sender: int, position: LogPosition) -> None:
+        """Raise ReplicaError unless f + 1 members of the newest epoch return the summary of `position` for its height.
+
+        If a quorum has either returned or pruned the block, `sender` can prove it by its descendants instead.
+        """
+        epoch, timeout_s, summary = self.group.get_newest_epoch(), self.options.stall_timeout_s, position.summary
 
         def fetch_summary(replica: int) -> Summary:
             request = pb.BlockRequest(height=summary.height)
@@ -387,9 +435,14 @@ class Connections:
             calls.start_call(member.replica)
         while calls.open_count and (received := calls.receive_result(deadline - time.monotonic())):
             confirmation_count += received[1] == summary
-            pruned_count += is_attested and isinstance(received[1], ReplicaError) and received[1].code == "pruned"
-            if confirmation_count > epoch.get_max_faulty() or confirmation_count + pruned_count >= epoch.get_quorum():
+            pruned_count += isinstance(received[1], ReplicaError) and received[1].code == "pruned"
+            if confirmation_count > epoch.get_max_faulty():
                 return
+            if confirmation_count + pruned_count >= epoch.get_quorum():
+                with suppress(*REPLICA_ERRORS):
+                    if self._check_descendants(sender, position):
+                        return
+                break
         raise ReplicaError(
             "unproven",
             f"the certificate of height {summary.height} rests on retired keys, "

@@ -79,6 +79,8 @@ class Group:
         self._epochs = [(genesis, 0, genesis.digest)]
         # Indexed by the number of the epoch that each one closes.
         self._closing_headers: list[ClosingHeader] = []
+        # The digests of those blocks' summaries, by the digest of the block.
+        self._closing_summaries: dict[bytes, bytes] = {}
         # The `kept_blocks` of the epochs after the genesis, by height.
         self._kept_blocks: dict[int, bytes] = {}
         # The closing time and the first epoch of the newest recovery, which order recoveries; (0, 0) without one.
@@ -145,6 +147,7 @@ class Group:
             if header.view >= RECOVERY_VIEW and epoch.format_version == RECOVERED_EPOCH_VERSION:
                 signing_id = sha256(SIGNING_ID_DOMAIN + signing_id + header.digest).digest()
             self._kept_blocks.update(epoch.kept_blocks)
+            self._closing_summaries[header.digest] = certificate.summary
             self._closing_headers.append(header)
             self._epochs.append((epoch, header.height, signing_id))
             if header.view >= RECOVERY_VIEW:
@@ -164,6 +167,7 @@ class Group:
         with self._append_lock:
             if recovered.last_recovery > self.last_recovery:
                 self._kept_blocks = recovered._kept_blocks
+                self._closing_summaries.update(recovered._closing_summaries)
                 self._epochs, self._closing_headers = recovered._epochs, recovered._closing_headers
                 self.last_recovery = recovered.last_recovery
 
@@ -185,6 +189,11 @@ class Group:
         header = headers[epoch_number]
         digests = {header.height: header.digest, header.height - 1: header.parent}
         return height > header.height or digests.get(height, self._kept_blocks.get(height, block)) != block
+
+    def find_closing_summary(self, epoch_number: int) -> tuple[int, bytes] | None:
+        """Return the height and the summary's digest of the block that closed `epoch_number`."""
+        headers = self._closing_headers[epoch_number : epoch_number + 1]
+        return (headers[0].height, self._closing_summaries[headers[0].digest]) if headers else None
 
     def rests_on_retired_keys(self, certificate: Certificate) -> bool:
         """Return whether retired keys and the hostile members alone could have attested the certificate's summary."""

@@ -24,17 +24,17 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1estockade_client/stockade.proto\x12\x0bstockade.v1\"v\n\nSubmission\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\x12\n\x05nonce\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x1a\n\rexpires_at_ms\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0b\n\x03tag\x18\x04 \x01(\x04\x42\x08\n\x06_nonceB\x10\n\x0e_expires_at_ms\"z\n\x0eSubmitResponse\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\r\n\x05nonce\x18\x05 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x06 \x01(\x04\"?\n\x0fSubmissionBatch\x12,\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x17.stockade.v1.Submission\"]\n\x0bResultBatch\x12&\n\x05saved\x18\x01 \x03(\x0b\x32\x17.stockade.v1.SavedGroup\x12&\n\x08refusals\x18\x02 \x03(\x0b\x32\x14.stockade.v1.Refusal\"g\n\nSavedGroup\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\x12\x0c\n\x04tags\x18\x03 \x03(\x04\x12\x14\n\x0cleaf_indexes\x18\x04 \x03(\r\x12\x10\n\x08siblings\x18\x05 \x01(\x0c\"f\n\x07Refusal\x12\x0c\n\x04tags\x18\x01 \x03(\x04\x12$\n\x04\x63ode\x18\x02 \x01(\x0e\x32\x16.stockade.v1.ErrorCode\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x04 \x01(\r\"0\n\x0bReadRequest\x12\x12\n\nfrom_index\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"F\n\rStoredMessage\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\r\n\x05nonce\x18\x02 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x03 \x01(\x04\"]\n\x0bPageSection\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12,\n\x08messages\x18\x02 \x03(\x0b\x32\x1a.stockade.v1.StoredMessage\x12\x10\n\x08siblings\x18\x03 \x01(\x0c\"\\\n\x04Page\x12\x13\n\x0b\x66irst_index\x18\x01 \x01(\x04\x12*\n\x08sections\x18\x02 \x03(\x0b\x32\x18.stockade.v1.PageSection\x12\x13\n\x0b\x62lock_proof\x18\x03 \x01(\x0c\"\x1d\n\x06IdPage\x12\x13\n\x0bmessage_ids\x18\x01 \x01(\x0c\"Q\n\rLookupRequest\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\x1a\n\rexpires_at_ms\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_expires_at_ms\"j\n\x0eLookupResponse\x12(\n\x05state\x18\x01 \x01(\x0e\x32\x19.stockade.v1.MessageState\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"\x0f\n\rStatusRequest\"\xa7\x01\n\x0eStatusResponse\x12\x0f\n\x07replica\x18\x01 \x01(\r\x12\x10\n\x08group_id\x18\x02 \x01(\x0c\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\x0e\n\x06leader\x18\x05 \x01(\r\x12\x0e\n\x06height\x18\x06 \x01(\x04\x12\x15\n\rmessage_count\x18\x07 \x01(\x04\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x0c\n\x04json\x18\t \x01(\t\"\x1e\n\x0c\x42lockRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\"4\n\rBlockResponse\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\"E\n\rEpochsRequest\x12\x12\n\nfrom_epoch\x18\x01 \x01(\x04\x12 \n\x18is_confirmation_required\x18\x02 \x01(\x08\"[\n\x0e\x45pochsResponse\x12\x0f\n\x07genesis\x18\x01 \x01(\x0c\x12\x0e\n\x06proofs\x18\x02 \x03(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"\x11\n\x0f\x45videnceRequest\" \n\x10\x45videnceResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x12\n\x10ProposalsRequest\"!\n\x11ProposalsResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x1f\n\rRecordRequest\x12\x0e\n\x06record\x18\x01 \x01(\x0c\"\x10\n\x0eRecordResponse\"\x1e\n\rResultRequest\x12\r\n\x05index\x18\x01 \x01(\x04\"0\n\x0eResultResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c\"1\n\x0cQueryRequest\x12\r\n\x05query\x18\x01 \x01(\x0c\x12\x12\n\nmin_height\x18\x02 \x01(\x04\"/\n\rQueryResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c*\xac\x02\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n\x0f\x45RROR_CODE_BUSY\x10\x01\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\x02\x12\x16\n\x12\x45RROR_CODE_INVALID\x10\x03\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x04\x12\x16\n\x12\x45RROR_CODE_EXPIRED\x10\x05\x12\x15\n\x11\x45RROR_CODE_PRUNED\x10\x06\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x07\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x08\x12\x1d\n\x19\x45RROR_CODE_GROUP_MISMATCH\x10\t\x12\x18\n\x14\x45RROR_CODE_FORBIDDEN\x10\n*\x97\x01\n\x0cMessageState\x12\x1d\n\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13MESSAGE_STATE_SAVED\x10\x01\x12\x19\n\x15MESSAGE_STATE_PENDING\x10\x02\x12\x19\n\x15MESSAGE_STATE_UNKNOWN\x10\x03\x12\x19\n\x15MESSAGE_STATE_EXPIRED\x10\x04\x32\xbd\x07\n\x08Stockade\x12>\n\x06Submit\x12\x17.stockade.v1.Submission\x1a\x1b.stockade.v1.SubmitResponse\x12J\n\x0cSubmitStream\x12\x1c.stockade.v1.SubmissionBatch\x1a\x18.stockade.v1.ResultBatch(\x01\x30\x01\x12\x33\n\x04Read\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page\x12:\n\tSubscribe\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page0\x01\x12\x38\n\x07ReadIds\x12\x18.stockade.v1.ReadRequest\x1a\x13.stockade.v1.IdPage\x12\x41\n\x06Lookup\x12\x1a.stockade.v1.LookupRequest\x1a\x1b.stockade.v1.LookupResponse\x12\x44\n\tGetStatus\x12\x1a.stockade.v1.StatusRequest\x1a\x1b.stockade.v1.StatusResponse\x12\x41\n\x08GetBlock\x12\x19.stockade.v1.BlockRequest\x1a\x1a.stockade.v1.BlockResponse\x12\x44\n\tGetEpochs\x12\x1a.stockade.v1.EpochsRequest\x1a\x1b.stockade.v1.EpochsResponse\x12J\n\x0bGetEvidence\x12\x1c.stockade.v1.EvidenceRequest\x1a\x1d.stockade.v1.EvidenceResponse\x12M\n\x0cGetProposals\x12\x1d.stockade.v1.ProposalsRequest\x1a\x1e.stockade.v1.ProposalsResponse\x12G\n\x0cSubmitRecord\x12\x1a.stockade.v1.RecordRequest\x1a\x1b.stockade.v1.RecordResponse\x12\x44\n\tGetResult\x12\x1a.stockade.v1.ResultRequest\x1a\x1b.stockade.v1.ResultResponse\x12>\n\x05Query\x12\x19.stockade.v1.QueryRequest\x1a\x1a.stockade.v1.QueryResponseb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x1estockade_client/stockade.proto\x12\x0bstockade.v1\"v\n\nSubmission\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\x12\n\x05nonce\x18\x02 \x01(\x0cH\x00\x88\x01\x01\x12\x1a\n\rexpires_at_ms\x18\x03 \x01(\x04H\x01\x88\x01\x01\x12\x0b\n\x03tag\x18\x04 \x01(\x04\x42\x08\n\x06_nonceB\x10\n\x0e_expires_at_ms\"z\n\x0eSubmitResponse\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\x12\r\n\x05nonce\x18\x05 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x06 \x01(\x04\"?\n\x0fSubmissionBatch\x12,\n\x0bsubmissions\x18\x01 \x03(\x0b\x32\x17.stockade.v1.Submission\"]\n\x0bResultBatch\x12&\n\x05saved\x18\x01 \x03(\x0b\x32\x17.stockade.v1.SavedGroup\x12&\n\x08refusals\x18\x02 \x03(\x0b\x32\x14.stockade.v1.Refusal\"g\n\nSavedGroup\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\x12\x0c\n\x04tags\x18\x03 \x03(\x04\x12\x14\n\x0cleaf_indexes\x18\x04 \x03(\r\x12\x10\n\x08siblings\x18\x05 \x01(\x0c\"f\n\x07Refusal\x12\x0c\n\x04tags\x18\x01 \x03(\x04\x12$\n\x04\x63ode\x18\x02 \x01(\x0e\x32\x16.stockade.v1.ErrorCode\x12\x0f\n\x07message\x18\x03 \x01(\t\x12\x16\n\x0eretry_after_ms\x18\x04 \x01(\r\"0\n\x0bReadRequest\x12\x12\n\nfrom_index\x18\x01 \x01(\x04\x12\r\n\x05limit\x18\x02 \x01(\r\"F\n\rStoredMessage\x12\x0f\n\x07payload\x18\x01 \x01(\x0c\x12\r\n\x05nonce\x18\x02 \x01(\x0c\x12\x15\n\rexpires_at_ms\x18\x03 \x01(\x04\"]\n\x0bPageSection\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12,\n\x08messages\x18\x02 \x03(\x0b\x32\x1a.stockade.v1.StoredMessage\x12\x10\n\x08siblings\x18\x03 \x01(\x0c\"\\\n\x04Page\x12\x13\n\x0b\x66irst_index\x18\x01 \x01(\x04\x12*\n\x08sections\x18\x02 \x03(\x0b\x32\x18.stockade.v1.PageSection\x12\x13\n\x0b\x62lock_proof\x18\x03 \x01(\x0c\"\x1d\n\x06IdPage\x12\x13\n\x0bmessage_ids\x18\x01 \x01(\x0c\"Q\n\rLookupRequest\x12\x12\n\nmessage_id\x18\x01 \x01(\x0c\x12\x1a\n\rexpires_at_ms\x18\x02 \x01(\x04H\x00\x88\x01\x01\x42\x10\n\x0e_expires_at_ms\"j\n\x0eLookupResponse\x12(\n\x05state\x18\x01 \x01(\x0e\x32\x19.stockade.v1.MessageState\x12\r\n\x05index\x18\x02 \x01(\x04\x12\x0e\n\x06height\x18\x03 \x01(\x04\x12\x0f\n\x07receipt\x18\x04 \x01(\x0c\"\x0f\n\rStatusRequest\"\xa7\x01\n\x0eStatusResponse\x12\x0f\n\x07replica\x18\x01 \x01(\r\x12\x10\n\x08group_id\x18\x02 \x01(\x0c\x12\r\n\x05\x65poch\x18\x03 \x01(\x04\x12\x0c\n\x04view\x18\x04 \x01(\x04\x12\x0e\n\x06leader\x18\x05 \x01(\r\x12\x0e\n\x06height\x18\x06 \x01(\x04\x12\x15\n\rmessage_count\x18\x07 \x01(\x04\x12\x10\n\x08is_ready\x18\x08 \x01(\x08\x12\x0c\n\x04json\x18\t \x01(\t\"\x1e\n\x0c\x42lockRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\"=\n\x11\x42lockRangeRequest\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x18\n\x10\x64\x65scendant_count\x18\x02 \x01(\r\"4\n\rBlockResponse\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x13\n\x0b\x62lock_proof\x18\x02 \x01(\x0c\"E\n\rEpochsRequest\x12\x12\n\nfrom_epoch\x18\x01 \x01(\x04\x12 \n\x18is_confirmation_required\x18\x02 \x01(\x08\"[\n\x0e\x45pochsResponse\x12\x0f\n\x07genesis\x18\x01 \x01(\x0c\x12\x0e\n\x06proofs\x18\x02 \x03(\x0c\x12\x14\n\x0cnewest_epoch\x18\x03 \x01(\x04\x12\x12\n\nsigning_id\x18\x04 \x01(\x0c\"\x11\n\x0f\x45videnceRequest\" \n\x10\x45videnceResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x12\n\x10ProposalsRequest\"!\n\x11ProposalsResponse\x12\x0c\n\x04json\x18\x01 \x01(\t\"\x1f\n\rRecordRequest\x12\x0e\n\x06record\x18\x01 \x01(\x0c\"\x10\n\x0eRecordResponse\"\x1e\n\rResultRequest\x12\r\n\x05index\x18\x01 \x01(\x04\"0\n\x0eResultResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c\"1\n\x0cQueryRequest\x12\r\n\x05query\x18\x01 \x01(\x0c\x12\x12\n\nmin_height\x18\x02 \x01(\x04\"/\n\rQueryResponse\x12\x0e\n\x06height\x18\x01 \x01(\x04\x12\x0e\n\x06result\x18\x02 \x01(\x0c*\xac\x02\n\tErrorCode\x12\x1a\n\x16\x45RROR_CODE_UNSPECIFIED\x10\x00\x12\x13\n\x0f\x45RROR_CODE_BUSY\x10\x01\x12\x1a\n\x16\x45RROR_CODE_UNAVAILABLE\x10\x02\x12\x16\n\x12\x45RROR_CODE_INVALID\x10\x03\x12\x18\n\x14\x45RROR_CODE_TOO_LARGE\x10\x04\x12\x16\n\x12\x45RROR_CODE_EXPIRED\x10\x05\x12\x15\n\x11\x45RROR_CODE_PRUNED\x10\x06\x12\x1e\n\x1a\x45RROR_CODE_OUTCOME_UNKNOWN\x10\x07\x12\x18\n\x14\x45RROR_CODE_NOT_FOUND\x10\x08\x12\x1d\n\x19\x45RROR_CODE_GROUP_MISMATCH\x10\t\x12\x18\n\x14\x45RROR_CODE_FORBIDDEN\x10\n*\x97\x01\n\x0cMessageState\x12\x1d\n\x19MESSAGE_STATE_UNSPECIFIED\x10\x00\x12\x17\n\x13MESSAGE_STATE_SAVED\x10\x01\x12\x19\n\x15MESSAGE_STATE_PENDING\x10\x02\x12\x19\n\x15MESSAGE_STATE_UNKNOWN\x10\x03\x12\x19\n\x15MESSAGE_STATE_EXPIRED\x10\x04\x32\x8a\x08\n\x08Stockade\x12>\n\x06Submit\x12\x17.stockade.v1.Submission\x1a\x1b.stockade.v1.SubmitResponse\x12J\n\x0cSubmitStream\x12\x1c.stockade.v1.SubmissionBatch\x1a\x18.stockade.v1.ResultBatch(\x01\x30\x01\x12\x33\n\x04Read\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page\x12:\n\tSubscribe\x12\x18.stockade.v1.ReadRequest\x1a\x11.stockade.v1.Page0\x01\x12\x38\n\x07ReadIds\x12\x18.stockade.v1.ReadRequest\x1a\x13.stockade.v1.IdPage\x12\x41\n\x06Lookup\x12\x1a.stockade.v1.LookupRequest\x1a\x1b.stockade.v1.LookupResponse\x12\x44\n\tGetStatus\x12\x1a.stockade.v1.StatusRequest\x1a\x1b.stockade.v1.StatusResponse\x12\x41\n\x08GetBlock\x12\x19.stockade.v1.BlockRequest\x1a\x1a.stockade.v1.BlockResponse\x12K\n\rGetBlockRange\x12\x1e.stockade.v1.BlockRangeRequest\x1a\x1a.stockade.v1.BlockResponse\x12\x44\n\tGetEpochs\x12\x1a.stockade.v1.EpochsRequest\x1a\x1b.stockade.v1.EpochsResponse\x12J\n\x0bGetEvidence\x12\x1c.stockade.v1.EvidenceRequest\x1a\x1d.stockade.v1.EvidenceResponse\x12M\n\x0cGetProposals\x12\x1d.stockade.v1.ProposalsRequest\x1a\x1e.stockade.v1.ProposalsResponse\x12G\n\x0cSubmitRecord\x12\x1a.stockade.v1.RecordRequest\x1a\x1b.stockade.v1.RecordResponse\x12\x44\n\tGetResult\x12\x1a.stockade.v1.ResultRequest\x1a\x1b.stockade.v1.ResultResponse\x12>\n\x05Query\x12\x19.stockade.v1.QueryRequest\x1a\x1a.stockade.v1.QueryResponseb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'stockade_client.stockade_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_ERRORCODE']._serialized_start=1972
-  _globals['_ERRORCODE']._serialized_end=2272
-  _globals['_MESSAGESTATE']._serialized_start=2275
-  _globals['_MESSAGESTATE']._serialized_end=2426
+  _globals['_ERRORCODE']._serialized_start=2035
+  _globals['_ERRORCODE']._serialized_end=2335
+  _globals['_MESSAGESTATE']._serialized_start=2338
+  _globals['_MESSAGESTATE']._serialized_end=2489
   _globals['_SUBMISSION']._serialized_start=47
   _globals['_SUBMISSION']._serialized_end=165
   _globals['_SUBMITRESPONSE']._serialized_start=167
@@ -67,32 +67,34 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_STATUSRESPONSE']._serialized_end=1378
   _globals['_BLOCKREQUEST']._serialized_start=1380
   _globals['_BLOCKREQUEST']._serialized_end=1410
-  _globals['_BLOCKRESPONSE']._serialized_start=1412
-  _globals['_BLOCKRESPONSE']._serialized_end=1464
-  _globals['_EPOCHSREQUEST']._serialized_start=1466
-  _globals['_EPOCHSREQUEST']._serialized_end=1535
-  _globals['_EPOCHSRESPONSE']._serialized_start=1537
-  _globals['_EPOCHSRESPONSE']._serialized_end=1628
-  _globals['_EVIDENCEREQUEST']._serialized_start=1630
-  _globals['_EVIDENCEREQUEST']._serialized_end=1647
-  _globals['_EVIDENCERESPONSE']._serialized_start=1649
-  _globals['_EVIDENCERESPONSE']._serialized_end=1681
-  _globals['_PROPOSALSREQUEST']._serialized_start=1683
-  _globals['_PROPOSALSREQUEST']._serialized_end=1701
-  _globals['_PROPOSALSRESPONSE']._serialized_start=1703
-  _globals['_PROPOSALSRESPONSE']._serialized_end=1736
-  _globals['_RECORDREQUEST']._serialized_start=1738
-  _globals['_RECORDREQUEST']._serialized_end=1769
-  _globals['_RECORDRESPONSE']._serialized_start=1771
-  _globals['_RECORDRESPONSE']._serialized_end=1787
-  _globals['_RESULTREQUEST']._serialized_start=1789
-  _globals['_RESULTREQUEST']._serialized_end=1819
-  _globals['_RESULTRESPONSE']._serialized_start=1821
-  _globals['_RESULTRESPONSE']._serialized_end=1869
-  _globals['_QUERYREQUEST']._serialized_start=1871
-  _globals['_QUERYREQUEST']._serialized_end=1920
-  _globals['_QUERYRESPONSE']._serialized_start=1922
-  _globals['_QUERYRESPONSE']._serialized_end=1969
-  _globals['_STOCKADE']._serialized_start=2429
-  _globals['_STOCKADE']._serialized_end=3386
+  _globals['_BLOCKRANGEREQUEST']._serialized_start=1412
+  _globals['_BLOCKRANGEREQUEST']._serialized_end=1473
+  _globals['_BLOCKRESPONSE']._serialized_start=1475
+  _globals['_BLOCKRESPONSE']._serialized_end=1527
+  _globals['_EPOCHSREQUEST']._serialized_start=1529
+  _globals['_EPOCHSREQUEST']._serialized_end=1598
+  _globals['_EPOCHSRESPONSE']._serialized_start=1600
+  _globals['_EPOCHSRESPONSE']._serialized_end=1691
+  _globals['_EVIDENCEREQUEST']._serialized_start=1693
+  _globals['_EVIDENCEREQUEST']._serialized_end=1710
+  _globals['_EVIDENCERESPONSE']._serialized_start=1712
+  _globals['_EVIDENCERESPONSE']._serialized_end=1744
+  _globals['_PROPOSALSREQUEST']._serialized_start=1746
+  _globals['_PROPOSALSREQUEST']._serialized_end=1764
+  _globals['_PROPOSALSRESPONSE']._serialized_start=1766
+  _globals['_PROPOSALSRESPONSE']._serialized_end=1799
+  _globals['_RECORDREQUEST']._serialized_start=1801
+  _globals['_RECORDREQUEST']._serialized_end=1832
+  _globals['_RECORDRESPONSE']._serialized_start=1834
+  _globals['_RECORDRESPONSE']._serialized_end=1850
+  _globals['_RESULTREQUEST']._serialized_start=1852
+  _globals['_RESULTREQUEST']._serialized_end=1882
+  _globals['_RESULTRESPONSE']._serialized_start=1884
+  _globals['_RESULTRESPONSE']._serialized_end=1932
+  _globals['_QUERYREQUEST']._serialized_start=1934
+  _globals['_QUERYREQUEST']._serialized_end=1983
+  _globals['_QUERYRESPONSE']._serialized_start=1985
+  _globals['_QUERYRESPONSE']._serialized_end=2032
+  _globals['_STOCKADE']._serialized_start=2492
+  _globals['_STOCKADE']._serialized_end=3526
 # @@protoc_insertion_point(module_scope)

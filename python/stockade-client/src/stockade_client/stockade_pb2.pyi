@@ -209,6 +209,14 @@ class BlockRequest(_message.Message):
     height: int
     def __init__(self, height: _Optional[int] = ...) -> None: ...
 
+class BlockRangeRequest(_message.Message):
+    __slots__ = ("height", "descendant_count")
+    HEIGHT_FIELD_NUMBER: _ClassVar[int]
+    DESCENDANT_COUNT_FIELD_NUMBER: _ClassVar[int]
+    height: int
+    descendant_count: int
+    def __init__(self, height: _Optional[int] = ..., descendant_count: _Optional[int] = ...) -> None: ...
+
 class BlockResponse(_message.Message):
     __slots__ = ("header", "block_proof")
     HEADER_FIELD_NUMBER: _ClassVar[int]
