@@ -9,15 +9,17 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
+use stockade_client::Client;
 use stockade_node::generate_seed;
 use stockade_recovery::{
-    ApplyOutcome, Backup, Plan, Recovery, RecoveryReport, Round, RoundKind, apply_plan, create_plan,
-    merge_backups, sign_plan,
+    ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
+    create_plan, merge_backups, select_backup, sign_plan,
 };
 use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
 
 use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
+    client::{TlsOptions, block_on},
     diagnosis::format_ids,
     files::replace_file,
     member::{ChangeOptions, describe_change, format_replicas},
@@ -63,9 +65,12 @@ enum RecoveryCommand {
         config: PathBuf,
         #[command(flatten)]
         options: PlanOptions,
-        /// Sign although this member has signed the closing block of another plan, which must have been destroyed
+        /// Sign although this member has signed the closing block of another plan, or a running member proves a
+        /// complete one. That plan must have been destroyed
         #[arg(long)]
         force: bool,
+        #[command(flatten)]
+        tls: TlsOptions,
     },
     /// Add the signatures of copies that members signed in parallel
     #[command(
@@ -104,10 +109,22 @@ struct PlanArguments {
     /// Continue from backups that end before the group file's newest epoch
     #[arg(long)]
     discard_later_epochs: bool,
+    /// What to do if no backup has the messages of a block above the newest snapshot [default: refuse if a snapshot
+    /// has a service's state, and otherwise keep]
+    #[arg(long, value_name = "ACTION")]
+    damaged_blocks: Option<DamageAction>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten, next_help_heading = "Changes in the new epoch")]
     changes: ChangeOptions,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
+enum DamageAction {
+    /// Keep the later blocks. Only a service that has already applied the damaged block can continue
+    Keep,
+    /// End the log below the damaged block, and lose every later message
+    Discard,
 }
 
 #[derive(clap::Args)]
@@ -197,8 +214,31 @@ fn print_recovery(recovery: &Recovery, format: OutputFormat) -> anyhow::Result<(
     format.print_result(&report, describe_recovery(recovery, &report))
 }
 
+/// Returns the copy that replaces `backup`, if `action` discards a damaged block.
+fn apply_damage_action(
+    backup: &Backup,
+    action: Option<DamageAction>,
+    output_directory: &Path,
+) -> Result<Option<Backup>, RecoveryError> {
+    match (action, backup.find_unappliable_height()?) {
+        (None, _) => backup.check_service_replay().map(|()| None),
+        (Some(DamageAction::Discard), Some(height)) => {
+            backup.copy_blocks_below(height, output_directory).map(Some)
+        }
+        _ => Ok(None),
+    }
+}
+
 fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
-    let PlanArguments { group, backups, plan: plan_path, discard_later_epochs, format, changes } = arguments;
+    let PlanArguments {
+        group,
+        backups,
+        plan: plan_path,
+        discard_later_epochs,
+        damaged_blocks,
+        format,
+        changes,
+    } = arguments;
     ensure!(!plan_path.exists(), "--plan {} already exists, and is not overwritten", plan_path.display());
     let epochs = group.read_epochs()?;
     let mut backups = backups
@@ -216,16 +256,30 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
         Ok(changes)
     };
     let merged_directory = plan_path.with_added_extension("backup");
-    let (directory, backup_report, recovery) = fill_backup_directory(&merged_directory, || {
+    let backup_count = backups.len();
+    let truncated_directory = plan_path.with_added_extension("truncated");
+    let write_plan = || {
         backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
-        let (plan, backup) = create_plan(&backups, &epochs, discard_later_epochs, now_ms, create_changes)?;
+        let truncated = apply_damage_action(select_backup(&backups)?, damaged_blocks, &truncated_directory)?;
+        let candidates = truncated.as_ref().map_or(&backups[..], std::slice::from_ref);
+        let (plan, backup) = create_plan(candidates, &epochs, discard_later_epochs, now_ms, create_changes)?;
         let recovery = Recovery::resume(backup, plan)?;
         if let Some(next) = recovery.get_proposed_epoch() {
             check_changed_parameters(&recovery.get_epochs().get_newest().epoch.parameters, &next.parameters)?;
         }
         recovery.get_plan().write_to(&plan_path)?;
-        Ok((backup.get_directory().to_owned(), backup.verify()?, recovery))
-    })?;
+        let keeps_unconfirmed_snapshot = backup.keeps_unconfirmed_snapshot(&backups[..backup_count])?;
+        let unappliable_height = backup.find_unappliable_height()?;
+        Ok((
+            backup.get_directory().to_owned(),
+            backup.verify()?,
+            keeps_unconfirmed_snapshot,
+            unappliable_height,
+            recovery,
+        ))
+    };
+    let (directory, backup_report, keeps_unconfirmed_snapshot, unappliable_height, recovery) =
+        fill_backup_directory(&merged_directory, || fill_backup_directory(&truncated_directory, write_plan))?;
 
     let report = recovery.build_report();
     let mut text = format!("Every member needs the plan and backup {}\n", directory.display());
@@ -234,9 +288,18 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
             "Damaged in that backup, and repaired only if f + 1 surviving disks have them: {damage}\n"
         );
     }
+    if let Some(height) = unappliable_height {
+        text += &format!(
+            "No service can apply block {height}. If the group has one that needs it, plan again with --damaged-blocks discard\n"
+        );
+    }
     if !backup_report.is_state_verified {
         text += "Unverified: the sanctions, open proposals and live messages in that backup, which its member could have \
                  edited; plan with another backup too, unless you trust that member\n";
+    }
+    if keeps_unconfirmed_snapshot {
+        text += "Unverified: the snapshots in that backup, which an earlier release took without signatures; plan with \
+                 the backups of f + 1 members, unless you trust that member\n";
     }
     let mut omissions = serde_json::Map::new();
     for other in &backups {
@@ -251,8 +314,19 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     }
     let mut result = json!(report);
     result["omitted_block_counts"] = omissions.into();
+    result["keeps_unconfirmed_snapshot"] = keeps_unconfirmed_snapshot.into();
     (result["backup"], result["backup_report"]) = (json!(directory.to_string_lossy()), json!(backup_report));
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
+}
+
+/// Fails if a reachable member proves a recovery that the planner did not know. A signer that has lost its disk and its
+/// updated group file has no other record of the plan that it signed.
+async fn check_running_members(backup: &Backup, plan: &Plan, tls: &TlsOptions) -> anyhow::Result<()> {
+    let client = Client::new(backup.get_epochs().clone(), tls.to_client_config()?);
+    // Normally every replica is stopped, and no member answers.
+    client.refresh_epochs().await.ok();
+    plan.check_known_recovery(&client.get_epochs())
+        .context("a running member has later epochs, which `stockade group update` fetches")
 }
 
 fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
@@ -311,12 +385,15 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
         RecoveryCommand::Show { group, options } => {
             print_recovery(&options.resume_recovery(&group.read_epochs()?)?.1, options.format)
         }
-        RecoveryCommand::Sign { config, options, force } => {
+        RecoveryCommand::Sign { config, options, force, tls } => {
             let (config, member) = load_member(&config)?;
             let (backup, mut recovery) = options.resume_recovery(&member.known_epochs)?;
             if let Some(next) = recovery.get_proposed_epoch() {
                 let current = recovery.get_epochs().get_newest();
                 check_epoch_limits(&config, current, &Membership::new(current.group_id, next.clone())?)?;
+            }
+            if !force && recovery.get_round().is_some() {
+                block_on(check_running_members(&backup, recovery.get_plan(), &tls))?;
             }
             if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
                 recovery.get_plan().write_to(&options.plan)?;

@@ -69,3 +69,64 @@ fn replaces_an_edited_checkpoint_that_the_longest_backup_cannot_refute() {
     assert!(!backups[0].verify().unwrap().is_state_verified);
     check_merged_recovery(&fixture, backups, &chain);
 }
+
+#[test]
+fn replaces_an_unsigned_snapshot_by_one_that_f_plus_one_backups_have() {
+    // The edited backup is the longest, or as long as the others. It may also have their snapshot.
+    for (shared_height, edited_height, has_both) in
+        [(8, 6, false), (9, 6, false), (8, 7, false), (8, 7, true)]
+    {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let write_snapshot = |index, height: usize, service_state: &[u8]| {
+            let path = fixture.write_snapshot(&fixture.get_backup_directory(index), &chain[..height]);
+            append_service_state(&path, service_state)
+        };
+        for (index, height) in [(0, 9), (1, shared_height), (2, shared_height)] {
+            fixture.write_pruned_disk(index, &chain[..height], 6);
+            fixture.delete_disk(index);
+        }
+        let edited_path = write_snapshot(0, edited_height, b"edited");
+        let intact_paths: Vec<_> =
+            (usize::from(!has_both)..3).map(|index| write_snapshot(index, 6, b"intact")).collect();
+        let mut backups: Vec<_> = (0..3).map(|index| fixture.open_backup(index)).collect();
+        let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+        backups.extend(merged.unwrap());
+        let results = fixture.find_recovered_snapshots(&backups, &[&edited_path, &intact_paths[0]]);
+        assert_eq!(results, [false, true], "shared_height={shared_height}, edited_height={edited_height}");
+        assert_eq!(fixture.plan_recovery(&backups, 0).1.get_certified_height(), 9);
+    }
+}
+
+#[test]
+fn ends_the_log_below_a_lost_batch_that_no_snapshot_covers() {
+    // The checkpoint is above the damaged block, so the copy starts from the snapshot or the genesis.
+    for snapshot_height in [None, Some(3), Some(6)] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+        fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None);
+        fixture.delete_disk(0);
+        let directory = fixture.get_backup_directory(0);
+        if let Some(height) = snapshot_height {
+            append_service_state(&fixture.write_snapshot(&directory, &chain[..height]), b"state");
+        }
+        damage_pattern(&directory, b"message-6");
+        let backup = fixture.open_backup(0);
+        let expected = Some(6).filter(|_| snapshot_height != Some(6));
+        assert_eq!(
+            backup.find_unappliable_height().unwrap(),
+            expected,
+            "snapshot_height={snapshot_height:?}"
+        );
+        let is_refused =
+            matches!(backup.check_service_replay(), Err(RecoveryError::UnappliableBlock { height: 6, .. }));
+        assert_eq!(is_refused, snapshot_height == Some(3));
+
+        let copies = [backup.copy_blocks_below(6, &fixture.get_backup_directory(9)).unwrap()];
+        let (mut recovery, copy) = fixture.plan_recovery(&copies, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, copy).unwrap();
+        assert_eq!((recovery.build_report().end_index, recovery.build_report().is_lossless), (5, false));
+        fixture.check_recovery(&recovery, copy, &chain[..5]);
+    }
+}
