@@ -37,6 +37,8 @@ pub enum Behavior {
     /// Keeps streams open and never answers.
     Stall,
     Refuse(ErrorCode),
+    /// Unlike `Refuse`, it answers reads.
+    RefuseSubmissions(ErrorCode),
     SaveAndRefuse(ErrorCode),
     OmitFirstMessage,
     OmitLastMessageOfBlock,
@@ -222,7 +224,11 @@ impl Log {
                 .unwrap();
         let is_saving = !matches!(
             behavior,
-            Behavior::Stall | Behavior::Refuse(_) | Behavior::UnorderedFork | Behavior::ForgeFirstBlock
+            Behavior::Stall
+                | Behavior::Refuse(_)
+                | Behavior::RefuseSubmissions(_)
+                | Behavior::UnorderedFork
+                | Behavior::ForgeFirstBlock
         );
         if is_saving && self.find_message(message.get_id()).is_none() {
             self.append_block(2, std::slice::from_ref(&message));
@@ -231,7 +237,7 @@ impl Log {
         fork.proof.certificate.signatures.truncate(1);
         let (block, leaf_index) = match behavior {
             Behavior::Stall => return,
-            Behavior::Refuse(code) | Behavior::SaveAndRefuse(code) => {
+            Behavior::Refuse(code) | Behavior::RefuseSubmissions(code) | Behavior::SaveAndRefuse(code) => {
                 let message = "refused".into();
                 return results.refusals.push(proto::Refusal {
                     tags,

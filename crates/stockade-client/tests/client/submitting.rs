@@ -70,7 +70,7 @@ async fn expiry_counts_from_a_block_time_that_is_ahead_of_the_clock() {
     assert_saved_once(&group, &submit_to_first_replica(&client).await);
     assert_eq!(client.choose_expiry_ms(), block_time_ms + 30_000);
 
-    group.lock_log().behaviors[..3].fill(Behavior::Refuse(ErrorCode::Expired));
+    group.lock_log().behaviors.fill(Behavior::RefuseSubmissions(ErrorCode::Expired));
     let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
     let message = refused_client.create_message(b"refused").unwrap();
     let result = refused_client.submit_message(message, options).await;
