@@ -20,6 +20,9 @@ The argument does not cover the whole loss: host 1 gets 28%, because the control
 leader whose `f` hostile members claim to lack the data, and a missing frame has no proof. If they replace the first, `f` members can replace the second.
 This rules out a view change, but not a cheaper repair. The two tests of a starving leader in `tolerated_leaders.rs` are therefore open rather than impossible, and got no new attempt.
 
+A second model tried to refute these four, and could not for the executions that they describe. Two are narrower than their tests. The first bounds only protocols that take under 100 ms with all members, and
+120 ms is within 20% of this one's 142, so it shows that the bound conflicts with low latency. The third allows 65% where host 1 gets 28%, so the rest is open.
+
 ## The fix costs more than the bug
 
 **`onset_of_filler_stays_within_the_bound`.** The first bytes of filler equal an honest burst at two members, so only a limit on all new load prevents the delay.

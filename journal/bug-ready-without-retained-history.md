@@ -15,4 +15,8 @@ not ready. That takes `f` members that are down, and ends when one returns or th
 holder, the ready replica answered `pruned` for a message of 22 s with `retention_s = 40`. The two cases are one execution, so the replica could only be ready by taking the block from `f` holders. No
 digest covers a record's batch list or message locations, and those holders may all be hostile while the others are merely slow. The replica therefore waits.
 
+A second model tried to refute this, and found that it holds only for the whole record. The chain of summaries below the snapshot proves each block's message ids and their order, so one
+holder suffices for what clients read. The replica could serve such a block to clients, vouch for it to no peer, and repair it once `f + 1` holders run. That needs a stored mark for an
+unconfirmed record, and was not built. The case is open, and not impossible to fix.
+
 **Test.** `gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it`. `becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block` is expected to fail.

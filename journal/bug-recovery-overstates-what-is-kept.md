@@ -24,5 +24,8 @@ final, and loses only receipts at or above `M`, which it already reports as poss
 
 With more than `n - q` intact disks the evidence already suffices: `expired` rests on a final block, and one of those disks has a certificate that ranks at least as high.
 
+A fourth model tried to refute this, and could not. The survivor stops before the two executions differ, so nothing that it stores can tell them apart. Only evidence from outside the disks could:
+a client's receipt for B, or its proof of the block that replaced B.
+
 **Test.** `counts_only_the_disks_that_are_intact_when_they_close_the_epoch`, `does_not_count_a_disk_whose_incarnation_the_tail_ends` and
 `does_not_report_a_prepared_block_as_kept_if_the_lost_disks_may_have_replaced_it`. `omits_a_prepared_block_that_the_lost_disks_replaced` is expected to fail.

@@ -24,4 +24,7 @@ A third model built both, and kept neither:
   still grows. Only a count that never resets bounds it. That leaves an honest member on a disposable disk without a vote after that many restarts, until a quorum
   of operators reinstates it. Such a member is more common than months of hostile rejoins, and costs more than 0.4 MB a day. Keeping old epochs on disk only was not built.
 
+A fourth model tried to refute both, and could not for the fork. A hostile member can run the correct program twice from one copy of its disk, so any proof against it also
+convicts an honest member. The growth is open, and not impossible to bound: the promise concerns memory, so keeping old epochs on disk only would need no count.
+
 **Tests.** `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.

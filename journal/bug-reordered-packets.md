@@ -28,3 +28,6 @@ With a limit of 50, `fifty_duplicates_of_each_packet_do_not_throttle_the_sender`
 No receiver can pass both, because they are one execution: a sender whose packets arrive 51 times. A duplicate has the same bytes and source whether the
 network or the member made it, so what the first test admits from a path, the second must admit from a hostile member. That is 40,800 packets/s per member instead of
 3,200, and 530,000 from 13 colluders, on the thread that handles votes. The cap on hostile members was kept.
+
+A second model tried to refute this, and could not for the two tests: they run the same traffic, and assert `read_pauses` of zero and above zero. The total of 530,000 is avoidable, though. One
+allowance for further duplicates, divided among the links that use it, would serve a single such path and bound the colluders' sum. They could then take most of it from that path. It was not built.

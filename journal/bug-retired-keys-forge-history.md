@@ -24,6 +24,9 @@ the document of every real conviction once the group file has the removal. Signa
 an execution in which that member equivocated before its removal. The two group files differ only in digests that the verifier cannot open. No verifier that accepts
 the documents of earlier releases can therefore refuse it. Naming the evidence in the epoch that removes the member would cover later removals, and was not built.
 
+A fourth model tried to refute that, and could not for an offline verifier. If operators removed the member, and its equivocation was never ordered, even the group files are equal.
+Keys that evolve do not help, since the member's last key can still sign for its last epoch. A verifier that asks `f + 1` current members could tell whether the log ordered the evidence.
+
 **Tests.** `blocks_that_the_keys_of_a_closed_epoch_certify_are_delivered_only_as_ancestors_of_its_closing_block`,
 `closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary`,
 `certificate_of_a_closed_epoch_does_not_make_correct_records_invalid`, `refuses_evidence_that_a_retired_key_signs_against_a_current_member`, and

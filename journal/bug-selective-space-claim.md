@@ -27,5 +27,7 @@ Admitting would postpone the refusals by the reserve, about 4 minutes at 2 MB/s,
 
 `filler_uses_no_space_while_f_plus_one_members_have_low_space` is expected to fail.
 
+A second model tried to refute the argument about the claim, and could not: the hostile member can really fill its disk, and `f + 1` full disks leave no quorum. The filler's case is open, and not impossible to improve.
+
 **Tests.** `correct_leader_stays_if_only_the_voters_get_a_claim_of_low_space` and `correct_leader_stays_if_it_alone_gets_a_claim_of_low_space`.
 `admits_messages_while_only_one_correct_member_has_low_space` is expected to fail.

@@ -13,4 +13,12 @@ and slow, and in the other it is hostile. The logs are equal, so every `t` that 
 the adoption does not separate them either: the hostile member runs until the epoch begins, and the other member may fail just after it. Only a change that waits for
 its new member is safe at any time, which `--add-learner` does.
 
+A second model tried to refute this, and found that it holds only while each member approves once. It built neither of these designs:
+
+- `member propose --add` could propose a learner, as `fleet approve` does. That covers additions, and changes their documented steps.
+- An adoption could need `f + 1` approvals from the last minutes, so that one honest operator is present. Slow operators would approve again, and the proposal would
+  still last seven days. That needs a record that signs a block time, since anyone can replay an approval from the log.
+
+The bug is therefore open, and not impossible to fix.
+
 **Test.** `withheld_approval_does_not_adopt_a_change_days_later` is expected to fail.
