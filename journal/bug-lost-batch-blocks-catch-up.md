@@ -7,9 +7,10 @@ a snapshot only in place of blocks that its peers have pruned. Without retention
 
 **Fix.** A member that cannot read a requested entry says so, instead of answering as if it lacked the block. Once `q - 1` members have said that, the syncing replica fetches the block's
 record from `f + 1` members, as a repair does, and delivers its result without that entry. Storage keeps the block as damaged, so a repair still takes an intact copy if one appears.
-No timeout is involved, so a slow link skips nothing.
+No timeout is involved, so a slow link skips nothing. The fetching of retained blocks below a snapshot waited at such a batch too, and omits it on the same evidence.
 
-**Cost.** One more response body. The intact batches of the same lane in that block are not copied. A replica that fetches retained blocks below a snapshot still waits at such a block, until it leaves the retention.
+**Cost.** One more response body. The intact batches of the same lane in that block are not copied.
 
-**Test.** `empty_member_catches_up_after_a_recovery_that_lost_a_batch`, `skips_an_entry_only_if_it_is_damaged_at_a_quorum_without_the_replica` and
+**Test.** `empty_member_catches_up_after_a_recovery_that_lost_a_batch`, `omits_a_retained_batch_only_if_it_is_damaged_at_a_quorum_without_the_replica`,
+`skips_an_entry_only_if_it_is_damaged_at_a_quorum_without_the_replica` and
 `takes_the_result_of_a_block_with_a_lost_entry_only_from_f_plus_one_members`.

@@ -97,7 +97,10 @@ impl EarlierLog {
                 self.active.insert(self.blocks.start_segment(segment, &[], None, capacity_bytes)?)
             }
         };
-        for (location, batch) in stored.batch_locations.iter_mut().zip(batches) {
+        // A batch that `batches` lacks keeps the default location, and reads as damaged.
+        let mut batches = batches.iter().peekable();
+        for (location, tip) in stored.batch_locations.iter_mut().zip(&stored.block.batches) {
+            let Some(batch) = batches.next_if(|batch| batch.digest == tip.digest) else { continue };
             *location = active.append_record(RecordKind::Batch, &[&batch.digest.0, &batch.encoding])?;
         }
         let location = active.append_record(RecordKind::Final, &[&encode(&stored)])?;

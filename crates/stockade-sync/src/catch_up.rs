@@ -342,7 +342,9 @@ impl CatchUp {
             SyncRequest::RecordDigests { last_height, .. } => {
                 self.backfill.handle_digests(context, peer, last_height, &body)
             }
-            SyncRequest::RetainedBlocks { height, .. } => self.backfill.handle_blocks(height, &body),
+            SyncRequest::RetainedBlocks { height, first_item } => {
+                self.backfill.handle_blocks(context, peer, (height, first_item), &body)
+            }
             SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, peer, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
                 self.artifacts.handle_response(now, peer, slot, digest, body)

@@ -2,6 +2,7 @@
 //!
 //! Invariant: a block's record has the digest that `f + 1` members returned, and its batches are those that the record
 //! lists. No certificate covers where a lane's range starts, or which of two copies of a message was delivered.
+//! A batch is omitted only if its copy is damaged at `q - 1` members.
 //! Rationale: without this, replacing the members one at a time would delete the history from all of them.
 //! Memory: [`MAX_BUFFERED_BYTES`] plus [`MAX_CHUNKS`] responses and one block; one [`RecordDigests`] per member.
 
@@ -15,8 +16,8 @@ use stockade_gossip::{FetchSpec, Outcome, Urgency};
 use stockade_types::{Batch, Certificate, Digest, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId};
 
 use super::encoding::{
-    BLOCKS_PER_CERTIFICATE, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS, RETAINED_BLOCKS_PER_CHUNK, RecordDigests,
-    RetainedItem, get_chunk_heights,
+    BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS,
+    RETAINED_BLOCKS_PER_CHUNK, RecordDigests, RetainedItem, get_chunk_heights,
 };
 use super::record_parts::RecordAssembler;
 use crate::tuning::backfill::{
@@ -38,7 +39,10 @@ struct PendingBlock {
     assembler: RecordAssembler,
     certificate: Option<Arc<Certificate>>,
     record: Option<FinalBlock>,
-    batches: Vec<Arc<Batch>>,
+    /// `None` for a lost batch.
+    batches: Vec<Option<Arc<Batch>>>,
+    /// The peers that have stated that their copy of the next batch is damaged.
+    damaged_holders: MemberSet,
     size_bytes: u64,
 }
 
@@ -59,7 +63,8 @@ impl PendingBlock {
             Some(record) => {
                 let batch = Batch::decode(record.header.group_id, encoding).ok()?;
                 let expected_tip = record.batches.get(self.batches.len())?;
-                self.batches.push((batch.to_tip() == *expected_tip).then(|| Arc::new(batch))?);
+                self.batches.push(Some((batch.to_tip() == *expected_tip).then(|| Arc::new(batch))?));
+                self.damaged_holders = MemberSet::EMPTY;
             }
         }
         self.size_bytes += size_bytes;
@@ -120,6 +125,7 @@ impl Transfer {
                 certificate,
                 record,
                 batches,
+                damaged_holders: MemberSet::EMPTY,
                 size_bytes,
             });
             self.digest_height = height - 1;
@@ -299,8 +305,32 @@ impl Backfill {
         Outcome::Delivered
     }
 
+    fn record_damage(&mut self, context: &SyncContext, peer: ReplicaId, height: u64, item_index: u32) {
+        let mut blocks = self.transfer.iter_mut().flat_map(|transfer| &mut transfer.blocks);
+        let block = blocks.find(|block| (block.height, block.count_items()) == (height, item_index));
+        let Some(block) = block.filter(|block| block.record.is_some() && !block.is_complete()) else {
+            return;
+        };
+        let membership = context.position.epochs.get_newest();
+        block.damaged_holders.insert(peer);
+        if (block.damaged_holders & membership.members).len() + 1 >= membership.thresholds.quorum {
+            block.batches.push(None);
+            block.damaged_holders = MemberSet::EMPTY;
+        }
+    }
+
     /// Items that the replica has, or no longer needs, are skipped.
-    pub fn handle_blocks(&mut self, height: u64, body: &[u8]) -> Outcome {
+    pub fn handle_blocks(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        (height, first_item): (u64, u32),
+        body: &[u8],
+    ) -> Outcome {
+        if body == DAMAGED_ENTRY_BODY {
+            self.record_damage(context, peer, height, first_item);
+            return Outcome::Missing;
+        }
         // Blamable: `append_retained_blocks` writes this encoding or no body.
         let Ok(items) = borsh::from_slice::<Vec<RetainedItem>>(body) else { return Outcome::Invalid };
         let Some(transfer) = &mut self.transfer else { return Outcome::Missing };
@@ -333,6 +363,7 @@ impl Backfill {
             record.header.next_epoch.and(epochs.get_proofs().get(record.header.epoch as usize));
         let certificate =
             block.certificate.or(closing_proof.map(|proof| Arc::new(proof.certificate.clone())));
-        Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches: block.batches })
+        let batches = block.batches.into_iter().flatten().collect();
+        Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches })
     }
 }

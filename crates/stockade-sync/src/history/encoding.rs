@@ -7,7 +7,7 @@
 //! | `FinalBlock` | Borsh `FinalBlock`; for a record of several parts, one with empty lists and then the record's digest |
 //! | `RecordPart` | One part; see [`super::record_parts`] |
 //! | `RecordDigests` | Borsh [`RecordDigests`] |
-//! | `RetainedBlocks` | Borsh `Vec<RetainedItem>` |
+//! | `RetainedBlocks` | Borsh `Vec<RetainedItem>`, or [`DAMAGED_ENTRY_BODY`] |
 //!
 //! Entries are split without copying, and without allocating for a count that the sender chose.
 
@@ -32,7 +32,8 @@ pub(super) const BLOCKS_PER_CERTIFICATE: u64 = 16;
 /// A `RetainedBlocks` response ends with the lowest block of an aligned run of this many heights.
 pub(super) const RETAINED_BLOCKS_PER_CHUNK: u64 = 16;
 
-/// The body of a `Batches` response whose sender has the block's record, but cannot read the first entry.
+/// The body of a `Batches` or `RetainedBlocks` response whose sender has the block's record, but cannot read the first
+/// requested entry or batch.
 pub(super) const DAMAGED_ENTRY_BODY: &[u8] = &[0xff];
 
 /// A block's height and an index into its cut.

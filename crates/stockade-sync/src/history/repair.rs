@@ -35,7 +35,7 @@ pub struct DamagedBlock {
 #[derive(Clone, Debug)]
 pub struct RepairedBlock {
     pub block: Arc<FinalBlock>,
-    /// Parallel to `block.batches`.
+    /// Parallel to `block.batches`. A retained block lacks those that the members have lost.
     pub batches: Vec<Arc<Batch>>,
 }
 

@@ -166,7 +166,12 @@ fn append_retained_blocks(
                 .read_batches(height, batch_index..batch_index + 1)
                 .and_then(|mut batches| batches.pop()),
         };
-        let Some(encoding) = encoding else { break };
+        let Some(encoding) = encoding else {
+            if items.is_empty() && height == last_height {
+                frame.extend_from_slice(DAMAGED_ENTRY_BODY);
+            }
+            break;
+        };
         size_bytes += encoding.len() as u64;
         items.push(RetainedItem { height, index: index as u32, encoding });
         if size_bytes >= 2 * MAX_CHUNK_BYTES {

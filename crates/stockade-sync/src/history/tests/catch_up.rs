@@ -186,6 +186,21 @@ fn blames_only_the_holders_that_corrupt_retained_blocks() {
 }
 
 #[test]
+fn omits_a_retained_batch_only_if_it_is_damaged_at_a_quorum_without_the_replica() {
+    for (holder_count, expected) in [(3, vec![]), (4, vec![(2, 2), (1, 4)])] {
+        let mut history = History::new(7);
+        history.append_blocks(2, 2, 100, 1);
+        history.blocks[1].1.truncate(2);
+        let mut fixture = Fixture::from_snapshot(history, &[1; 6][..holder_count]);
+        fixture.run_steps(20, |_, _, body| body);
+        let blocks = fixture.prepended.iter().map(|block| (block.block.header.height, block.batches.len()));
+        assert_eq!(blocks.collect::<Vec<_>>(), expected);
+        assert_eq!(fixture.catch_up.has_retained_history(), !expected.is_empty());
+        assert!(fixture.blamed.is_empty());
+    }
+}
+
+#[test]
 fn gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it() {
     let is_ready_after = |first_heights: &[u64], step_count| {
         let mut history = History::new(7);
