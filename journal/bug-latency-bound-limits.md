@@ -18,7 +18,7 @@ The argument does not cover the whole loss: host 1 gets 28%, because the control
 
 **`replaces_a_leader_that_chooses_who_can_decode`.** The leader withholds data from `f` honest members. The other `f + 1` honest members receive the same frames as under an honest
 leader whose `f` hostile members claim to lack the data, and a missing frame has no proof. If they replace the first, `f` members can replace the second.
-This rules out a view change, but not a cheaper repair. The two tests of a starving leader in `tolerated_leaders.rs` are therefore open rather than impossible, and got no new attempt.
+This rules out a view change, but not a cheaper repair. The two tests of a starving leader in `tolerated_leaders.rs` are therefore open rather than impossible.
 
 ## The fix costs more than the bug
 
@@ -42,6 +42,9 @@ From 3 s after the onset, p99 is 161 ms as it is.
 | Half | 1,579 | 0 | 360 |
 
 Half passes the test, but refuses more messages in total and does not remove the later refusals.
+
+**The two tests of a starving leader.** Its large messages switch recoding off, and p99 is 663 ms, or 1,109 with distant colluders, against a bound of 315. Requiring measured queues
+for that switch gives 622 and 980 ms. Recoding under any load gives 326 and 580 ms, which still fails, and lets `f` members add traffic to full links under an honest leader.
 
 **`replaces_a_leader_that_holds_every_lane_at_the_overdue_rate`.** A correct leader can hold the new load of fewer than half of the members at the least spare rate, 533 kB/s for all of them, and a hostile
 one can imitate the late commits that justify it. The test's leader stays below even that. A check like `BulkWait` for the main lane was considered and not built. It would raise the

@@ -19,7 +19,7 @@ Admitting would postpone the refusals by the reserve, about 4 minutes at 2 MB/s,
 
 **Filler still uses the reserves,** at 8 KiB/s per lane: with 13 hostile members, for about half an hour. No code was changed, for these reasons.
 
-- Refusing only messages would pass the test, but a record of 60 KiB uses the same space in either lane.
+- A prototype that refused large messages passed the test. The main lane still carried 10 kB/s of filler, and a record of 60 KiB uses the same space in either lane.
 - Refusing records too would refuse the rejoin of a member that got a larger disk. Hostile members can sign valid proposals without end, and correct members relay them.
   So the use of space cannot be zero while the log accepts every valid record.
 - A lower rate would block correct lanes: hostile members can make them relay one record per second, charged 16 KiB, and read barriers queue behind those.
