@@ -11,6 +11,10 @@ others. The replica takes the highest view that more than `n - q` members may ha
 Two earlier versions failed. The first barred every view of an epoch with a pending successor, which halted a restarted group. The second proposed once every
 member had answered, and a model's review showed that this trusts a hostile witness.
 
+A model tester of the core then had a member convicted without a hostile one. An epoch's first view needs no reports, and the guard barred it only if the epoch was pending when the
+replica became a voter, which it may do 16 blocks behind. Now the first view of every later epoch is barred until a batch of this start is final. Epochs after that block
+began after the start.
+
 **Cost.** A leader that restarts is replaced after the usual timeout, also when the whole group restarts.
 
 **Not fixed.** Two starts still look like harmless ones. In one, `f` hostile reporters conceal a view that only `f` honest members have entered; believing `f`

@@ -12,8 +12,8 @@
 
 use stockade_consensus::{Orderer, select_largest};
 use stockade_types::{
-    BatchStatement, BlockRef, Digest, Instant, LaneId, LaneTip, Member, MemberSet, PrepareStatement,
-    ReplicaId, SigningState,
+    BatchStatement, BlockRef, Digest, FinalBlock, Instant, LaneId, LaneTip, Member, MemberSet,
+    PrepareStatement, ReplicaId, SigningState,
 };
 
 use crate::{
@@ -51,8 +51,6 @@ struct UnconfirmedViews {
     own_view: (u64, u64),
     /// The lowest result of [`find_highest_started_view`] so far.
     highest_started_view: (u64, u64),
-    /// Its first view needs no leave votes, so the members that answered need not have entered it.
-    pending_epoch: Option<u64>,
 }
 
 #[derive(Debug)]
@@ -64,6 +62,10 @@ pub(crate) struct SigningGuard {
     answered: MemberSet,
     /// `None` until the replica votes, and in an incarnation that this process has requested.
     unconfirmed_views: Option<UnconfirmedViews>,
+    /// A batch of this start, until one is final.
+    awaited_batch: Option<LaneTip>,
+    /// The epoch that ordered it. Every later epoch began after the start.
+    start_epoch: Option<u64>,
     gap_since: Option<Instant>,
 }
 
@@ -76,6 +78,8 @@ impl SigningGuard {
                 .unwrap_or_default(),
             answered: MemberSet::EMPTY,
             unconfirmed_views: None,
+            awaited_batch: None,
+            start_epoch: None,
             gap_since: None,
         }
     }
@@ -96,10 +100,28 @@ impl SigningGuard {
         self.answered = MemberSet::EMPTY;
     }
 
+    pub fn record_sealed_batch(&mut self, orderer: &Orderer, tip: LaneTip) {
+        // A state sync or a new incarnation can pass over the awaited batch.
+        let is_unordered = |awaited: &LaneTip| {
+            (orderer.get_final_tip(tip.lane).sequence + 1..tip.sequence).contains(&awaited.sequence)
+        };
+        if self.start_epoch.is_none() && !tip.lane.is_bulk() {
+            self.awaited_batch = self.awaited_batch.filter(is_unordered).or(Some(tip));
+        }
+    }
+
+    pub fn record_final_block(&mut self, block: &FinalBlock) {
+        if self.awaited_batch.take_if(|awaited| block.batches.contains(awaited)).is_some() {
+            self.start_epoch = Some(block.header.epoch);
+        }
+    }
+
     fn is_view_unconfirmed(&self, epoch: u64, view: u64) -> bool {
+        // An epoch's first view needs no leave votes, so the members that answered need not have entered it.
+        let may_precede_start = view == 0 && self.start_epoch.is_none_or(|start_epoch| epoch <= start_epoch);
         self.unconfirmed_views.is_some_and(|views| {
             (views.lowest_view..=views.own_view.max(views.highest_started_view)).contains(&(epoch, view))
-                || (Some(epoch), view) == (views.pending_epoch, 0)
+                || (may_precede_start && epoch > views.own_view.0)
         })
     }
 
@@ -238,7 +260,6 @@ fn find_unconfirmed_views(group: &Group, orderer: &Orderer, is_resumed: bool) ->
         lowest_view: (0, u64::from(is_first_start)),
         own_view: (group.membership.epoch.number, orderer.get_view()),
         highest_started_view: find_highest_started_view(group),
-        pending_epoch: group.governance.get_pending_epoch().map(|epoch| epoch.number),
     }
 }
 

@@ -193,6 +193,7 @@ impl Replica {
         self.monitor.measure_delays(&context, &self.orderer, &facts);
         self.own_lanes.record_final_block(&context, &self.orderer, !block.messages.is_empty());
 
+        self.guard.record_final_block(&block);
         self.outputs.push_back(Output::Append(LogRecord::Final(block.clone())));
         let group = &mut self.group;
         if let Some(proof) = block.to_epoch_proof().map(Arc::new) {

@@ -327,6 +327,7 @@ impl Replica {
         }
         for batch in batches {
             self.proposal_latencies.record_sealed_batch(&batch);
+            self.guard.record_sealed_batch(&self.orderer, batch.to_tip());
             self.read_barrier.record_sealed_batch(self.group.now.instant, batch.to_tip());
             self.outputs.push_back(Output::Append(LogRecord::Batch(batch.clone())));
             // The leader may propose its own batch at once, because the proposal waits for the same sync or a later one.

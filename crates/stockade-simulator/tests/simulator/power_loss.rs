@@ -2,12 +2,15 @@
 
 use std::time::Duration;
 
+use stockade_consensus::Phase;
 use stockade_replica::{
     Role,
     wire::{Artifact, BatchRange, BlockArtifact, Control, Frame},
 };
 use stockade_simulator::{Config, Fault, HostId, Simulation, adversaries::LeaderBlock};
-use stockade_types::{Batch, BatchContent, BlockHeader, Digest, LogRecord};
+use stockade_types::{
+    Batch, BatchContent, BlockHeader, Change, ChangeProposal, Digest, LogRecord, Parameters, Record,
+};
 
 use crate::script::*;
 
@@ -509,4 +512,66 @@ fn leader_on_a_copy_from_before_its_first_start_does_not_propose_again() -> Test
 #[should_panic(expected = "the leader proposed in view 0 again")]
 fn leader_on_a_copy_from_before_its_first_start_does_not_propose_the_first_block_again() {
     restart_leader_on_a_copy_from_before_its_first_start(0).unwrap();
+}
+
+/// Only the leader gets the closing certificate, and proposes in the next epoch. It starts on a copy from before the
+/// approvals, and votes before it has their blocks.
+#[test]
+fn leader_on_an_old_copy_does_not_propose_again_in_an_epoch_that_it_has_forgotten() -> TestResult {
+    let config = create_idle_config(4);
+    let parameters = Parameters { block_interval_ms: 50, ..config.parameters.clone() };
+    let mut simulation = start_steady_group(config)?;
+    simulation.apply_fault(Fault::BackUpDisk(0))?;
+    let mut closing_height = u64::MAX;
+    let frames = FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        if let Some(proposal) = get_proposal(frame).filter(|proposal| proposal.header.next_epoch.is_some()) {
+            closing_height = proposal.header.height;
+        }
+        let Some(status) = get_status_mut(frame) else {
+            return !matches!(frame, Frame::Control { body: Control::Closing(_), .. });
+        };
+        status
+            .votes
+            .retain(|vote| receiver == 0 || vote.phase == Phase::Prepare || vote.height < closing_height);
+        sender != 0 || status.position.epoch == 0
+    });
+    // A final batch of the leader would reveal that its copy is old.
+    let (changes, created_at_ms) = (vec![Change::SetParameters { parameters }], simulation.get_unix_ms());
+    let proposal = ChangeProposal { base_epoch: 0, proposer: to_replica(1), created_at_ms, changes };
+    for host in 1..4 {
+        let group_id = simulation.get_epochs().get_group_id();
+        let approval =
+            Record::create_approval(simulation.get_key(host), group_id, to_replica(host), proposal.clone());
+        simulation.submit_record(host, &approval).unwrap();
+        simulation.run_for(Duration::from_secs(u64::from(host == 1)))?;
+    }
+    let is_first_proposal = |sender, frame: &Frame| {
+        sender == 0
+            && get_proposal(frame).is_some_and(|proposal| (proposal.header.epoch, proposal.view) == (1, 0))
+    };
+    simulation.run_until(TIMEOUT, |_| frames.has_frame(is_first_proposal))?;
+    // Its reports forget its commit votes, so the signing checker must count it as hostile.
+    simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: false })?;
+    let remove_answered_statements = |frame: &mut Frame| {
+        if let Frame::Control { body: Control::Answer { statements, .. }, .. } = frame {
+            **statements = Default::default();
+        }
+    };
+    FrameLog::install(&mut simulation, move |_, _, frame| {
+        remove_answered_statements(frame);
+        remove_statements(frame)
+    });
+    simulation.apply_fault(Fault::Restart(0))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(0).unwrap().role == Role::Voter)?;
+    assert_eq!(simulation.get_protocol(0).unwrap().get_governance().get_pending_epoch(), None);
+    assert!((0..4).all(|host| simulation.get_status(host).unwrap().epoch == 0));
+    let frames = FrameLog::install(&mut simulation, move |_, _, frame| {
+        remove_answered_statements(frame);
+        true
+    });
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_status(1).unwrap().epoch == 1)?;
+    save_message(&mut simulation, 1)?;
+    assert_eq!(get_epoch_number(&simulation), 1);
+    assert!(!frames.has_frame(is_first_proposal), "the leader proposed in view 0 of epoch 1 again");
+    Ok(())
 }
