@@ -337,7 +337,7 @@ impl CatchUp {
             SyncRequest::History(request) => (self.history.as_mut())
                 .and_then(|history| history.handle_loss_response(position, peer, request, &body))
                 .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
-                .or_else(|| Some(self.history.as_mut()?.handle_response(position, request, body)))
+                .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
                 .unwrap_or(Outcome::Missing),
             SyncRequest::RecordDigests { last_height, .. } => {
                 self.backfill.handle_digests(context, peer, last_height, &body)
@@ -437,6 +437,11 @@ impl CatchUp {
     /// Returns the block after the delivered one if it is complete. The replica must then deliver it.
     pub fn poll_block(&mut self, context: &SyncContext) -> Option<SyncedBlock> {
         self.history.as_mut()?.poll_block(&context.position)
+    }
+
+    /// See [`HistorySync::reject_certificate`].
+    pub fn reject_certificate(&mut self, context: &SyncContext) {
+        self.history.iter_mut().for_each(|history| history.reject_certificate(&context.position));
     }
 
     pub fn poll_event(&mut self) -> Option<SyncEvent> {

@@ -28,8 +28,8 @@ impl Orderer {
     /// Delivers the verified child of the final block, which was fetched from history.
     ///
     /// If `is_epoch_closed`, a hash chain to the closing header proves the block. Retired keys may then have made
-    /// `certificate`, so its view is ignored, and it is kept only if it has the computed summary. `record` is the
-    /// verified delivery result of a block whose `batches` are incomplete.
+    /// `certificate`, so its view is ignored, and nothing is delivered unless it has the computed summary. `record` is
+    /// the verified delivery result of a block whose `batches` are incomplete.
     pub fn finalize_synced_block(
         &mut self,
         context: &Context,
@@ -39,7 +39,6 @@ impl Orderer {
         record: Option<FinalBlock>,
         is_epoch_closed: bool,
     ) -> Option<DeliveredBlock> {
-        self.events.extend(batches.iter().map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone()))));
         if let Some(certificate) = certificate
             .as_ref()
             .filter(|certificate| !is_epoch_closed && certificate.block.epoch == self.voter.get_state().epoch)
@@ -47,8 +46,6 @@ impl Orderer {
             self.enter_view(context, certificate.block.view);
             self.observe_commit_certificate(certificate.block);
         }
-        self.certificates.remove(&header.height);
-        self.starvation.excuse_blocks(header.height);
         let digest = header.compute_digest();
         let is_executed = self
             .pipeline
@@ -64,9 +61,17 @@ impl Orderer {
         }
         // The certificate of the closing block is that of the epoch's proof, so a wrong result still stops the replica there.
         let summary = self.ledger.get_executed_summary(header.height);
-        let certificate = certificate.filter(|certificate| {
-            !is_epoch_closed || header.next_epoch.is_some() || Some(certificate.summary) == summary
-        });
+        if is_epoch_closed
+            && header.next_epoch.is_none()
+            && certificate.as_ref().is_some_and(|certificate| Some(certificate.summary) != summary)
+        {
+            self.ledger.undo_above(self.get_final_height());
+            (self.pipeline, self.has_new_data) = (Pipeline::new(&self.ledger), true);
+            return None;
+        }
+        self.events.extend(batches.iter().map(|batch| OrderEvent::Append(LogRecord::Batch(batch.clone()))));
+        self.certificates.remove(&header.height);
+        self.starvation.excuse_blocks(header.height);
         let delivered = self.finalize_executed_block(context, certificate, header);
         if self.pipeline.blocks.pop_front_if(|block| block.proposal.digest == digest).is_none() {
             self.pipeline = Pipeline::new(&self.ledger);

@@ -177,7 +177,11 @@ impl Replica {
                 record,
                 is_epoch_closed,
             );
-            delivered.into_iter().for_each(|delivered| self.deliver_block(delivered, parent.timestamp_ms));
+            let Some(delivered) = delivered else {
+                self.catch_up.reject_certificate(&self.group.to_sync_context(&self.orderer));
+                break;
+            };
+            self.deliver_block(delivered, parent.timestamp_ms);
             self.monitor.record_progress(self.group.now.instant);
         }
         self.group.request_wake_up(Some(self.group.now.instant));

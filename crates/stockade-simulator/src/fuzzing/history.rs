@@ -65,7 +65,8 @@ fn sync_history(input: &mut Unstructured, simulation: &Simulation, state: &mut L
             _ => mutate_bytes(input, &correct_body)?.into(),
         };
         let is_correct = body == correct_body && !body.is_empty();
-        let outcome = sync.handle_response(&position, request, body);
+        let outcome =
+            sync.handle_response(&position, stockade_types::ReplicaId::from_index(1), request, body);
         assert!(!is_correct || outcome != Outcome::Invalid, "the correct response to {request:?} is invalid");
         let synced = sync.poll_block(&position);
         let Some(expected) = blocks.get(height as usize) else { return Ok(()) };

@@ -1,4 +1,4 @@
-//! What a holder with a quorum of a closed epoch's keys can still do to a replica that syncs.
+//! What a holder with a quorum of a closed epoch's keys can do to a replica that syncs.
 
 use stockade_replica::wire::Frame;
 use stockade_simulator::{Config, Fault, MembershipChange};
@@ -6,9 +6,7 @@ use stockade_types::{BlockHeader, BlockRef, Certificate, Digest, HistoryReader, 
 
 use crate::script::*;
 
-/// The replica drops a certificate that states another summary, and asks no other holder for the true one.
 #[test]
-#[should_panic(expected = "the replica stores no certificate of the closed epoch")]
 fn syncing_replica_gets_the_certificates_that_one_holder_has_replaced() {
     let config = Config::new(4, 0);
     let retired = TestGroup::with_parameters(4, config.parameters.clone());

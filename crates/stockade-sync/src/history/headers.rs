@@ -2,13 +2,17 @@
 //!
 //! Invariant: each stored header lies on a hash chain that ends in a certified header of the newest known epoch, or
 //! else in the closing header of its epoch ([`super::anchors`]). Ranges are fetched in parallel and may arrive in any order.
+//! A closed epoch's certificate may state a false summary, which only the delivery shows. Its range is then fetched from
+//! another holder, so a holder of retired keys cannot leave the log without certificates.
 //! Memory: the window of [`get_window_length`] headers, plus one response that starts inside it, and one
 //! certificate for each of its ranges.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{BlockHeader, Certificate, EpochProof, HistoryRequest, LaneTip, ReceiptError};
+use stockade_types::{
+    BlockHeader, Certificate, EpochProof, HistoryRequest, LaneTip, MemberSet, ReceiptError, ReplicaId,
+};
 
 use super::{
     HistoryPosition,
@@ -20,12 +24,25 @@ use crate::tuning::headers::{BLOCKING_HEADER_COUNT, HEAD_TOLERANCE_BLOCKS, MAX_W
 
 type CertifiedHeader = (BlockHeader, Option<Arc<Certificate>>);
 
+/// The response that a certificate came with.
+#[derive(Clone, Copy, Debug)]
+struct CertificateSource {
+    peer: ReplicaId,
+    first_height: u64,
+}
+
 #[derive(Debug, Default)]
 pub(super) struct HeaderWindow {
     blocks: BTreeMap<u64, CertifiedHeader>,
     anchors: Anchors,
     /// By height. They came with a range that ends above its anchor, and wait for their header.
-    early_certificates: BTreeMap<u64, Arc<Certificate>>,
+    early_certificates: BTreeMap<u64, (Arc<Certificate>, CertificateSource)>,
+    /// Of the certificates in `blocks`, by height.
+    sources: BTreeMap<u64, CertificateSource>,
+    /// The senders of forged certificates, which are not asked again: at most `f`.
+    forgers: MemberSet,
+    /// The first height of the range that is fetched again before the next block is delivered.
+    pub disputed_range: Option<u64>,
     pub certified_height: u64,
 }
 
@@ -66,6 +83,22 @@ impl HeaderWindow {
         }
         self.anchors.discard_through(height);
         self.early_certificates.retain(|&certified_height, _| certified_height > height);
+        while let Some(source) = self.sources.first_entry().filter(|source| *source.key() <= height) {
+            source.remove();
+            self.disputed_range = None;
+        }
+    }
+
+    /// Drops the certificate of the next block, whose summary differs from the computed one. If more than `f` senders
+    /// disagree, the replica's own result is wrong, and the closing block's certificate will stop it.
+    pub fn reject_certificate(&mut self, position: &HistoryPosition) {
+        let height = position.height + 1;
+        self.blocks.entry(height).and_modify(|(_, certificate)| *certificate = None);
+        if let Some(source) = self.sources.get(&height)
+            && self.forgers.with(source.peer).len() <= position.epochs.get_newest().thresholds.max_faulty
+        {
+            (self.forgers, self.disputed_range) = (self.forgers.with(source.peer), Some(source.first_height));
+        }
     }
 
     /// Requests the lowest missing height of each aligned range, so that keys are stable as the window moves.
@@ -76,7 +109,11 @@ impl HeaderWindow {
     ) -> Vec<(HistoryRequest, FetchSpec)> {
         let newest_epoch = position.epochs.get_newest().epoch.number;
         let target_height = claims.vouched_height.max(self.certified_height);
-        let mut needs = Vec::new();
+        let mut needs = Vec::from_iter(self.disputed_range.map(|first_height| {
+            let expected_bytes = HEADERS_PER_RANGE * estimate_header_bytes(position) as u64;
+            let spec = claims.create_spec(position.height + 1, Urgency::Blocking, expected_bytes);
+            (HistoryRequest::Headers { first_height }, spec)
+        }));
         let mut later_blocks = self.blocks.iter().peekable();
         let mut height = position.height + 1;
         while height <= position.height + get_window_length(position) {
@@ -126,6 +163,9 @@ impl HeaderWindow {
                 height.next_multiple_of(HEADERS_PER_RANGE) + 1
             };
         }
+        for (_, spec) in &mut needs {
+            (spec.holders, spec.fallback) = (spec.holders - self.forgers, spec.fallback - self.forgers);
+        }
         needs
     }
 
@@ -133,9 +173,13 @@ impl HeaderWindow {
         &mut self,
         position: &HistoryPosition,
         claims: &HeightClaims,
+        peer: ReplicaId,
         first_height: u64,
         body: &[u8],
     ) -> Outcome {
+        if self.forgers.contains(peer) {
+            return Outcome::Missing;
+        }
         // Blamable: `append_headers` writes this encoding or no body.
         let Ok((mut headers, mut certificate)) = borsh::from_slice::<(Vec<BlockHeader>, Certificate)>(body)
         else {
@@ -168,22 +212,33 @@ impl HeaderWindow {
             }
         }
         self.certified_height = self.certified_height.max(headers.last().map_or(0, |header| header.height));
-        if first_height <= position.height + get_window_length(position) && !headers.is_empty() {
+        // The anchor of a disputed range may have been discarded, but its headers are stored or delivered.
+        let is_replacement =
+            self.disputed_range.take_if(|&mut disputed| is_complete && disputed == first_height).is_some();
+        if is_replacement
+            || (first_height <= position.height + get_window_length(position) && !headers.is_empty())
+        {
             for header in headers.into_iter().filter(|header| header.height > position.height) {
                 self.blocks.entry(header.height).or_insert((header, None));
             }
-            self.early_certificates.insert(last_height, Arc::new(certificate));
-            self.attach_certificates();
+            self.early_certificates
+                .insert(last_height, (Arc::new(certificate), CertificateSource { peer, first_height }));
+            self.attach_certificates(position.epochs.get_newest().thresholds.max_faulty);
         }
         if is_complete { Outcome::Delivered } else { Outcome::Missing }
     }
 
-    fn attach_certificates(&mut self) {
-        self.early_certificates.retain(|height, certificate| {
+    fn attach_certificates(&mut self, max_faulty: usize) {
+        self.early_certificates.retain(|height, (certificate, source)| {
             let Some((header, stored_certificate)) = self.blocks.get_mut(height) else { return true };
-            // A stored header differs from the certified one only if more than `f` keys are compromised.
-            if stored_certificate.is_none() && header.compute_digest() == certificate.block.digest {
+            if header.compute_digest() != certificate.block.digest {
+                // Retired keys have certified a branch that starts above the response's last anchor.
+                if self.forgers.len() < max_faulty {
+                    self.forgers.insert(source.peer);
+                }
+            } else if stored_certificate.is_none() {
                 *stored_certificate = Some(certificate.clone());
+                self.sources.insert(*height, *source);
             }
             false
         });

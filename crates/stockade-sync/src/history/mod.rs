@@ -138,13 +138,14 @@ impl HistorySync {
     pub fn handle_response(
         &mut self,
         position: &HistoryPosition,
+        peer: ReplicaId,
         request: HistoryRequest,
         body: Bytes,
     ) -> Outcome {
         self.discard_delivered(position);
         match request {
             HistoryRequest::Headers { first_height } => {
-                self.headers.handle_response(position, &self.claims, first_height, &body)
+                self.headers.handle_response(position, &self.claims, peer, first_height, &body)
             }
             HistoryRequest::Batches { height, first_entry, entry_count } => {
                 self.chunks.handle_response(position, (height, first_entry), entry_count, body)
@@ -155,12 +156,13 @@ impl HistorySync {
         }
     }
 
-    /// Returns the block at `position.height + 1` if it is complete. The caller must then deliver it.
+    /// Returns the block at `position.height + 1` if it is complete. The caller must then deliver it, or reject its
+    /// certificate.
     pub fn poll_block(&mut self, position: &HistoryPosition) -> Option<SyncedBlock> {
         self.discard_delivered(position);
         self.chunks.plan_entries(position, &self.headers);
         let height = position.height + 1;
-        let header = self.headers.get_header(height)?;
+        let header = self.headers.get_header(height).filter(|_| self.headers.disputed_range.is_none())?;
         if header.parent != position.digest {
             // Two branches are certified, which takes a recovery or more than `f` compromised keys. Deliver neither.
             self.mismatch_count += usize::from(header.epoch < position.epochs.get_newest().epoch.number);
@@ -176,6 +178,11 @@ impl HistorySync {
         };
         let (header, certificate) = self.headers.get_block(height)?.clone();
         Some(SyncedBlock { header, certificate, batches, record })
+    }
+
+    /// Call it instead of delivering a block whose certificate states another summary than the computed one.
+    pub fn reject_certificate(&mut self, position: &HistoryPosition) {
+        self.headers.reject_certificate(position);
     }
 
     /// Returns whether the delivered block is no ancestor of a known closing block. The first mismatch may stem from a

@@ -185,7 +185,9 @@ impl<'a> Follower<'a> {
     }
 
     pub fn handle_response(&mut self, request: HistoryRequest, body: Bytes) -> Outcome {
-        self.call_sync(|sync, position| sync.handle_response(position, request, body))
+        self.call_sync(|sync, position| {
+            sync.handle_response(position, stockade_types::ReplicaId::from_index(1), request, body)
+        })
     }
 
     pub fn fetch_request(&mut self, request: HistoryRequest) -> Outcome {

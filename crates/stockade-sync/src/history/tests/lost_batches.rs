@@ -34,7 +34,7 @@ fn sync_block(peers: &[&History]) -> Option<SyncedBlock> {
             for (history, &(peer, _)) in peers.iter().zip(&claims) {
                 let Some(body) = history.serve_request(request, MAX_FRAME_BYTES) else { continue };
                 let outcome = (sync.handle_loss_response(&position, peer, request, &body))
-                    .unwrap_or_else(|| sync.handle_response(&position, request, body));
+                    .unwrap_or_else(|| sync.handle_response(&position, peer, request, body));
                 assert_ne!(outcome, Outcome::Invalid, "request={request:?}");
             }
         }
