@@ -295,3 +295,27 @@ fn detects_a_delivered_block_that_does_not_lead_to_the_closing_block() {
         assert_eq!((follower.sync.is_log_contradicted(), follower.height == 1), (expected, expected));
     }
 }
+
+#[test]
+fn holder_that_certifies_a_forged_block_after_the_anchored_headers_is_not_asked_again() {
+    let (history, _) = create_closed_epoch_and_fork(300, 1);
+    let mut fork = History::new(4);
+    fork.append_blocks(1, 0, 10, 1);
+    fork.append_blocks(31, 0, 0, 1);
+    fork.append_blocks(1, 1, 10, 1);
+    let blocks: Vec<_> = (1..=33).map(|height| fork.read_final_block(height).unwrap()).collect();
+    let headers: Vec<_> = blocks.iter().map(|block| block.header.clone()).collect();
+    let forged_body = encode(&(headers, blocks[32].certificate.clone().unwrap()));
+
+    let mut follower = Follower::new(&history);
+    follower.epochs = history.group.epochs.clone();
+    while let Some(&request) = follower.get_requests().first().filter(|&&request| request != FIRST_HEADERS) {
+        follower.fetch_request(request);
+    }
+    assert_eq!(follower.handle_response(FIRST_HEADERS, forged_body.into()), Outcome::Delivered);
+    follower.fetch_request(HistoryRequest::Headers { first_height: 33 });
+    let peers = [1, 2, 3].map(ReplicaId::from_index);
+    let needs = follower.get_needs(&peers.map(|peer| (peer, history.get_height())));
+    let (_, spec) = needs.iter().find(|need| matches!(need.0, HistoryRequest::Headers { .. })).unwrap();
+    assert_eq!(spec.holders | spec.fallback, peers[1..].iter().copied().collect());
+}
