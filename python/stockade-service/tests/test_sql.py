@@ -81,6 +81,7 @@ def test_rollback_conflict_rejects_only_its_message(tmp_path):
     [
         ("CREATE TABLE new (key PRIMARY KEY) WITHOUT ROWID; INSERT INTO new VALUES (7)", "new", [(7,)]),
         ("ALTER TABLE items ADD COLUMN extra; UPDATE items SET extra = 3", "items", [(1, 2, 3)]),
+        ("ALTER TABLE items ADD COLUMN extra TEXT DEFAULT TRUE", "items", [(1, 2, "1")]),
         ("ALTER TABLE items RENAME TO new; INSERT INTO new VALUES (3, 4)", "new", [(1, 2), (3, 4)]),
         ("DROP TABLE items; CREATE TABLE items (key PRIMARY KEY, value) WITHOUT ROWID", "items", []),
         ("CREATE VIEW new AS SELECT value FROM items; CREATE INDEX by_value ON items (value)", "new", [(2,)]),
@@ -368,3 +369,62 @@ def test_schema_change_copies_the_schema_once_for_all_triggers(tmp_path, monkeyp
     assert paths.count(":memory:") == 1
     with pytest.raises(ValueError, match="'last' fires itself"):
         apply_statements(state, 2, "CREATE TRIGGER last AFTER INSERT ON t19 BEGIN INSERT INTO t19 VALUES (1); END")
+
+
+class CountingRunner(ScriptRunner):
+    def __init__(self, failing_payload=None):
+        super().__init__("CREATE TABLE items (key PRIMARY KEY ON CONFLICT ROLLBACK, value) WITHOUT ROWID")
+        self.call_count, self.failing_payload = 0, failing_payload
+
+    def apply_message(self, database, message):
+        self.call_count += 1
+        if message.payload == self.failing_payload:
+            raise OSError("as requested")
+        return super().apply_message(database, message)
+
+
+CONFLICTING_INSERTS = [f"INSERT INTO items VALUES ({number // 2}, {number})" for number in range(200)]
+
+
+def test_rollback_conflicts_run_no_message_more_than_twice(tmp_path):
+    state = State(service := CountingRunner(), tmp_path / "state")
+    assert apply_statements(state, 1, *CONFLICTING_INSERTS).results == [b"done", b"rejected: conflict"] * 100
+    assert service.call_count <= 400
+    check_copies(tmp_path, service, state, 1)
+
+
+def test_block_that_is_interrupted_after_a_rollback_conflict_is_hidden_and_continues(tmp_path):
+    complete = State(CountingRunner(), tmp_path / "complete")
+    expected = apply_statements(complete, 1, *CONFLICTING_INSERTS)
+    for name in ("continued", "restored"):
+        with pytest.raises(OSError):
+            apply_statements(
+                State(CountingRunner(CONFLICTING_INSERTS[7].encode()), tmp_path / name), 1, *CONFLICTING_INSERTS
+            )
+    state = State(CountingRunner(), tmp_path / "continued")
+    assert state.bind_group(b"")[0] == 0
+    for read_state in (lambda: state.answer_query(b"SELECT * FROM items"), lambda: encode_snapshot(state)):
+        with pytest.raises(sqlite3.OperationalError, match="only a part"):
+            read_state()
+    with pytest.raises(ValueError, match="another block"):
+        apply_statements(state, 1)
+    assert apply_statements(state, 1, *CONFLICTING_INSERTS) == expected
+    restored = State(CountingRunner(), tmp_path / "restored")
+    restored.restore_snapshot(1, io.BytesIO(encode_snapshot(complete)))
+    assert encode_snapshot(state) == encode_snapshot(restored) == encode_snapshot(complete)
+
+
+@pytest.mark.parametrize(
+    "triggers",
+    [
+        "CREATE TRIGGER own AFTER INSERT ON items WHEN NEW.value > 0 BEGIN REPLACE INTO items VALUES (0, 1); END",
+        "CREATE TRIGGER first AFTER INSERT ON items BEGIN DELETE FROM items WHERE value > 0; END;"
+        "CREATE TRIGGER second AFTER DELETE ON items BEGIN INSERT INTO items VALUES (0, 1); END",
+    ],
+)
+def test_endless_trigger_recursion_rejects_only_its_message(tmp_path, triggers):
+    service = ScriptRunner(f"CREATE TABLE items (key PRIMARY KEY, value) WITHOUT ROWID; {triggers}")
+    state = State(service, tmp_path / "state")
+    outcome = apply_statements(state, 1, "INSERT INTO items VALUES (1, 1)", "INSERT INTO items VALUES (2, 0)")
+    assert outcome.results == [b"rejected: too many levels of trigger recursion", b"done"]
+    assert check_copies(tmp_path, service, state, 1).answer_query(b"SELECT * FROM items") == b"[(2, 0)]"

@@ -10,7 +10,7 @@ import re
 import sqlite3
 from collections.abc import Iterable, Sequence
 
-from .connection import PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection, quote_name
+from .connection import PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection, quote_name
 from .rows import read_columns
 from .service import Service
 
@@ -68,10 +68,10 @@ def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connec
 
 def list_objects(database: Connection) -> Objects:
     query = """
-        SELECT name, type, sql FROM main.sqlite_schema WHERE name NOT IN (?, ?) AND name NOT GLOB 'sqlite_*'
+        SELECT name, type, sql FROM main.sqlite_schema WHERE name NOT IN (?, ?, ?) AND name NOT GLOB 'sqlite_*'
         ORDER BY rowid
     """
-    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE)
+    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE)
     return sort_objects({(kind, name): statement for name, kind, statement in rows})
 
 
@@ -149,6 +149,24 @@ def replace_schema(database: Connection, statements: Sequence[str]) -> None:
         database.run_statement(statement)
 
 
+def store_boolean_defaults(database: Connection, tables: Iterable[str]) -> None:
+    """Rows from before `ADD COLUMN name TEXT DEFAULT TRUE` read an integer, which a restore would convert to text."""
+    statements = [
+        f"UPDATE main.{quote_name(table)} SET {quote_name(name)} = {quote_name(name)} "
+        f"WHERE typeof({quote_name(name)}) = 'integer'"
+        for table in tables
+        for name, kind, default in database.run_statement(
+            "SELECT name, type, dflt_value FROM pragma_table_info(?, 'main')", table
+        )
+        if re.search("CHAR|CLOB|TEXT", kind, re.IGNORECASE) and re.search("TRUE|FALSE", default or "", re.IGNORECASE)
+    ]
+    # The service's triggers must not fire. They are created again in the same order.
+    triggers = {key: sql for key, sql in list_objects(database).items() if key[0] == "trigger"} if statements else {}
+    drops = [f"DROP TRIGGER main.{quote_name(name)}" for _, name in triggers]
+    for statement in [*drops, *statements, *triggers.values()]:
+        database.run_statement(statement)
+
+
 def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
     """Refuse a schema with which a valid message could fail its block."""
     objects = list_objects(database)
@@ -158,8 +176,8 @@ def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
             raise ValueError(f"{kind} {name!r} has a deferred foreign key, whose violation would fail a whole block")
     if "recursive_triggers" not in pragmas and (trigger := find_recursive_trigger(database, objects)) is not None:
         raise ValueError(
-            f"trigger {trigger!r} fires itself, because the library needs recursive triggers. Give it a WHEN clause, "
-            "or put PRAGMA recursive_triggers = ON in `schema` if its recursion ends"
+            f"trigger {trigger!r} fires itself, because the library needs recursive triggers. Give it a WHEN clause "
+            "that its own write makes false, or put PRAGMA recursive_triggers = ON in `schema` if its recursion ends"
         )
 
 

@@ -1,6 +1,8 @@
 """A service's SQLite database, with the applied height, the group and a digest of all rows.
 
-Invariant: the schema, the rows, the height and the digest change in one transaction.
+Invariant: the schema, the rows, the height and the digest change in one transaction, except in a block with a conflict
+that resolves by ROLLBACK. Such a block is committed in parts, so that no message runs more than twice. Between them
+`PARTIAL_BLOCK_TABLE` has the results so far, nothing reads the state, and only the same block continues it.
 """
 
 import contextlib
@@ -14,7 +16,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from . import schema
-from .connection import MESSAGE_SAVEPOINT, PROGRESS_TABLE, SCHEMA_TABLE, Connection
+from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
 from .rows import decode_row, encode_table, insert_row, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
@@ -24,12 +26,26 @@ MAX_RESULT_BYTES = 64 << 10
 # The replica sends one query at a time. The others are queries that it has abandoned, and that have not yet returned.
 MAX_QUERY_COUNT = 4
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
+# Like a constraint, and unlike a disk, endless recursion fails on every replica. It has no error code of its own.
+TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
 
 
 class BlockOutcome(NamedTuple):
     results: list[bytes]
     state_digest: bytes
     reported_replicas: set[int]
+
+
+class MessageOutcome(NamedTuple):
+    position: int
+    message_id: bytes
+    result: bytes
+    is_reported: bool
+
+
+def check_complete_block(database: Connection) -> None:
+    if database.run_statement(f"SELECT 1 FROM {PARTIAL_BLOCK_TABLE} LIMIT 1").fetchone():
+        raise sqlite3.OperationalError("the state has only a part of its next block")
 
 
 class State:
@@ -43,6 +59,8 @@ class State:
         with database:
             database.run_statement("BEGIN IMMEDIATE")
             self._create_tables()
+            columns = "position INTEGER PRIMARY KEY, message_id, result, is_reported"
+            database.run_statement(f"CREATE TABLE IF NOT EXISTS {PARTIAL_BLOCK_TABLE} ({columns})")
             schema.check_schema(database, self._pragmas)
             refresh_digest(database)
             self._data_version = database.read_pragma("data_version")
@@ -108,41 +126,63 @@ class State:
     def apply_block(self, height: int, messages: Sequence[Message]) -> BlockOutcome:
         rejections: dict[int, RejectionError] = {}
         with self._lock:
-            # Each repetition has one more rejection.
-            while (outcome := self._attempt_block(height, messages, rejections)) is None:
-                pass
-            return outcome
+            rows = self._database.run_statement(f"SELECT * FROM {PARTIAL_BLOCK_TABLE} ORDER BY position")
+            outcomes = list(map(MessageOutcome._make, rows))
+            if [item.message_id for item in outcomes] != [item.message_id for item in messages[: len(outcomes)]]:
+                raise ValueError(f"the state has a part of another block than that of height {height}")
+            end_position = len(messages)
+            while True:
+                part = self._apply_part(height, messages, range(len(outcomes), end_position), rejections)
+                if isinstance(part, int):
+                    end_position = part + 1
+                    continue
+                outcomes += part
+                if end_position == len(messages):
+                    break
+                end_position = len(messages)
+            reported_replicas = {messages[item.position].entry_replica for item in outcomes if item.is_reported}
+            return BlockOutcome([item.result for item in outcomes], get_digest(self._database), reported_replicas)
 
-    def _attempt_block(
-        self, height: int, messages: Sequence[Message], rejections: dict[int, RejectionError]
-    ) -> BlockOutcome | None:
-        """Skips the messages in `rejections` and adds to it. Returns `None` if a message rolled the others back."""
+    def _apply_part(
+        self, height: int, messages: Sequence[Message], positions: range, rejections: dict[int, RejectionError]
+    ) -> list[MessageOutcome] | int:
+        """Commit the messages at `positions`, or return the position of one that rolled the others back.
+
+        Skips the messages in `rejections`, and adds to it.
+        """
         with self._open_transaction() as database:
+            is_last = positions.stop == len(messages)
             # A call from a replica that has since restarted may still be running.
             statement = f"UPDATE {PROGRESS_TABLE} SET height = ? WHERE height = ?"
-            if not database.run_statement(statement, height, height - 1).rowcount:
+            if not database.run_statement(statement, height if is_last else height - 1, height - 1).rowcount:
                 raise ValueError(f"height {height} does not follow the applied height")
             schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
             if schema_version != self._listed_objects[0]:
                 self._listed_objects = schema_version, schema.list_objects(database)
-            results = []
-            for position, message in enumerate(messages):
-                result = rejections.get(position) or self._apply_message(message)
+            outcomes = []
+            for position in positions:
+                result = rejections.get(position) or self._apply_message(messages[position])
+                is_reported = isinstance(result, InadmissibleError)
                 if isinstance(result, RejectionError):
                     rejections[position] = result
                     result = (REJECTION_PREFIX + str(result).encode(errors="replace"))[:MAX_RESULT_BYTES]
                 if not database.in_transaction:
-                    return None
-                results.append(result)
+                    return position
+                outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 refresh_digest(database)
                 changed_keys = schema.list_differences(database, self._listed_objects[1], schema.list_objects(database))
+                schema.store_boolean_defaults(database, sorted(name for kind, name in changed_keys if kind == "table"))
                 schema.record_changes(database, self._initial_objects, changed_keys)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
-            reported = (position for position, error in rejections.items() if isinstance(error, InadmissibleError))
-            return BlockOutcome(results, get_digest(database), {messages[index].entry_replica for index in reported})
+            if not is_last:
+                for outcome in outcomes:
+                    database.run_statement(f"INSERT INTO {PARTIAL_BLOCK_TABLE} VALUES (?, ?, ?, ?)", *outcome)
+            elif positions.start > 0:
+                database.run_statement(f"DELETE FROM {PARTIAL_BLOCK_TABLE}")
+            return outcomes
 
     def _apply_message(self, message: Message) -> bytes | RejectionError:
         database = self._database
@@ -153,10 +193,10 @@ class State:
                 result = self._service.apply_message(database, message)
         except RejectionError as error:
             result = error
-        except sqlite3.Error:
-            if database.in_transaction:
+        except sqlite3.Error as error:
+            if database.in_transaction and str(error) != TRIGGER_DEPTH_ERROR:
                 raise
-            result = b""
+            result = RejectionError(str(error)) if database.in_transaction else b""
         if not database.in_transaction:
             # A constraint fails on every replica, unlike a disk.
             if not isinstance(cause := database.rollback_cause, sqlite3.IntegrityError):
@@ -190,6 +230,7 @@ class State:
     def _run_query(self, database: Connection, query: bytes, is_active: Callable[[], bool]) -> bytes:
         database.set_progress_handler(lambda: not is_active(), CANCELLATION_INTERVAL_INSTRUCTIONS)
         try:
+            check_complete_block(database)
             with database.restrict_to_service():
                 return self._service.answer_query(database, query)
         finally:
@@ -200,6 +241,7 @@ class State:
         """Yield the header once the state is captured, and then one line per row. Blocks are applied meanwhile."""
         with contextlib.closing(self._open_connection(is_read_only=True)) as database:
             database.run_statement("BEGIN")
+            check_complete_block(database)
             columns = read_columns(database)
             yield SNAPSHOT_HEADER
             for table in columns:
@@ -215,6 +257,7 @@ class State:
             try:
                 with self._open_transaction() as database:
                     self._restore_rows(snapshot)
+                    database.run_statement(f"DELETE FROM {PARTIAL_BLOCK_TABLE}")
                     database.run_statement(f"UPDATE {PROGRESS_TABLE} SET height = ?", height)
             finally:
                 self._database.run_statement(f"PRAGMA foreign_keys = {has_foreign_keys}")
