@@ -14,4 +14,7 @@ Found by a model tester of the operator's tools, before the release.
 - A transfer of version 2 was reported as rejected by outdated ledgers, and executed by a later replay. The command now submits nothing
   unless `f + 1` ledgers know that version, and reports an outdated ledger's result as an unknown outcome.
   Test: `test_transfer_is_not_reported_as_rejected_by_outdated_ledgers`.
-  With `f + 1` ledgers of each release, one transfer still splits the services, so the changelog says to upgrade all of them first.
+  With `f + 1` ledgers of each release, one transfer of any funded account still split the services. Now a ledger whose first transfer had version 1 rejects version 2, as the
+  outdated ones do, until the issuer activates it through the log. Asking every member for its release was rejected: a hostile one could block all transfers, and a program could skip the check.
+  The cost is one upgrade step, which needs the issuer's key. A ledger without any transfer needs none, so new groups work as before. An early activation still makes the outdated ledgers diverge.
+  Test: `test_upgraded_ledger_keeps_the_state_of_an_outdated_one_until_the_issuer_activates`.

@@ -10,11 +10,11 @@ from types import SimpleNamespace
 import pytest
 import stockade_client
 from nacl.signing import SigningKey
-from stockade_service import Message
+from stockade_service import Message, RejectionError
 from stockade_service.state import State
 
 from stockade_ledger import cli
-from stockade_ledger.ledger import Ledger, sign_transfer
+from stockade_ledger.ledger import Ledger, create_transfer, sign_transfer
 
 GROUP_ID = bytes(32)
 ISSUER, SENDER = SigningKey(bytes([1]) * 32), SigningKey(bytes([2]) * 32)
@@ -44,7 +44,10 @@ class LocalGroup:
         return self.results[receipt.index]
 
     def query_service(self, account):
-        return SimpleNamespace(result=self.state.answer_query(account))
+        try:
+            return SimpleNamespace(result=self.state.answer_query(account))
+        except RejectionError as error:
+            raise stockade_client.InvalidQueryError(str(error)) from error
 
     def get_balance(self, account):
         return json.loads(self.query_service(account).result)["balance"]
@@ -60,7 +63,7 @@ def group(tmp_path, monkeypatch):
 
 
 def fund_sender(group):
-    group.submit_message(sign_transfer(GROUP_ID, ISSUER, bytes(SENDER.verify_key), 1000, 0))
+    group.submit_message(create_transfer(group, ISSUER, bytes(SENDER.verify_key), 1000, 0))
 
 
 def run_transfer():
@@ -109,3 +112,22 @@ def test_transfer_is_not_reported_as_rejected_by_outdated_ledgers(group, capsys)
     group.query_service = refuse_query
     assert (run_transfer(), len(group.log)) == (2, 1)
     assert "nothing was submitted" in capsys.readouterr().err
+
+
+def test_upgraded_ledger_keeps_the_state_of_an_outdated_one_until_the_issuer_activates(group, monkeypatch, capsys):
+    def activate_with(key):
+        with monkeypatch.context() as context:
+            context.setattr(cli, "read_key", lambda _: key)
+            context.setattr(sys, "argv", ["ledger", "activate", "--key-file", "key"])
+            return run_transfer()
+
+    group.submit_message(sign_transfer(GROUP_ID, ISSUER, bytes(SENDER.verify_key), 1000, 0))
+    expected = list(group.state.stream_snapshot())
+    for key, sequence in [(SENDER, 0), (ISSUER, 1)]:
+        group.submit_message(create_transfer(group, key, RECIPIENT, 1, sequence))
+    assert list(group.state.stream_snapshot()) == expected
+    assert (run_transfer(), len(group.log)) == (2, 3)
+    assert "nothing was submitted" in capsys.readouterr().err
+    assert (activate_with(SENDER), list(group.state.stream_snapshot())) == (1, expected)
+    assert [activate_with(ISSUER), activate_with(ISSUER), run_transfer()] == [0, 0, 0]
+    assert group.get_balance(RECIPIENT) == 500

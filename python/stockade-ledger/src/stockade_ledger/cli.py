@@ -11,7 +11,16 @@ from nacl.signing import SigningKey
 from stockade_client import Client, ClientOptions, InvalidQueryError, Profile, StockadeError
 from stockade_service import REJECTION_PREFIX, run_service
 
-from .ledger import ACCOUNT_BYTES, SUPPLY, VERSION_1_LEDGER_RESULT, VERSION_2_QUERY_SUFFIX, Ledger, create_transfer
+from .ledger import (
+    ACCOUNT_BYTES,
+    ACTIVATION_RECIPIENT,
+    INACTIVE_VERSION,
+    SUPPLY,
+    VERSION_1_LEDGER_RESULT,
+    VERSION_2_QUERY_SUFFIX,
+    Ledger,
+    create_transfer,
+)
 
 KEY_PREFIX = "stockade-ledger-key:"
 OUTDATED_LEDGERS = "some ledgers of the group run an earlier release; upgrade all of them before this command"
@@ -71,7 +80,7 @@ def submit_transfer(arguments: argparse.Namespace) -> None:
         try:
             account = json.loads(client.query_service(bytes(key.verify_key) + VERSION_2_QUERY_SUFFIX).result)
         except InvalidQueryError:
-            raise ValueError(f"nothing was submitted: {OUTDATED_LEDGERS}") from None
+            raise ValueError(f"nothing was submitted: {INACTIVE_VERSION}") from None
         if sequence is None:
             sequence = account["next_sequence"]
         try:
@@ -83,6 +92,14 @@ def submit_transfer(arguments: argparse.Namespace) -> None:
             print(f"the transfer may have been made; repeat it only with --sequence {sequence}", file=sys.stderr)
             raise
     print(f"sequence {sequence} at index {receipt.index}: {result.decode()}")
+    sys.exit(result.startswith(REJECTION_PREFIX))
+
+
+def activate_version_2(arguments: argparse.Namespace) -> None:
+    with create_client(arguments) as client:
+        message = create_transfer(client, read_key(arguments.key_file), ACTIVATION_RECIPIENT, 0, 0)
+        result = client.wait_for_result(client.submit_message(message))
+    print(result.decode())
     sys.exit(result.startswith(REJECTION_PREFIX))
 
 
@@ -117,6 +134,12 @@ def create_parser() -> argparse.ArgumentParser:
     transfer.add_argument("--amount", type=parse_count, required=True)
     transfer.add_argument("--sequence", type=parse_count, help="default: the sender's next one")
     transfer.set_defaults(run=submit_transfer)
+
+    activate = commands.add_parser(
+        "activate", parents=[client], help="enable `transfer` in an upgraded group; earlier ledgers then diverge"
+    )
+    activate.add_argument("--key-file", type=Path, required=True, help="the issuer's")
+    activate.set_defaults(run=activate_version_2)
     return parser
 
 

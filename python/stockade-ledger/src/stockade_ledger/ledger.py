@@ -2,6 +2,9 @@
 
 A transfer of version 2 signs the nonce and the expiry of its message, which the log holds at most once. So that
 message's result is final. Stored logs also have version 1, which anyone can submit again after a rejection.
+
+A ledger that knows only version 1 rejects version 2, so the two would diverge during an upgrade. A ledger whose first
+accepted transfer had version 1 therefore rejects version 2 as well, until the issuer activates it through the log.
 """
 
 import hashlib
@@ -24,6 +27,14 @@ ACCOUNT_BYTES = 32
 # A ledger that knows only version 1 refuses a query with this suffix, and gives a transfer of version 2 this result.
 VERSION_2_QUERY_SUFFIX = b"\x02"
 VERSION_1_LEDGER_RESULT = b"rejected: a transfer has 144 bytes, but the payload has 176"
+# The issuer's transfer of version 2 to this recipient moves no money, and activates that version.
+ACTIVATION_RECIPIENT = b"stockade-ledger/activate/2".ljust(ACCOUNT_BYTES)
+# Its row records the activation. No transfer or query can name it.
+ACTIVATION_ACCOUNT = b""
+INACTIVE_VERSION = (
+    "transfers of version 2 are not active; once every member runs the new `stockade-ledger serve`, "
+    "the issuer runs `stockade-ledger activate`"
+)
 SIGNATURE_BYTES = 64
 SUPPLY = 1_000_000_000
 
@@ -89,6 +100,11 @@ class Ledger(Service):
     def initialize_state(self, database: sqlite3.Connection) -> None:
         database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
 
+    def _check_version_2(self, database: sqlite3.Connection) -> None:
+        """The first accepted transfer is the issuer's."""
+        if read_account(database, self._issuer)[1] > 0 and read_account(database, ACTIVATION_ACCOUNT)[1] == 0:
+            raise RejectionError(INACTIVE_VERSION)
+
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:
         # Balances are not checked here, because only the order of the log decides between two transfers.
         verify_transfer(group_id, payload)
@@ -99,6 +115,16 @@ class Ledger(Service):
         binding = message.payload[TRANSFER_FORMAT.size : -SIGNATURE_BYTES]
         if binding and binding != compute_binding(message.nonce, message.expires_at_ms):
             raise RejectionError("the transfer was signed for another message")
+        if binding:
+            is_activation = recipient == ACTIVATION_RECIPIENT
+            if is_activation and sender != self._issuer:
+                raise RejectionError("only the issuer can activate version 2")
+            if not is_activation:
+                self._check_version_2(database)
+            # A rejection undoes this too.
+            database.execute("INSERT OR IGNORE INTO accounts VALUES (?, 0, 1)", (ACTIVATION_ACCOUNT,))
+            if is_activation:
+                return b"activated"
         balance, next_sequence = read_account(database, sender)
         if sequence < next_sequence:
             raise RejectionError(f"sequence {sequence} is already spent")
@@ -115,6 +141,7 @@ class Ledger(Service):
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
         if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
+            self._check_version_2(database)
             query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")
