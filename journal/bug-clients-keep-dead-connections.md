@@ -5,6 +5,6 @@ Found by a model tester of the clients and the API. After a firewall dropped its
 
 **Cause.** Python's channels had no keepalive, and Rust's TLS handshake had no timeout.
 
-**Fix.** Python pings every 10 s and waits 10 s. The handshake times out after 5 s.
+**Fix.** Python pings every 10 s and waits 25 s. The handshake times out after 5 s.
 
 **Test.** `unanswered_tls_handshake_is_replaced` and `test_replaces_connection_whose_packets_are_dropped`.

@@ -15,5 +15,10 @@ without a round trip after the request, a partition looks like silence.
 A second model tried to refute this, and could not for an immediate answer. A readiness probe that waits for a read barrier would be exact, and would take a
 commit.
 
+A third model examined two more ways for `replica_that_is_cut_off_is_not_ready_once_it_lacks_a_message`, and built neither. Take two runs that are equal until the partition. In one the others save a message, and in the
+other the replica's packets are merely late. It has the same inputs in both, so it must be unready whenever it has heard nothing for the others' fastest commit, which links of any speed make arbitrarily short.
+The only way out is a lease, for which the others would wait before they save without it; every partition of one member would then stall the group. A barrier in `/readyz` alone would leave `is_ready` as it is, make each
+probe write a block, and fail the probes of all members together during a change of the leader.
+
 **Test.** `ready_replica_that_is_cut_off_gives_no_negative_answer`, `read_barrier.rs`, and
 `test_replica_that_has_just_lost_its_quorum_gives_no_negative_answer` on real processes.

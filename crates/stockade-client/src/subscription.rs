@@ -38,6 +38,14 @@ const ROUND_DELAY: Duration = Duration::from_millis(200);
 /// The messages of a verified page, and the block up to which the reader then has the log.
 type PageResult = Result<(Vec<LogMessage>, Option<LogPosition>), ReplicaFailure>;
 
+/// What the task of a [`Source`] has reached without a page.
+#[derive(Default)]
+struct ReaderProgress {
+    is_open: AtomicBool,
+    /// Proving a block of retired keys can take longer than the stall timeout.
+    is_verifying: AtomicBool,
+}
+
 /// The stream of one replica. A task reads it, so a cancelled call loses nothing.
 struct Source {
     replica: ReplicaId,
@@ -50,8 +58,7 @@ struct Source {
     /// When the stream was opened, or last proved a recent block.
     current_at: Instant,
     has_sent_page: bool,
-    /// Proving a block of retired keys can take longer than the stall timeout.
-    is_verifying: Arc<AtomicBool>,
+    progress: Arc<ReaderProgress>,
     /// Dropping it ends the stream.
     _reader: JoinSet<()>,
 }
@@ -60,18 +67,19 @@ async fn read_pages(
     group: &Group,
     replica: ReplicaId,
     mut from_index: u64,
-    is_verifying: &AtomicBool,
+    progress: &ReaderProgress,
     sender: &mpsc::Sender<(Instant, PageResult)>,
 ) -> Result<(), ReplicaFailure> {
     let request = proto::ReadRequest { from_index, limit: 0 };
     let mut pages =
         group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
+    progress.is_open.store(true, Ordering::Relaxed);
     while let Some(page) =
         pages.message().await.map_err(|status| ReplicaFailure::from_status(replica, &status))?
     {
-        is_verifying.store(true, Ordering::Relaxed);
+        progress.is_verifying.store(true, Ordering::Relaxed);
         let (messages, position) = verify_page(group, replica, from_index, page).await?;
-        is_verifying.store(false, Ordering::Relaxed);
+        progress.is_verifying.store(false, Ordering::Relaxed);
         from_index += messages.len() as u64;
         // The receiver is dropped only together with this task.
         let _ = sender.send((Instant::now(), Ok((messages, position)))).await;
@@ -82,10 +90,10 @@ async fn read_pages(
 impl Source {
     fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64) -> Self {
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
-        let is_verifying = Arc::<AtomicBool>::default();
-        let reader_flag = is_verifying.clone();
+        let progress = Arc::<ReaderProgress>::default();
+        let reader_progress = progress.clone();
         reader.spawn(async move {
-            if let Err(failure) = read_pages(&group, replica, from_index, &reader_flag, &sender).await {
+            if let Err(failure) = read_pages(&group, replica, from_index, &reader_progress, &sender).await {
                 let _ = sender.send((Instant::now(), Err(failure))).await;
             }
         });
@@ -96,7 +104,7 @@ impl Source {
             waiting_since: None,
             current_at: Instant::now(),
             has_sent_page: false,
-            is_verifying,
+            progress,
             _reader: reader,
         }
     }
@@ -104,7 +112,7 @@ impl Source {
     async fn receive_page(&mut self, timeout: Duration) -> PageResult {
         let replica = self.replica;
         let report_stall = || {
-            if !self.has_sent_page && self.is_verifying.load(Ordering::Relaxed) {
+            if !self.has_sent_page && self.progress.is_verifying.load(Ordering::Relaxed) {
                 let detail = format!("the replica has not proved its page within {timeout:?}");
                 return ReplicaFailure::new(replica, FailureKind::Unproven, detail);
             }
@@ -309,8 +317,10 @@ impl Subscription {
 
     fn record_failure(&mut self, failure: ReplicaFailure) {
         tracing::debug!(%failure, "subscription fails over");
-        let has_sent_page = self.source.take().is_some_and(|source| source.has_sent_page);
-        self.has_reached_group |= failure.is_answer();
+        let source = self.source.take();
+        let has_sent_page = source.as_ref().is_some_and(|source| source.has_sent_page);
+        self.has_reached_group |= failure.is_answer()
+            || source.is_some_and(|source| source.progress.is_open.load(Ordering::Relaxed));
         if matches!(failure.kind, FailureKind::Timeout | FailureKind::Unproven) && !has_sent_page {
             self.silent_members.insert(failure.replica);
         }

@@ -3,6 +3,7 @@
 import select
 import socket
 import threading
+import time
 from contextlib import ExitStack, suppress
 
 from stockade_client import Client, ClientOptions
@@ -41,3 +42,42 @@ def test_replaces_connection_whose_packets_are_dropped(shared_group, monkeypatch
             receipt = client.submit_message(b"before", entry=replica)
         live_connections.clear()
         assert client.read_messages(receipt.index, 1)[0].payload == b"before"
+
+
+def test_connection_survives_a_ping_that_waits_behind_a_slow_page(shared_group, monkeypatch):
+    class SlowLink(set):
+        """Holds the next bytes of a connection for `delay_s`."""
+
+        delay_s = 0
+
+        def __contains__(self, connection):
+            delay_s, self.delay_s = self.delay_s, 0
+            time.sleep(delay_s)
+            return True
+
+    monkeypatch.setattr("stockade_client.connections.KEEPALIVE_INTERVAL_MS", 1000)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        arguments = listener, shared_group.base_port, (connections := SlowLink())
+        threading.Thread(target=accept_connections, args=arguments, daemon=True).start()
+        options = ClientOptions(api_addresses={0: f"127.0.0.1:{listener.getsockname()[1]}"}, stall_timeout_s=60)
+        with Client(shared_group.group_file, options) as client, client.subscribe() as subscription:
+            next(subscription)
+            connections.delay_s = 14
+            with Client(shared_group.group_file) as writer:
+                index = writer.submit_message(b"delayed").index
+            while next(subscription).index < index:
+                pass
+            assert subscription._stream.replica == 0
+
+
+def test_subscription_doubles_its_timeout_once_two_members_are_silent(create_mocked_client):
+    def stall_stream(forward, request, context):
+        factors.append(subscription._timeout_factor)
+        while context.is_active():
+            time.sleep(0.02)
+        yield from ()
+
+    factors = []
+    subscription = create_mocked_client({"Subscribe": stall_stream}, range(3), stall_timeout_s=2).subscribe()
+    next(subscription)
+    assert factors == [1, 1, 2]

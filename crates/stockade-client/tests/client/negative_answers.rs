@@ -161,3 +161,17 @@ async fn history_that_one_member_serves_without_sufficient_proof_is_not_pruned()
         assert!(error.to_string().contains("replica 0"), "{error}");
     }
 }
+
+/// On a slow link, every member opens the stream and then times out before its first page.
+#[tokio::test]
+async fn subscription_continues_after_a_first_round_of_open_streams_without_a_page() {
+    let (group, expected) = start_with_message(&[Behavior::Stall; 4]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    let has_every_member_failed = |outage: Option<&ClientError>| matches!(outage, Some(ClientError::Unavailable(failures)) if failures.iter().len() == 4);
+    while !has_every_member_failed(subscription.get_outage()) {
+        let result = tokio::time::timeout(Duration::from_millis(100), subscription.receive_messages()).await;
+        assert!(result.is_err(), "{result:?}");
+    }
+    group.lock_log().behaviors.fill(Behavior::Honest);
+    assert_eq!(subscription.receive_messages().await.unwrap()[0].message, expected);
+}

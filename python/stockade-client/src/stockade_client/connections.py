@@ -47,7 +47,8 @@ MAX_DESCENDANT_COUNT = 1024
 # Beyond this many, every second one is dropped.
 MAX_CACHED_ANCESTORS = 16_384
 KEEPALIVE_INTERVAL_MS = 10_000
-KEEPALIVE_TIMEOUT_MS = 10_000
+# The answer to a ping waits behind a page, for which a subscription allows up to 24 s.
+KEEPALIVE_TIMEOUT_MS = 25_000
 MIN_AVOIDANCE_S = 1.0
 MAX_AVOIDANCE_S = 128.0
 # How long a replica counts as congested after a busy reply.

@@ -48,6 +48,9 @@ class Subscription:
         # When the consumer first asked for the next page. The wait continues between its polls.
         self._waiting_since: float | None = None
         self._timeout_factor = 1
+        self._has_received_page = False
+        # The replicas in a row that have timed out without a page.
+        self._silent_replicas: set[int] = set()
         # When the stream was opened, or last proved a recent block.
         self._current_at = 0.0
         # A block that holds the message before `_stream_index`, or follows it.
@@ -147,6 +150,12 @@ class Subscription:
         connections, now = self._connections, time.monotonic()
         connections.record_failure(replica, error)
         self._failures[replica] = error
+        if error.code == "stalled" and not self._has_received_page:
+            self._silent_replicas.add(replica)
+        if connections.includes_honest_member(self._silent_replicas):
+            # An honest replica timed out as well, so the link may be too slow for a page.
+            self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
+            self._silent_replicas.clear()
         if connections.is_misconfigured(self._failures):
             raise connections.describe_misconfiguration("subscription", self._failures)
         if self._failing_since is None:
@@ -168,9 +177,6 @@ class Subscription:
                 raise error_type(f"subscription from index {self._stream_index}: {describe_failures(self._failures)}")
         else:
             self._checker.refresh_epoch()
-        if self._connections.includes_honest_member(list_claimants(self._failures, "stalled")):
-            # An honest replica timed out as well, so the link may be too slow for a page.
-            self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
         time.sleep(RETRY_DELAY_S)
 
     def _select_replica(self) -> int:
@@ -187,7 +193,7 @@ class Subscription:
         if self._stream is None:
             # A new queue drops what the previous replica had sent.
             self._events, self._waited_s, self._waiting_since = SimpleQueue(), 0.0, None
-            self._current_at = time.monotonic()
+            self._current_at, self._has_received_page = time.monotonic(), False
             call = self._connections.start_subscription(replica, self._stream_index)
             self._stream = Stream(replica, call, self._events)
         stall_timeout_s = self._connections.options.stall_timeout_s
@@ -211,6 +217,8 @@ class Subscription:
         self._waiting_since = None
         self._stream.acknowledge_response()
         messages, position = verify_page(self._connections, replica, response, self._stream_index)
+        self._has_received_page = True
+        self._silent_replicas.clear()
         # Verifying the page may have revealed a recovery.
         if self._has_unchecked_recovery():
             return []
