@@ -12,3 +12,7 @@ upload still ends. Rust waits 20 s for a ping. Both clients now save that messag
 The Rust client replaces a connection whose packets are dropped after 25 s instead of 10 s, and hedges at other members meanwhile.
 
 **Test.** `upload_that_makes_progress_may_exceed_the_request_timeout` and `connection_survives_a_ping_that_waits_behind_an_upload`.
+
+**Still open.** Another model tester found that 2 MiB at 120 to 160 kB/s can end as `outcome_unknown`, because the clients hedge after the time of an upload at 250 kB/s and the copies share the uplink.
+With the time for 100 kB/s the expected failure `upload_at_120_kb_per_s_is_not_hedged` passes, but a silent entry replica then holds such a message for 21 s of its 30 s instead of 8 s, and a restart of the
+upload elsewhere may be too late. That fault is commoner, so the change was not kept. Hedging only a stalled upload needs its progress, which the gRPC libraries do not report within one message.

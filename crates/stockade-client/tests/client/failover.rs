@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_client::{Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode};
+use stockade_client::{Client, ClientConfig, ClientError, ClientTlsConfig, ErrorCode, SubmitOptions};
 use stockade_types::testing::TestGroup;
 use tokio::{
     io::{AsyncReadExt, copy},
@@ -200,4 +200,28 @@ async fn connection_survives_a_ping_that_waits_behind_an_upload() {
     }
     let client = group.create_client(ClientConfig::default());
     client.submit_message(client.create_message(&[0; 20_000]).unwrap(), Default::default()).await.unwrap();
+}
+
+/// Replica 0 receives 120 kB/s. On a shared uplink of that rate, a second copy makes both too slow.
+#[tokio::test]
+#[should_panic(expected = "a hedge competes with the upload")]
+async fn upload_at_120_kb_per_s_is_not_hedged() {
+    let mut group = MockGroup::start(&[]);
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let target =
+        group.api_addresses.insert(FIRST_REPLICA, listener.local_addr().unwrap().to_string()).unwrap();
+    tokio::spawn(async move {
+        let (mut client_reader, mut client_writer) = listener.accept().await?.0.into_split();
+        let (mut replica_reader, mut replica_writer) = TcpStream::connect(target).await?.into_split();
+        tokio::spawn(async move { copy(&mut replica_reader, &mut client_writer).await });
+        while copy(&mut (&mut client_reader).take(12_000), &mut replica_writer).await? > 0 {
+            sleep(Duration::from_millis(100)).await;
+        }
+        std::io::Result::Ok(())
+    });
+    let client = group.create_client(ClientConfig::default());
+    let options = SubmitOptions { entry: Some(FIRST_REPLICA), duplicate_count: 0 };
+    client.submit_message(client.create_message(&vec![0; 2 << 20]).unwrap(), options).await.unwrap();
+    let hedge_count: usize = group.lock_log().submission_counts[1..].iter().sum();
+    assert_eq!(hedge_count, 0, "a hedge competes with the upload");
 }
