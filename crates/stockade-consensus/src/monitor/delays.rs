@@ -140,6 +140,11 @@ impl LeaderDelays {
         has_view_progress: bool,
     ) {
         let now = context.now.instant;
+        // A correct leader makes a limited lane wait, including the batches that were sent before the limit.
+        if context.limited_members.contains(context.id) {
+            self.turnaround.samples.clear();
+            self.service = ServiceMeter::default();
+        }
         self.observe_load(context, orderer);
         self.allowed = self.compute_allowed_delays(context, orderer, slack);
         let round_trip = context.get_round_trip(orderer.get_leader(context.membership));

@@ -106,6 +106,25 @@ fn leader_that_orders_filler_while_f_plus_one_members_have_low_space_is_replaced
     Ok(())
 }
 
+/// Every lane has a backlog when the space of `f + 1` members becomes low. It then drains at the limited rate.
+#[test]
+fn correct_leader_stays_if_batches_wait_when_space_becomes_low() -> TestResult {
+    let mut config = create_wide_area_config(7);
+    config.parameters.capacity_bytes_per_s = 4_500_000;
+    let mut simulation = start_steady_group(config)?;
+    for step in 0..10 {
+        if step == 5 {
+            (4..7).try_for_each(|host| simulation.apply_fault(Fault::SetSpaceLow { host, is_low: true }))?;
+        }
+        (0..7).cycle().take(140).for_each(|entry| _ = offer_payload(&mut simulation, entry, 20_000));
+        simulation.run_for(Duration::from_millis(40))?;
+    }
+    simulation.run_for(Duration::from_secs(5))?;
+    assert_eq!(simulation.get_status(1).unwrap().view_change_cause, None);
+    assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
 /// The remaining rate of each lane lets governance records through, and the leader cannot tell them from filler.
 #[test]
 #[should_panic(expected = "filler uses the reserves")]
