@@ -15,6 +15,7 @@ A model's review found two faults in the first version, in which a client rememb
 a lead of a year took a million refusals, and a recovery did not reset it. Proposals were dated by the clock, so all expired under a lead of seven days.
 A model tester of the core showed both on real processes, and a third: an idle group advanced block time by 37 ms per second, so a rejoin took 13 s. While the lead exceeds
 15 s, the leader now advances it by at least half of the elapsed time. That rejoin takes 2.4 s, and an idle group needs twice as long to lose the lead.
+Time-based snapshots need steps of 100 ms, so by reading they had stopped too; they now pause only during the last 15 s of a lead.
 
 **Cost.** A group under load loses only 1/16 of the elapsed time from its lead, where the stopped group lost all of it. Meanwhile its
 capacity is at most 15/16 of the usual one.

@@ -19,6 +19,7 @@ A second model tried to refute this, and found that it holds only while each mem
 - An adoption could need `f + 1` approvals from the last minutes, so that one honest operator is present. Slow operators would approve again, and the proposal would
   still last seven days. That needs a record that signs a block time, since anyone can replay an approval from the log.
 
-The bug is therefore open, and not impossible to fix.
+The bug is therefore open, and not impossible to fix. The second design was not built: in a group of 40, every slow change would need 14 operators to act within
+minutes of each other, which is more common than the attack.
 
 **Test.** `withheld_approval_does_not_adopt_a_change_days_later` is expected to fail.
