@@ -73,7 +73,7 @@ pub enum NodeError {
     StorageFailed(StorageError),
     #[error(
         "f + 1 members know a recovery that abandoned this replica's log or the newest epochs of its group file; move \
-         the data directory away and copy a recovered member's group file, and the replica rejoins. To use the \
+         the data directory away, reset a service that stores its state, and copy a recovered member's group file, and the replica rejoins. To use the \
          directory for another recovery, delete its file `{ABANDONED_FILE}`"
     )]
     HistoryAbandoned,

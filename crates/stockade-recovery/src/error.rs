@@ -55,6 +55,10 @@ pub enum RecoveryError {
          {certified_height}. If the services have stored their state after that block, pass --damaged-blocks keep"
     )]
     UnappliableBlock { height: u64, certified_height: u64 },
+    #[error(
+        "this group file has a later recovery, which started epoch {epoch} and abandoned this plan; apply that recovery's plan"
+    )]
+    SupersededPlan { epoch: u64 },
     #[error("the plan is for group {actual}, not for group {expected}")]
     OtherGroup { actual: Digest, expected: Digest },
     #[error(

@@ -114,7 +114,12 @@ pub fn sign_plan(
         return Err(RecoveryError::NewerGroupFile { epoch, plan_epoch });
     }
     recovery.get_plan().check_known_recovery(&member.known_epochs)?;
-    let ahead_ms = recovery.get_plan().content.timestamp_ms.saturating_sub(member.clock_ms);
+    let content = &recovery.get_plan().content;
+    let proven_recovery =
+        member.known_epochs.get_newest().last_recovery.max(recovery.get_base_membership().last_recovery);
+    let unproven_recovery = content.known_recovery.filter(|&known| Some(known) > proven_recovery);
+    let timestamp_ms = content.timestamp_ms.max(unproven_recovery.map_or(0, |known| known.timestamp_ms));
+    let ahead_ms = timestamp_ms.saturating_sub(member.clock_ms);
     if ahead_ms > MAX_CLOCK_LEAD_MS {
         return Err(RecoveryError::FuturePlan { ahead_ms });
     }
@@ -183,6 +188,14 @@ pub fn apply_plan(
     }
     let (epoch, entry) =
         (&recovery.get_epochs().get_newest().epoch, member.require_entry(recovery.get_epochs())?);
+    let (known, recovered) = (member.known_epochs.get_newest(), recovery.get_epochs().get_newest());
+    let is_continued = (member.known_epochs.get_membership(epoch.number))
+        .is_some_and(|membership| membership.signing_id == recovered.signing_id);
+    if let Some(later) =
+        known.last_recovery.filter(|_| known.last_recovery > recovered.last_recovery && !is_continued)
+    {
+        return Err(RecoveryError::SupersededPlan { epoch: later.epoch });
+    }
     member.rebind_directory(recovery.get_epochs())?;
     let disk = LockedDisk::open(&member.storage)?;
     let Storage { recovered, reader, .. } = &disk.storage;

@@ -26,6 +26,14 @@ fn find_last_height(sources: &[&Backup]) -> u64 {
     newest.map_or(certified_height, |block| block.header.height)
 }
 
+/// Returns the newest readable height above `last_height` that follows a block which none of `sources` has. No plan keeps
+/// those blocks, but a signer's disk is compared with them, and the report lists them as damaged.
+fn find_unusable_height(sources: &[&Backup], last_height: u64) -> Option<u64> {
+    let stored_height = sources.iter().map(|source| source.reader.get_stored_height()).max()?;
+    let is_readable = |&height: &u64| sources.iter().any(|source| source.read_block(height).is_ok());
+    (last_height + 1..=stored_height).skip_while(is_readable).filter(is_readable).last()
+}
+
 /// Verifies `backups`. If the others add blocks, a needed or confirmed snapshot or a verified state to the longest, creates a backup with all of them
 /// in the new or empty `output_directory`.
 pub fn merge_backups(
@@ -73,13 +81,14 @@ pub fn merge_backups(
     check_output_directory(output_directory)?;
     let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
     let import = LogImport::start(&target)?;
-    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), last_height)?;
+    let stored_height = find_unusable_height(&sources, last_height).unwrap_or(last_height);
+    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), stored_height)?;
     sources.swap(0, state_index);
     let snapshot_index =
         confirmed_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
     let is_selected = |snapshot: &UsableSnapshot| confirmed_index.is_none() || is_confirmed(snapshot);
     sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height, is_selected)?;
     import.install_log()?;
-    write_description(output_directory, (first_height, last_height), None)?;
+    write_description(output_directory, (first_height, stored_height), None)?;
     Backup::open(output_directory, known_epochs).map(Some)
 }

@@ -226,7 +226,9 @@ impl Recovery {
     fn get_approval_timestamp_ms(&self) -> u64 {
         // The step also refills the lanes' budgets for signature checks.
         let earliest_ms = self.state.ledger.get_head().timestamp_ms.saturating_add(PROPOSAL_INTERVAL_MS);
-        self.plan.content.timestamp_ms.max(earliest_ms)
+        // Recoveries are ordered by their times, and the planner's clock may be behind the previous one.
+        let previous_ms = self.plan.content.known_recovery.map_or(0, |recovery| recovery.timestamp_ms);
+        self.plan.content.timestamp_ms.max(earliest_ms).max(previous_ms)
     }
 
     fn create_proposal(&self, proposer: ReplicaId) -> ChangeProposal {

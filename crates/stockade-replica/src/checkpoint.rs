@@ -19,8 +19,8 @@ pub enum StartError {
     #[error("the stored epochs do not match the group file: {0}")]
     Epochs(#[from] EpochChainError),
     #[error(
-        "a recovery has abandoned the stored log, as the group file shows: {0}; move the data directory away, and the \
-         replica rejoins"
+        "a recovery has abandoned the stored log, as the group file shows: {0}; move the data directory away, reset a \
+         service that stores its state, and the replica rejoins"
     )]
     AbandonedLog(ReceiptError),
     #[error("the checkpoint at height {0} is malformed or has an unsupported version")]

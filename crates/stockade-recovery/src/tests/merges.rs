@@ -130,3 +130,22 @@ fn ends_the_log_below_a_lost_batch_that_no_snapshot_covers() {
         fixture.check_recovery(&recovery, copy, &chain[..5]);
     }
 }
+
+#[test]
+fn lets_a_disk_with_blocks_above_a_damaged_one_sign_the_plan_of_a_merged_backup() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(9);
+    fixture.write_disk(0, list_records(&chain, &[]), None);
+    for directory in [fixture.get_backup_directory(0), fixture.get_member(0).storage.directory] {
+        damage_pattern(&directory, &encode(&chain[5].block.summary));
+        damage_pattern(&directory, b"message-2");
+    }
+    let mut backups =
+        vec![fixture.open_backup(0), fixture.write_disk(1, list_records(&chain[..3], &[]), None)];
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9)).unwrap());
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    assert_eq!(backup.verify().unwrap().damaged_heights, [6..=9]);
+    fixture.check_recovery(&recovery, backup, &chain[..5]);
+    assert_eq!(fixture.get_member(0).list_replaced_logs().len(), 1);
+}

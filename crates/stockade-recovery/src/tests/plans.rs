@@ -305,6 +305,50 @@ fn refuses_only_the_checkpoints_of_abandoned_blocks() {
     assert!(recovery.get_blocks().iter().all(|(block, _)| is_accepted(block)));
 }
 
+/// Completes a plan at 20 s, and then one from the same backup whose planner knows it and has the time `timestamp_ms`.
+fn recover_twice(fixture: &Fixture, backups: &[Backup], timestamp_ms: u64) -> [Recovery; 2] {
+    let (mut first, backup) = fixture.plan_recovery(backups, 20_000);
+    fixture.sign_as(&TWO_ROUNDS, &mut first, backup).unwrap();
+    (0..3).for_each(|index| fixture.delete_disk(index));
+    let create_changes = |_: &EpochChain| Ok::<_, RecoveryError>(Vec::new());
+    let (plan, _) = create_plan(backups, first.get_epochs(), true, timestamp_ms, create_changes).unwrap();
+    let mut second = Recovery::resume(backup, plan).unwrap();
+    fixture.sign_as(&TWO_ROUNDS, &mut second, backup).unwrap();
+    [first, second]
+}
+
+#[test]
+fn orders_a_recovery_after_the_previous_one_although_the_planners_clock_is_behind() {
+    let fixture = Fixture::new();
+    let recoveries = recover_twice(&fixture, &[fixture.write_disk(3, Vec::new(), None)], 10_000);
+    let [first, second] = recoveries.map(|recovery| recovery.get_epochs().get_newest().last_recovery);
+    assert!(first < second, "first={first:?}, second={second:?}");
+}
+
+#[test]
+fn refuses_to_sign_a_plan_that_states_an_unknown_recovery_ahead_of_the_clock() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(3, Vec::new(), None)];
+    let mut plan = fixture.plan_recovery(&backups, 0).0.get_plan().clone();
+    plan.content.known_recovery = Some(RecoveryId { timestamp_ms: 3_620_000, epoch: 1 });
+    let error =
+        fixture.sign_as(&[0], &mut Recovery::resume(&backups[0], plan).unwrap(), &backups[0]).unwrap_err();
+    assert!(matches!(error, RecoveryError::FuturePlan { ahead_ms: 3_600_000 }), "{error}");
+}
+
+#[test]
+fn refuses_to_apply_a_plan_that_a_later_recovery_has_abandoned() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(3, Vec::new(), None)];
+    let [first, second] = recover_twice(&fixture, &backups, 22_000);
+    fixture.delete_disk(0);
+    let member = LocalMember { known_epochs: second.get_epochs().clone(), ..fixture.get_member(0) };
+    let result = apply_plan(&first, &backups[0], &member);
+    assert!(matches!(result, Err(RecoveryError::SupersededPlan { epoch: 1 })), "{result:?}");
+    let member = LocalMember { known_epochs: first.get_epochs().clone(), ..fixture.get_member(1) };
+    assert_eq!(apply_plan(&second, &backups[0], &member).unwrap(), ApplyOutcome::Recovered);
+}
+
 #[test]
 fn refuses_a_lost_certificate_at_the_height_of_an_uncertain_block() {
     let fixture = Fixture::new();
