@@ -11,3 +11,13 @@ the member stops like any other whose log was abandoned. Those of an epoch that 
 **Cost.** A start reads the replica's part of one more snapshot, if one is above the final height.
 
 **Test.** `member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks`, `reports_the_checkpoint_above_unreadable_blocks` and `refuses_only_the_checkpoints_of_abandoned_blocks`.
+
+## A snapshot of an abandoned epoch
+
+A model tester of disks found that such a member kept running if the abandoned history had changed the epoch, and that its service restored the lost state.
+A checkpoint names its epoch only by number, which the recovery reuses. It now also counts as abandoned if its block is older than the closing block of an earlier
+epoch. A recovery closes at its plan's time and block time never decreases, so no valid checkpoint is refused.
+
+**Open.** A snapshot whose block time is later than the plan's still passes, as when block time was ahead of the planner's clock. An exact check needs the epoch's digest in the snapshot.
+
+**Test.** `refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses`.

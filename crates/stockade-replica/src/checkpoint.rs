@@ -53,7 +53,12 @@ pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Gove
 fn decode_head(checkpoint: &Checkpoint) -> Option<CheckpointHead> {
     let (ledger, governance) = decode_checkpoint(checkpoint).ok()?;
     let (next_epoch, head) = (governance.build_proposal_report().epoch, ledger.get_head());
-    Some(CheckpointHead { next_epoch, height: head.height, digest: head.digest })
+    Some(CheckpointHead {
+        next_epoch,
+        height: head.height,
+        digest: head.digest,
+        timestamp_ms: head.timestamp_ms,
+    })
 }
 
 /// The state after the last stored final block.
@@ -108,7 +113,9 @@ pub(crate) fn replay_log(
         .map_err(StartError::AbandonedLog)?;
     // Earlier releases left such files behind in a log that they had recovered, and that log must still open.
     let unreplayed_heads: Vec<_> = (recovered.unreplayed_checkpoints.iter().filter_map(decode_head))
-        .filter(|head| head.next_epoch >= epochs.get_newest().epoch.number)
+        .filter(|head| {
+            head.next_epoch >= epochs.get_newest().epoch.number && epochs.check_checkpoint_head(head).is_ok()
+        })
         .collect();
     (unreplayed_heads.iter().try_for_each(|head| known_epochs.check_checkpoint_head(head)))
         .map_err(StartError::AbandonedLog)?;

@@ -38,6 +38,7 @@ pub struct CheckpointHead {
     pub next_epoch: u64,
     pub height: u64,
     pub digest: Digest,
+    pub timestamp_ms: u64,
 }
 
 /// Proves that the previous epoch's members adopted `epoch`.
@@ -191,6 +192,11 @@ impl EpochChain {
 
     /// Fails if a known epoch proof shows that `head` is not on this chain's history.
     pub fn check_checkpoint_head(&self, head: &CheckpointHead) -> Result<(), ReceiptError> {
+        // A recovery reuses the numbers of abandoned epochs, but closes at its plan's time, and block time never decreases.
+        let last_proof = self.proofs.iter().rfind(|proof| proof.epoch.number <= head.next_epoch);
+        if last_proof.is_some_and(|proof| head.timestamp_ms < proof.closing_header.timestamp_ms) {
+            return Err(ReceiptError::AbandonedBlock { height: head.height, epoch: head.next_epoch });
+        }
         let proof = head.next_epoch.checked_sub(1).and_then(|index| self.proofs.get(index as usize));
         let is_closing = proof.is_some_and(|proof| proof.closing_header.height == head.height);
         self.check_block(head.next_epoch - u64::from(is_closing), head.height, head.digest)

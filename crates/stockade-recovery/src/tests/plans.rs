@@ -297,12 +297,35 @@ fn refuses_only_the_checkpoints_of_abandoned_blocks() {
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
     let is_accepted = |block: &FinalBlock| {
         let next_epoch = block.header.epoch + u64::from(block.next_epoch.is_some());
-        let head = CheckpointHead { next_epoch, height: block.header.height, digest: block.summary.block };
+        let head = CheckpointHead {
+            next_epoch,
+            height: block.header.height,
+            digest: block.summary.block,
+            timestamp_ms: block.header.timestamp_ms,
+        };
         recovery.get_epochs().check_checkpoint_head(&head).is_ok()
     };
     let results: Vec<_> = chain.iter().map(|block| is_accepted(&block.block)).collect();
     assert_eq!(results, [true, false, false, false, false]);
     assert!(recovery.get_blocks().iter().all(|(block, _)| is_accepted(block)));
+}
+
+#[test]
+fn refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(1);
+    let backups = [fixture.write_disk(0, list_records(&chain, &[]), None)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 20_000);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let epochs = recovery.get_epochs();
+    let closing_ms = epochs.get_proofs()[0].closing_header.timestamp_ms;
+    for next_epoch in [1, 2] {
+        let results = [19_999, closing_ms].map(|timestamp_ms| {
+            let head = CheckpointHead { next_epoch, height: 600, digest: Digest::ZERO, timestamp_ms };
+            epochs.check_checkpoint_head(&head).is_ok()
+        });
+        assert_eq!(results, [false, true], "next_epoch {next_epoch}");
+    }
 }
 
 /// Completes a plan at 20 s, and then one from the same backup whose planner knows it and has the time `timestamp_ms`.
