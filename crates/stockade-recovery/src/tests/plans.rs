@@ -328,6 +328,23 @@ fn refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses()
     }
 }
 
+/// Two plans from one backup give two histories of epoch 1. The abandoned one has the later block time.
+#[test]
+#[should_panic(expected = "the checkpoint of the abandoned epoch is accepted")]
+fn refuses_a_checkpoint_of_an_abandoned_epoch_that_is_later_than_the_plan() {
+    let [abandoned, kept] = [20_000, 15_000].map(|timestamp_ms| {
+        let fixture = Fixture::new();
+        let backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(1), &[]), None)];
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, timestamp_ms);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        recovery.get_epochs().clone()
+    });
+    let closing = &abandoned.get_proofs()[0].closing_header;
+    let (height, timestamp_ms) = (closing.height + 100, closing.timestamp_ms + 1_000);
+    let head = CheckpointHead { next_epoch: 1, height, digest: Digest::ZERO, timestamp_ms };
+    assert!(kept.check_checkpoint_head(&head).is_err(), "the checkpoint of the abandoned epoch is accepted");
+}
+
 /// Completes a plan at 20 s, and then one from the same backup whose planner knows it and has the time `timestamp_ms`.
 fn recover_twice(fixture: &Fixture, backups: &[Backup], timestamp_ms: u64) -> [Recovery; 2] {
     let (mut first, backup) = fixture.plan_recovery(backups, 20_000);
