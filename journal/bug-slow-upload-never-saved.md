@@ -16,3 +16,6 @@ The Rust client replaces a connection whose packets are dropped after 25 s inste
 **Still open.** Another model tester found that 2 MiB at 120 to 160 kB/s can end as `outcome_unknown`, because the clients hedge after the time of an upload at 250 kB/s and the copies share the uplink.
 With the time for 100 kB/s the expected failure `upload_at_120_kb_per_s_is_not_hedged` passes, but a silent entry replica then holds such a message for 21 s of its 30 s instead of 8 s, and a restart of the
 upload elsewhere may be too late. That fault is commoner, so the change was not kept. Hedging only a stalled upload needs its progress, which the gRPC libraries do not report within one message.
+
+A second model tried to refute this, and found that the progress is not needed. At the present time for a hedge, a small call could ask whether the entry replica answers, and only then extend the wait.
+A crashed replica would still cost 8 s and that call's timeout, and only a hostile one 21 s. It was not built.

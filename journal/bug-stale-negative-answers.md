@@ -20,5 +20,7 @@ other the replica's packets are merely late. It has the same inputs in both, so 
 The only way out is a lease, for which the others would wait before they save without it; every partition of one member would then stall the group. A barrier in `/readyz` alone would leave `is_ready` as it is, make each
 probe write a block, and fail the probes of all members together during a change of the leader.
 
+A fourth model tried to refute this, and could not. Without a bound on delays, the two runs stay equal at the replica until a packet arrives.
+
 **Test.** `ready_replica_that_is_cut_off_gives_no_negative_answer`, `read_barrier.rs`, and
 `test_replica_that_has_just_lost_its_quorum_gives_no_negative_answer` on real processes.

@@ -76,6 +76,8 @@ pub struct Log {
     pub epoch_hiders: Vec<usize>,
     /// The correct replicas that have missed the end of the first epoch.
     pub stale_replicas: Vec<usize>,
+    /// The `format_version` of the epoch that a recovery starts. Earlier releases kept the version and the signing id.
+    pub recovered_epoch_version: u16,
     /// The replicas that answer `GetBlock` with `pruned`.
     pub pruned_replicas: Vec<usize>,
     /// The error with which each replica answers `GetEpochs`.
@@ -171,7 +173,7 @@ impl Log {
         let (old, height) = (self.signers.membership.clone(), self.blocks.len() as u64 + 1);
         let mut epoch = Epoch { number: 1, previous: old.epoch_digest, ..old.epoch.clone() };
         if view == RECOVERY_VIEW {
-            epoch.format_version = RECOVERED_EPOCH_VERSION;
+            epoch.format_version = self.recovered_epoch_version;
         }
         epoch
             .members
@@ -576,6 +578,7 @@ impl MockGroup {
             behaviors,
             epoch_hiders: Vec::new(),
             stale_replicas: Vec::new(),
+            recovered_epoch_version: RECOVERED_EPOCH_VERSION,
             pruned_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),

@@ -3,78 +3,95 @@
 use std::time::Duration;
 
 use stockade_client::{ClientConfig, ClientError};
-use stockade_types::testing::TestGroup;
+use stockade_types::{FORMAT_VERSION, RECOVERED_EPOCH_VERSION, testing::TestGroup};
 
 use crate::{
     mock::MockGroup,
     submitting::{assert_saved_once, submit_to_first_replica},
 };
 
+/// The `format_version` of a recovered epoch in earlier releases, and in this one.
+const EPOCH_VERSIONS: [u16; 2] = [FORMAT_VERSION, RECOVERED_EPOCH_VERSION];
+
+fn start_group(recovered_epoch_version: u16) -> MockGroup {
+    let group = MockGroup::start(&[]);
+    group.lock_log().recovered_epoch_version = recovered_epoch_version;
+    group
+}
+
 #[tokio::test]
 async fn subscription_fails_only_if_a_recovery_abandons_one_of_its_messages() {
-    for kept_height in [1, 2] {
-        let group = MockGroup::start(&[]);
-        (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
-        let client = group.create_client(ClientConfig::default());
-        let mut subscription = client.subscribe(0);
-        assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
-        group.lock_log().recover_from_height(kept_height);
-        group.lock_log().append_block(3, &[]);
-        let result = subscription.receive_messages().await.map(|messages| messages.len());
-        let expected = if kept_height == 1 {
-            Err(ClientError::HistoryReplaced { height: 2, next_index: 2 })
-        } else {
-            Ok(3)
-        };
-        assert_eq!(result, expected);
+    for epoch_version in EPOCH_VERSIONS {
+        for kept_height in [1, 2] {
+            let group = start_group(epoch_version);
+            (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
+            let client = group.create_client(ClientConfig::default());
+            let mut subscription = client.subscribe(0);
+            assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
+            group.lock_log().recover_from_height(kept_height);
+            group.lock_log().append_block(3, &[]);
+            let result = subscription.receive_messages().await.map(|messages| messages.len());
+            let expected = if kept_height == 1 {
+                Err(ClientError::HistoryReplaced { height: 2, next_index: 2 })
+            } else {
+                Ok(3)
+            };
+            assert_eq!(result, expected);
+        }
     }
 }
 
 #[tokio::test]
 async fn client_discards_the_blocks_that_a_recovery_has_abandoned() {
-    let group = MockGroup::start(&[]);
-    (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
-    let client = group.create_client(ClientConfig::default());
-    for from_index in 0..8 {
-        client.read_messages(from_index, 1).await.unwrap();
+    for epoch_version in EPOCH_VERSIONS {
+        let group = start_group(epoch_version);
+        (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
+        let client = group.create_client(ClientConfig::default());
+        for from_index in 0..8 {
+            client.read_messages(from_index, 1).await.unwrap();
+        }
+        group.lock_log().recover_from_height(1);
+        assert_saved_once(&group, &submit_to_first_replica(&client).await);
+        assert_eq!(client.read_messages(4, 1).await, Ok(Vec::new()));
     }
-    group.lock_log().recover_from_height(1);
-    assert_saved_once(&group, &submit_to_first_replica(&client).await);
-    assert_eq!(client.read_messages(4, 1).await, Ok(Vec::new()));
 }
 
 #[tokio::test]
 async fn subscription_checks_a_block_that_is_far_below_the_closing_block() {
-    for is_replaced in [false, true] {
-        let group = MockGroup::start(&[]);
-        (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
-        let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
-        assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
-        {
-            let mut log = group.lock_log();
-            if is_replaced {
-                log.truncate_log(1);
+    for epoch_version in EPOCH_VERSIONS {
+        for is_replaced in [false, true] {
+            let group = start_group(epoch_version);
+            (0..2).for_each(|_| group.lock_log().append_block(1, &[]));
+            let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+            assert_eq!(subscription.receive_messages().await.unwrap().len(), 2);
+            {
+                let mut log = group.lock_log();
+                if is_replaced {
+                    log.truncate_log(1);
+                }
+                (0..4).for_each(|_| log.append_block(0, &[]));
+                log.recover_from_height(5);
+                log.append_block(3, &[]);
             }
-            (0..4).for_each(|_| log.append_block(0, &[]));
-            log.recover_from_height(5);
-            log.append_block(3, &[]);
+            let result = subscription.receive_messages().await.map(|messages| messages.len());
+            let error = ClientError::HistoryReplaced { height: 2, next_index: 2 };
+            assert_eq!(result, if is_replaced { Err(error) } else { Ok(3) });
         }
-        let result = subscription.receive_messages().await.map(|messages| messages.len());
-        let error = ClientError::HistoryReplaced { height: 2, next_index: 2 };
-        assert_eq!(result, if is_replaced { Err(error) } else { Ok(3) });
     }
 }
 
 #[tokio::test]
 async fn query_does_not_wait_for_a_height_that_a_recovery_has_abandoned() {
-    let group = MockGroup::start(&[]);
-    group.lock_log().is_query_height_limited = true;
-    (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
-    let client =
-        group.create_client(ClientConfig { request_timeout: Duration::from_secs(2), ..Default::default() });
-    client.read_messages(7, 1).await.unwrap();
-    group.lock_log().recover_from_height(1);
-    assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
+    for epoch_version in EPOCH_VERSIONS {
+        let group = start_group(epoch_version);
+        group.lock_log().is_query_height_limited = true;
+        (0..8).for_each(|_| group.lock_log().append_block(1, &[]));
+        let client = group
+            .create_client(ClientConfig { request_timeout: Duration::from_secs(2), ..Default::default() });
+        client.read_messages(7, 1).await.unwrap();
+        group.lock_log().recover_from_height(1);
+        assert_eq!(client.query_service("key", None).await.unwrap().result, "key");
+    }
 }
 
 /// The position has the number of the recovered epoch, so no closing header excludes it.
