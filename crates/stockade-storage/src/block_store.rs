@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use stockade_types::{FinalBlock, SigningState};
+use stockade_types::{DeliverySummary, FinalBlock, SigningState};
 
 use crate::{
     ReadError, StorageError,
@@ -247,6 +247,18 @@ impl BlockStore {
         body.and_then(|body| borsh::from_slice::<StoredBlock>(&body).ok())
             .filter(|stored| stored.block.header.height == height)
             .ok_or_else(|| self.report_damage(height))
+    }
+
+    /// Searches the damaged record of the parent of `child` for the summary whose digest `child` states.
+    pub fn find_parent_summary(&self, child: &DeliverySummary) -> Option<DeliverySummary> {
+        let height = child.height.checked_sub(1)?;
+        let location = self.read_entry(height).ok()?.location;
+        let record = self.select_segments(location.position).read_unverified_record(location).ok()??;
+        // A summary starts with a digest and its height.
+        let windows = record.get(size_of_val(&child.previous)..)?.array_windows().enumerate();
+        (windows.filter(|(_, bytes)| **bytes == height.to_le_bytes()))
+            .filter_map(|(offset, _)| borsh::BorshDeserialize::deserialize(&mut &record[offset..]).ok())
+            .find(|summary: &DeliverySummary| summary.compute_digest() == child.previous)
     }
 
     /// Reads from the disk, for sequential passes that would only displace the cache's content.

@@ -7,7 +7,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use stockade_types::{
-    BATCH_PREFIX_BYTES, BlockProof, Digest, FinalBlock, HistoryReader, Message, read_message_prefix,
+    BATCH_PREFIX_BYTES, BlockProof, DeliverySummary, Digest, FinalBlock, HistoryReader, Message,
+    read_message_prefix,
 };
 
 use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::StoredBlock};
@@ -160,6 +161,16 @@ impl Reader {
             if let Some(certificate) = block.certificate.as_deref() {
                 return Ok(BlockProof { summaries, certificate: certificate.clone() });
             }
+        }
+    }
+
+    /// Returns the summary that precedes `child`, also from a damaged record in which the summary is intact.
+    pub fn read_parent_summary(&self, child: &DeliverySummary) -> Result<DeliverySummary, ReadError> {
+        match self.read_block(child.height.saturating_sub(1)) {
+            Err(error @ ReadError::Damaged { .. }) => {
+                self.shared.blocks.find_parent_summary(child).ok_or(error)
+            }
+            result => result.map(|block| block.summary),
         }
     }
 

@@ -222,6 +222,12 @@ impl Segments {
         location: Location,
         kind: RecordKind,
     ) -> Result<Option<Bytes>, StorageError> {
+        let record = self.read_unverified_record(location)?;
+        Ok(record.and_then(|record| record::verify_record(&self.disk, location.position, kind, record)))
+    }
+
+    /// Returns the bytes at `location`, or `None` if they are deleted.
+    pub fn read_unverified_record(&self, location: Location) -> Result<Option<Bytes>, StorageError> {
         let Some((segment, _)) = (self.locate_position(location.position))
             .filter(|&(_, end_position)| location.position + u64::from(location.length) <= end_position)
         else {
@@ -235,7 +241,7 @@ impl Segments {
         if !disk::read_exact(&input.file, &input.path, &mut record, location.position - segment.base)? {
             return Ok(None);
         }
-        Ok(record::verify_record(&self.disk, location.position, kind, record.into()))
+        Ok(Some(record.into()))
     }
 
     /// Returns the manifest at the start of `segment`, or `None` if both of its copies are damaged.

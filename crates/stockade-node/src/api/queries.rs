@@ -226,11 +226,12 @@ impl Api {
             }
             let last_height =
                 newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
-            let summaries =
-                (height..last_height).map(|height| Ok(history.reader.read_block(height)?.summary));
-            let summaries: Vec<_> = summaries.collect::<Result<_, ApiError>>()?;
             let mut proof = history.reader.read_block_proof(last_height)?;
-            proof.summaries.splice(..0, summaries);
+            proof.summaries.reverse();
+            while let Some(child) = proof.summaries.last().filter(|child| child.height > height) {
+                proof.summaries.push(history.reader.read_parent_summary(child)?);
+            }
+            proof.summaries.reverse();
             Ok((history.reader.read_block(height)?.header.clone(), proof))
         };
         self.read_large(client, read).await

@@ -3,7 +3,9 @@
 use std::{fs, sync::Arc};
 
 use fastrand::Rng;
-use stockade_types::{BlockRef, Checkpoint, Digest, HistoryReader, SigningState, encode};
+use stockade_types::{
+    BlockRef, Checkpoint, DeliverySummary, Digest, FinalBlock, HistoryReader, SigningState, encode,
+};
 
 use super::{fixture::*, history::History, run_seeds};
 use crate::{
@@ -372,4 +374,36 @@ fn starts_a_pruned_log_from_a_snapshot_if_no_checkpoint_is_usable() {
         assert!(storage.replay.map(|block| block.header.height).eq(snapshot_height + 1..=expected_height));
         assert_eq!(storage.recovered.epoch_proofs, history.get_epoch_proofs(expected_height));
     }
+}
+
+/// Returns whether a block's summary is readable after one bit of `get_pattern` was flipped in its record.
+fn reads_summary_of_damaged_block(get_pattern: fn(&FinalBlock) -> Vec<u8>) -> bool {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let height = (5..).find(|&height| history.get_block(height).messages.len() > 1).unwrap();
+    let block = &history.get_block(height).block;
+    damage_pattern(directory.path(), &get_pattern(block));
+
+    let reader = Fixture::open(&config).unwrap().reader;
+    assert_eq!(reader.read_block(height), Err(ReadError::Damaged { height }));
+    let child =
+        DeliverySummary { previous: block.summary.compute_digest(), height: height + 1, ..block.summary };
+    assert!(reader.read_parent_summary(&DeliverySummary { previous: Digest::ZERO, ..child }).is_err());
+    reader.read_parent_summary(&child) == Ok(block.summary)
+}
+
+#[test]
+fn reads_the_intact_summary_of_a_damaged_block() {
+    assert!(reads_summary_of_damaged_block(|block| encode(&block.messages[0].id)));
+}
+
+/// The record has the only copy, and the clients need it to prove an archive's earlier blocks.
+#[test]
+#[should_panic(expected = "the chain of summaries is broken")]
+fn reads_the_summary_of_a_block_whose_damage_covers_it() {
+    assert!(
+        reads_summary_of_damaged_block(|block| encode(&block.summary)),
+        "the chain of summaries is broken"
+    );
 }
