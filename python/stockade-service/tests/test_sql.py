@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import random
 import shutil
 import sqlite3
 import threading
@@ -355,6 +356,47 @@ def test_restore_keeps_the_order_of_creation_that_decides_results(tmp_path, kind
     script += "INSERT INTO mail VALUES (3); INSERT INTO phone VALUES (3);" if kind == "TABLE" else ""
     script += "DELETE FROM users WHERE key = 3; CREATE VIEW later AS SELECT 1"
     assert apply_statements(copy, height + 2, script) == apply_statements(state, height + 3, script)
+
+
+def generate_definition(generator, kind, name):
+    """Most definitions repeat an earlier text, so that only the order of creation distinguishes the objects."""
+    variant = "" if generator.random() < 0.8 else " "
+    return {
+        "TABLE": f'CREATE TABLE "{name}" ({variant}key PRIMARY KEY REFERENCES users ON DELETE CASCADE) WITHOUT ROWID',
+        "INDEX": f"CREATE UNIQUE INDEX {name} ON users ({variant}mail)",
+        "VIEW": f"CREATE VIEW {name} AS SELECT {variant}1",
+        "TRIGGER": f"CREATE TRIGGER {name} AFTER DELETE ON users BEGIN SELECT {variant}1; END",
+    }[kind]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_restore_keeps_the_order_of_creation_after_random_schema_changes(tmp_path, seed):
+    generator, kinds = random.Random(seed), ["TABLE", "INDEX", "VIEW", "TRIGGER"]
+    keys = [(kind, f"{kind.lower()}_{number}") for kind in kinds for number in range(4)]
+    present_keys = generator.sample(keys, 13)
+    service = ScriptRunner(ORDER_SCHEMA + ";".join(generate_definition(generator, *key) for key in present_keys))
+    state, copy = State(service, tmp_path / "state"), State(service, tmp_path / "copy")
+    query = b"""
+        SELECT type, name, sql FROM sqlite_schema WHERE name NOT LIKE '%stockade%'
+        ORDER BY type, iif(type = 'view', name, rowid)
+    """
+    for height in range(1, 41):
+        block = []
+        for kind, name in generator.choices(keys, k=generator.choice([1, 4, 24])):
+            free_key = generator.choice(keys[:4])
+            if (kind, name) not in present_keys:
+                block.append(generate_definition(generator, kind, name))
+                present_keys.append((kind, name))
+                continue
+            present_keys.remove((kind, name))
+            if kind == "TABLE" and free_key not in present_keys and free_key != (kind, name):
+                block.append(f"ALTER TABLE {name} RENAME TO {free_key[1]}")
+                present_keys.append(free_key)
+            else:
+                block.append(f"DROP {kind} {name}")
+        assert apply_statements(copy, height, *block) == apply_statements(state, height, *block)
+        copy.restore_snapshot(height, io.BytesIO(encode_snapshot(state)))
+        assert copy.answer_query(query) == state.answer_query(query), f"height {height}"
 
 
 def test_schema_change_copies_the_schema_once_for_all_triggers(tmp_path, monkeypatch):

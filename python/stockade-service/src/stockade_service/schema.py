@@ -5,7 +5,6 @@ cover those changes like other rows. The other objects may differ between replic
 """
 
 import contextlib
-import itertools
 import re
 import sqlite3
 from collections.abc import Iterable, Sequence
@@ -93,17 +92,36 @@ def list_differences(database: Connection, first: Objects, second: Objects) -> s
     return moved_keys | {key for key, _ in first.items() ^ second.items()}
 
 
+def list_recorded_suffix(
+    keys: list[tuple[str, str]], objects: Objects, initial: Objects, changed_keys: set[tuple[str, str]]
+) -> list[tuple[str, str]]:
+    """Return the shortest suffix of `keys` that leaves only objects with the text and the relative order of `initial`.
+
+    A difference that no object in `changed_keys` can have caused is an edit of `schema`, and is not recorded.
+    """
+    initial_positions = {key: position for position, key in enumerate(initial)}
+    max_position, has_seen_change = -1, False
+    for index, key in enumerate(keys):
+        has_seen_change |= key in changed_keys
+        position = initial_positions.get(key, max_position)
+        if (key in changed_keys and objects[key] != initial.get(key)) or (has_seen_change and position < max_position):
+            return keys[index:]
+        max_position = max(max_position, position)
+    return []
+
+
 def record_changes(database: Connection, initial: Objects, changed_keys: Iterable[tuple[str, str]]) -> None:
     """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed.
 
-    A restore creates the recorded objects last, so their successors are recorded too where the order affects results.
+    Invariant: `apply_changes` of `initial` and the record gives the current objects, in their order where it affects
+    results. A restore creates the recorded objects last, so their successors are recorded too.
     """
     objects = list_objects(database)
     keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}")).union(changed_keys)
-    keys &= list_differences(database, objects, initial)
     ordered_keys: list[tuple[str, str]] = []
     for kind in list_ordered_types(database):
-        ordered_keys += itertools.dropwhile(lambda key: key not in keys, (key for key in objects if key[0] == kind))
+        ordered_keys += list_recorded_suffix([key for key in objects if key[0] == kind], objects, initial, keys)
+    keys = {key for key in keys if objects.get(key) != initial.get(key)}
     database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
     for position, key in enumerate(sorted(keys.difference(ordered_keys)) + ordered_keys):
         database.run_statement(f"INSERT INTO {SCHEMA_TABLE} VALUES (?, ?, ?, ?)", position, *key, objects.get(key, ""))
