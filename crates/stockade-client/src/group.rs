@@ -26,6 +26,7 @@ use crate::{
     epochs::EpochCheck,
     linger::compute_linger_time,
     proto::{self, stockade_client::StockadeClient},
+    query::QueryTimings,
     retired_keys::ClosingAncestors,
 };
 
@@ -58,6 +59,7 @@ pub(crate) struct Group {
     pub id: Digest,
     epochs: Arc<Mutex<Arc<EpochChain>>>,
     pub epoch_check: Arc<tokio::sync::Mutex<Option<EpochCheck>>>,
+    pub query_timings: Arc<Mutex<QueryTimings>>,
     /// By the height of the first summary.
     proofs: Arc<Mutex<BTreeMap<u64, Arc<BlockProof>>>>,
     pub closing_ancestors: Arc<Mutex<ClosingAncestors>>,
@@ -73,6 +75,7 @@ impl Group {
             id,
             epochs: Arc::new(Mutex::new(epochs.into())),
             epoch_check: Arc::default(),
+            query_timings: Arc::default(),
             proofs: Arc::default(),
             closing_ancestors: Arc::default(),
             stubs: Mutex::default(),
@@ -86,6 +89,7 @@ impl Group {
             id: self.id,
             epochs: self.epochs.clone(),
             epoch_check: self.epoch_check.clone(),
+            query_timings: self.query_timings.clone(),
             proofs: self.proofs.clone(),
             closing_ancestors: self.closing_ancestors.clone(),
             stubs: Mutex::default(),

@@ -3,17 +3,19 @@
 //! Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and
 //! only once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed
 //! only if no member can still answer, because members can retain different histories.
+//! A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 //! Bound: one call per member and round. Silent members cost one `HEDGE_DELAY` for each doubling of their number.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use rand::seq::SliceRandom;
-use stockade_types::{Membership, ReplicaId, Thresholds};
+use stockade_types::{MemberSet, Membership, ReplicaId, Thresholds};
 use tokio::{task::JoinSet, time::Instant};
 
 use crate::{
-    ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure, epochs::EPOCH_CHECK_LIFETIME,
-    group::Group,
+    ClientError, ErrorCode, FailureKind, Failures, Rejection, ReplicaFailure,
+    epochs::EPOCH_CHECK_LIFETIME,
+    group::{Group, lock},
 };
 
 /// Time without an answer after which the number of open calls doubles.
@@ -23,6 +25,14 @@ const SLOW_LINK_HEDGE_DELAY: Duration = Duration::from_secs(5);
 /// Pause before the members are asked again, if some answered but too few agree.
 pub(crate) const ROUND_DELAY: Duration = Duration::from_millis(100);
 
+#[derive(Default)]
+pub(crate) struct QueryTimings {
+    /// Of the newest successful check. A quorum of claims is awaited for at most as long.
+    pub epoch_check_duration: Option<Duration>,
+    /// When each member last missed that deadline. Bound: `MAX_MEMBERS`.
+    missed_deadlines: BTreeMap<ReplicaId, Instant>,
+}
+
 pub(crate) enum Answer<Output, Claim> {
     Proven(Output),
     Claimed(Claim),
@@ -30,7 +40,7 @@ pub(crate) enum Answer<Output, Claim> {
 
 /// A call that any member can answer.
 pub(crate) trait Query: Clone + Send + Sync + 'static {
-    type Output: Send + 'static;
+    type Output: Send + Sync + 'static;
     type Claim: Send + 'static;
 
     /// The refusals that a retry does not cure.
@@ -49,8 +59,14 @@ pub(crate) trait Query: Clone + Send + Sync + 'static {
     /// Called after each new claim, which is the last. Each claim is from another member.
     fn evaluate_claims(claims: &[Self::Claim], thresholds: &Thresholds) -> Option<Self::Output>;
 
+    /// Returns the number of claims that equal `verdict` and state the client's newest epoch, or `None` if the answer
+    /// can change.
+    fn count_immutable_claims(&self, _claims: &[Self::Claim], _verdict: &Self::Output) -> Option<usize> {
+        None
+    }
+
     /// Returns the number of claims to request. A correct replica takes one commit for a claim, so they are requested together.
-    fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
+    fn get_claim_target(&self, claim_count: usize, thresholds: &Thresholds) -> usize {
         if claim_count == 0 { 0 } else { thresholds.quorum }
     }
 
@@ -125,40 +141,111 @@ fn count_timeouts(failures: &Failures) -> usize {
     failures.iter().filter(|failure| failure.kind == FailureKind::Timeout).count()
 }
 
+type CallResult<Q> = Result<Answer<<Q as Query>::Output, <Q as Query>::Claim>, ReplicaFailure>;
+
+/// The calls of one round, at most one per member.
+struct RoundCalls<Q: Query> {
+    tasks: JoinSet<(ReplicaId, CallResult<Q>)>,
+    /// The last one is asked next.
+    unasked: Vec<ReplicaId>,
+    unanswered: MemberSet,
+}
+
+impl<Q: Query> RoundCalls<Q> {
+    fn new(group: &Group, membership: &Membership) -> Self {
+        let (mut unasked, timings) = (shuffle_members(membership), lock(&group.query_timings));
+        unasked.sort_by_key(|replica| std::cmp::Reverse(timings.missed_deadlines.get(replica)));
+        Self { tasks: JoinSet::new(), unasked, unanswered: MemberSet::EMPTY }
+    }
+
+    fn start_calls(&mut self, group: &Arc<Group>, query: &Q, open_count: usize) {
+        while self.tasks.len() < open_count
+            && let Some(replica) = self.unasked.pop()
+        {
+            let (group, query) = (group.clone(), query.clone());
+            self.unanswered.insert(replica);
+            self.tasks.spawn(async move { (replica, query.ask_replica(&group, replica).await) });
+        }
+    }
+
+    /// Returns `None` if no call is open.
+    async fn receive_result(&mut self) -> Option<(ReplicaId, CallResult<Q>)> {
+        loop {
+            if let Ok((replica, result)) = self.tasks.join_next().await? {
+                self.unanswered.remove(replica);
+                return Some((replica, result));
+            }
+        }
+    }
+
+    /// Returns whether `quorum` members agree on an immutable `verdict` sooner than an epoch check would end.
+    async fn wait_for_quorum(
+        mut self,
+        group: &Arc<Group>,
+        query: &Q,
+        mut claims: Vec<Q::Claim>,
+        verdict: &Q::Output,
+        quorum: usize,
+    ) -> bool {
+        let Some(timeout) = lock(&group.query_timings).epoch_check_duration else { return false };
+        let deadline = Instant::now() + timeout.min(HEDGE_DELAY);
+        while let Some(equal_count) = query.count_immutable_claims(&claims, verdict)
+            && equal_count + self.tasks.len() + self.unasked.len() >= quorum
+        {
+            if equal_count >= quorum {
+                return true;
+            }
+            self.start_calls(group, query, quorum - equal_count);
+            match tokio::time::timeout_at(deadline, self.receive_result()).await {
+                Ok(Some((_, Ok(Answer::Claimed(claim))))) => claims.push(claim),
+                Ok(_) => {}
+                Err(_) => {
+                    let late_members = self.unanswered.iter().map(|replica| (replica, deadline));
+                    lock(&group.query_timings).missed_deadlines.extend(late_members);
+                    break;
+                }
+            }
+        }
+        false
+    }
+}
+
 async fn run_round<Q: Query>(
     group: &Arc<Group>,
-    membership: &Membership,
+    membership: &Arc<Membership>,
     query: &Q,
     hedging: Hedging,
 ) -> RoundResult<Q> {
-    let (mut unasked, thresholds) = (shuffle_members(membership), &membership.thresholds);
-    let (mut calls, mut claims, mut failures) = (JoinSet::new(), Vec::new(), Failures::default());
+    let (mut calls, thresholds) = (RoundCalls::new(group, membership), &membership.thresholds);
+    let (mut claims, mut failures) = (Vec::new(), Failures::default());
     let mut hedge_at = Instant::now() + hedging.delay;
     while claims.len() < Q::get_max_claim_count(thresholds) {
-        let missing_count = Q::get_claim_target(claims.len(), thresholds).saturating_sub(claims.len());
+        let missing_count = query.get_claim_target(claims.len(), thresholds).saturating_sub(claims.len());
         let mut call_target = missing_count.max(failures.iter().len() - claims.len()).max(1);
         if Instant::now() >= hedge_at {
-            call_target = call_target.max(2 * calls.len());
+            call_target = call_target.max(2 * calls.tasks.len());
             hedge_at = Instant::now() + hedging.delay;
         }
         let max_call_count = hedging.max_unanswered_count.saturating_sub(count_timeouts(&failures));
-        while calls.len() < call_target.min(max_call_count + missing_count)
-            && let Some(replica) = unasked.pop()
-        {
-            let (group, query) = (group.clone(), query.clone());
-            calls.spawn(async move { (replica, query.ask_replica(&group, replica).await) });
-        }
-        match tokio::time::timeout_at(hedge_at, calls.join_next()).await {
-            Ok(Some(Ok((_, Ok(Answer::Proven(output)))))) => return RoundResult::Proven(output),
-            Ok(Some(Ok((replica, Ok(Answer::Claimed(claim)))))) => {
+        calls.start_calls(group, query, call_target.min(max_call_count + missing_count));
+        match tokio::time::timeout_at(hedge_at, calls.receive_result()).await {
+            Ok(Some((_, Ok(Answer::Proven(output))))) => return RoundResult::Proven(output),
+            Ok(Some((replica, Ok(Answer::Claimed(claim))))) => {
                 claims.push(claim);
                 if let Some(verdict) = Q::evaluate_claims(&claims, thresholds) {
-                    return RoundResult::Established(verdict);
+                    let is_proven =
+                        calls.wait_for_quorum(group, query, claims, &verdict, thresholds.quorum).await
+                            && group.is_newest_epoch(membership);
+                    return if is_proven {
+                        RoundResult::Proven(verdict)
+                    } else {
+                        RoundResult::Established(verdict)
+                    };
                 }
                 let detail = "too few members give the same answer";
                 failures.record_failure(ReplicaFailure::new(replica, FailureKind::Unconfirmed, detail));
             }
-            Ok(Some(Ok((_, Err(failure))))) => {
+            Ok(Some((_, Err(failure)))) => {
                 let code = failure.get_code();
                 failures.record_failure(failure);
                 if !Q::HAS_PROOFS && failures.count_refusals(code) >= thresholds.quorum {
@@ -166,7 +253,7 @@ async fn run_round<Q: Query>(
                 }
             }
             Ok(None) => break,
-            Ok(Some(Err(_))) | Err(_) => {}
+            Err(_) => {}
         }
     }
     RoundResult::Undecided { claims, failures }

@@ -28,6 +28,12 @@ pub struct QueryResult {
     pub height: u64,
 }
 
+struct ServiceClaim {
+    answer: QueryResult,
+    /// Whether the member states the client's newest epoch and its signing id.
+    is_epoch_equal: bool,
+}
+
 #[derive(Clone)]
 enum ServiceQuery {
     MessageResult {
@@ -48,7 +54,7 @@ fn get_verified_height(group: &Group) -> u64 {
 
 impl Query for ServiceQuery {
     type Output = QueryResult;
-    type Claim = QueryResult;
+    type Claim = ServiceClaim;
 
     const HAS_PROOFS: bool = false;
     const REFUSAL_CODES: &[ErrorCode] =
@@ -58,13 +64,17 @@ impl Query for ServiceQuery {
         &self,
         group: &Group,
         replica: ReplicaId,
-    ) -> Result<Answer<QueryResult, QueryResult>, ReplicaFailure> {
+    ) -> Result<Answer<QueryResult, ServiceClaim>, ReplicaFailure> {
         let claim = match self.clone() {
             Self::MessageResult { index } => {
                 let call =
                     |mut stub: Stub| async move { stub.get_result(proto::ResultRequest { index }).await };
-                let proto::ResultResponse { result, height } = group.call_replica(replica, call).await?;
-                QueryResult { result, height }
+                let proto::ResultResponse { result, height, newest_epoch, signing_id } =
+                    group.call_replica(replica, call).await?;
+                let membership = group.get_membership();
+                let is_epoch_equal = newest_epoch == membership.epoch.number
+                    && signing_id == proto::encode_digests(&[membership.signing_id]);
+                ServiceClaim { answer: QueryResult { result, height }, is_epoch_equal }
             }
             Self::State { query, requested_height, .. } => {
                 let request = proto::QueryRequest { query, min_height: requested_height };
@@ -75,21 +85,32 @@ impl Query for ServiceQuery {
                         format!("the answer's height {height} is below min_height {requested_height}");
                     return Err(ReplicaFailure::new(replica, FailureKind::Behind, detail));
                 }
-                QueryResult { result, height }
+                ServiceClaim { answer: QueryResult { result, height }, is_epoch_equal: false }
             }
         };
         Ok(Answer::Claimed(claim))
     }
 
-    fn evaluate_claims(claims: &[QueryResult], thresholds: &Thresholds) -> Option<QueryResult> {
-        let newest = claims.last()?;
-        let agreeing: Vec<_> = claims.iter().filter(|claim| claim.result == newest.result).collect();
+    fn evaluate_claims(claims: &[ServiceClaim], thresholds: &Thresholds) -> Option<QueryResult> {
+        let newest = &claims.last()?.answer;
+        let agreeing: Vec<_> =
+            claims.iter().map(|claim| &claim.answer).filter(|claim| claim.result == newest.result).collect();
         let lowest = agreeing.iter().copied().min_by_key(|claim| claim.height)?;
         (agreeing.len() >= thresholds.one_honest).then(|| lowest.clone())
     }
 
-    fn get_claim_target(claim_count: usize, thresholds: &Thresholds) -> usize {
-        if claim_count < thresholds.one_honest { thresholds.one_honest } else { thresholds.quorum }
+    fn count_immutable_claims(&self, claims: &[ServiceClaim], verdict: &QueryResult) -> Option<usize> {
+        let equal_claims =
+            claims.iter().filter(|claim| claim.is_epoch_equal && claim.answer.result == verdict.result);
+        matches!(self, Self::MessageResult { .. }).then(|| equal_claims.count())
+    }
+
+    fn get_claim_target(&self, claim_count: usize, thresholds: &Thresholds) -> usize {
+        if matches!(self, Self::State { .. }) && claim_count < thresholds.one_honest {
+            thresholds.one_honest
+        } else {
+            thresholds.quorum
+        }
     }
 
     /// A service can lag behind its replica.
@@ -113,7 +134,7 @@ impl Query for ServiceQuery {
     }
 
     /// A value that changes often differs between heights. A service below `min_height` answers at exactly it.
-    fn prepare_retry(&mut self, claims: &[QueryResult], thresholds: &Thresholds) -> Duration {
+    fn prepare_retry(&mut self, claims: &[ServiceClaim], thresholds: &Thresholds) -> Duration {
         let Self::State { min_height, requested_height, height_margin, .. } = self else {
             return ROUND_DELAY;
         };
@@ -121,7 +142,7 @@ impl Query for ServiceQuery {
             *requested_height = *min_height;
             return ROUND_DELAY;
         }
-        let mut heights: Vec<_> = claims.iter().map(|claim| claim.height).collect();
+        let mut heights: Vec<_> = claims.iter().map(|claim| claim.answer.height).collect();
         heights.sort_unstable();
         let reached_height = heights[heights.len() - thresholds.one_honest];
         if requested_height > min_height {

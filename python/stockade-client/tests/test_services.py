@@ -89,3 +89,38 @@ def test_member_that_was_just_removed_does_not_confirm_a_result(create_group, cr
             observer.submit_message(b"closes the epoch")
     results[:2] = [b"false"] * 2
     assert client.wait_for_result(0) == b"true"
+
+
+def create_result_mocks(client, results, check_times, signing_id=None):
+    """Each replica states the epoch of `client`. An entry of None in `results` is silent."""
+
+    def create_handlers(replica):
+        def handle_result(forward, request, context):
+            while results[replica] is None and context.is_active():
+                time.sleep(0.02)
+            return pb.ResultResponse(result=results[replica], signing_id=signing_id or client.group.get_signing_id())
+
+        def handle_epochs(forward, request, context):
+            if replica == 1:
+                check_times.append(time.monotonic())
+            time.sleep(0.4)
+            return forward(request)
+
+        return {"GetResult": handle_result, "GetEpochs": handle_epochs}
+
+    return {replica: create_handlers(replica) for replica in range(4)}
+
+
+@pytest.mark.parametrize("first_result", [b"true", b"false", None])
+def test_consecutive_results_need_no_epoch_check_each(client, create_mocked_client, first_result):
+    mocks = create_result_mocks(client, [first_result, *[b"true"] * 3], check_times := [])
+    reader = create_mocked_client(mocks, range(4))
+    assert [reader.wait_for_result(index) for index in range(30)] == [b"true"] * 30
+    assert len(check_times) < 15
+
+
+@pytest.mark.parametrize(("results", "signing_id"), [([b"a", b"a", b"b", b"c"], None), ([b"a"] * 4, bytes(32))])
+def test_result_without_a_quorum_of_the_known_epoch_needs_a_check(client, create_mocked_client, results, signing_id):
+    reader = create_mocked_client(create_result_mocks(client, results, check_times := [], signing_id), range(4))
+    assert [reader.wait_for_result(index) for index in range(3)] == [b"a"] * 3
+    assert len(check_times) >= 3

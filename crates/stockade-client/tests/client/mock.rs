@@ -84,6 +84,8 @@ pub struct Log {
     pub epoch_refusals: [Option<ErrorCode>; SERVER_COUNT],
     /// The time that each replica takes to answer `GetEpochs`.
     pub epoch_delays: [Duration; SERVER_COUNT],
+    /// The calls of `GetEpochs` at each replica.
+    pub epoch_request_counts: [usize; SERVER_COUNT],
     /// Added to the timestamps of new blocks.
     pub timestamp_offset_ms: u64,
     /// The time for which each page of `Read` occupies a link that all replicas share.
@@ -447,6 +449,7 @@ impl Stockade for MockReplica {
     }
 
     async fn get_epochs(&self, request: Request<proto::EpochsRequest>) -> Reply<proto::EpochsResponse> {
+        self.log.lock().unwrap().epoch_request_counts[self.index] += 1;
         let delay = self.log.lock().unwrap().epoch_delays[self.index];
         tokio::time::sleep(delay).await;
         if let Some(code) = self.log.lock().unwrap().epoch_refusals[self.index] {
@@ -529,7 +532,12 @@ impl Stockade for MockReplica {
         let is_altered = self.log.lock().unwrap().behaviors[self.index] == Behavior::AlterPayload;
         let result =
             if is_altered { "altered".into() } else { format!("result {}", request.get_ref().index).into() };
-        Ok(Response::new(proto::ResultResponse { height: 1, result }))
+        let log = self.log.lock().unwrap();
+        // A hostile replica states the epoch of an outdated client.
+        let membership =
+            if is_altered { log.signers.epochs.get_membership(0).unwrap() } else { &log.signers.membership };
+        let (newest_epoch, signing_id) = (membership.epoch.number, encode(&membership.signing_id).into());
+        Ok(Response::new(proto::ResultResponse { height: 1, result, newest_epoch, signing_id }))
     }
 
     /// Each replica's service is at the height of its index. It echoes a query, or returns its height.
@@ -582,6 +590,7 @@ impl MockGroup {
             pruned_replicas: Vec::new(),
             epoch_refusals: Default::default(),
             epoch_delays: Default::default(),
+            epoch_request_counts: [0; SERVER_COUNT],
             timestamp_offset_ms: 0,
             page_transfer_time: Duration::ZERO,
             submission_counts: [0; SERVER_COUNT],

@@ -78,3 +78,29 @@ async fn member_that_was_just_removed_does_not_confirm_a_result() {
         );
     }
 }
+
+#[tokio::test]
+async fn consecutive_results_need_no_epoch_check_each() {
+    for behavior in
+        [Behavior::Honest, Behavior::Stall, Behavior::AlterPayload, Behavior::Refuse(ErrorCode::Pruned)]
+    {
+        let group = MockGroup::start(&[behavior]);
+        group.lock_log().epoch_delays.fill(Duration::from_millis(400));
+        let client = group.create_client(ClientConfig::default());
+        for index in 0..30 {
+            assert_eq!(client.wait_for_result(index).await.unwrap(), format!("result {index}"));
+        }
+        let check_count = group.lock_log().epoch_request_counts[1];
+        assert!(check_count < 15, "30 results took {check_count} epoch checks");
+    }
+}
+
+#[tokio::test]
+async fn equal_results_of_a_later_epoch_cause_an_epoch_check() {
+    let group = MockGroup::start(&[]);
+    let client = group.create_client(ClientConfig::default());
+    client.wait_for_result(7).await.unwrap();
+    group.lock_log().replace_last_member();
+    client.wait_for_result(7).await.unwrap();
+    assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
+}

@@ -372,7 +372,13 @@ impl Stockade for GrpcService {
     async fn get_result(&self, request: Request<proto::ResultRequest>) -> GrpcResult<proto::ResultResponse> {
         let (caller, request) = split_request(request);
         let answer = self.0.wait_for_result(&caller.client, request.index).await?;
-        Ok(Response::new(proto::ResultResponse { height: answer.height, result: answer.result }))
+        let membership = self.0.node.get_snapshot().epochs.get_newest().clone();
+        Ok(Response::new(proto::ResultResponse {
+            height: answer.height,
+            result: answer.result,
+            newest_epoch: membership.epoch.number,
+            signing_id: proto::encode_digests(&[membership.signing_id]),
+        }))
     }
 
     async fn query(&self, request: Request<proto::QueryRequest>) -> GrpcResult<proto::QueryResponse> {

@@ -3,6 +3,7 @@
 Invariant: a proven answer is taken from any one replica. Claims are counted among the members of one epoch, and only
 once a check that started after them has confirmed that epoch as current. A refusal such as `pruned` is believed only if
 no member can still answer, because members can retain different histories.
+A quorum of equal claims about an immutable answer replaces the check: both fail only if that whole quorum is hostile.
 Bound: one call per member and round. Silent members cost one HEDGE_DELAY_S for each doubling of their number.
 """
 
@@ -53,6 +54,10 @@ class Query(ABC, Generic[T, Claim]):
     @abstractmethod
     def evaluate_claims(self, claims: list[Claim], epoch: Epoch) -> Established[T] | None:
         """Each claim is from another member."""
+
+    def count_immutable_claims(self, claims: list[Claim], verdict: T) -> int | None:
+        """Return the number that equal `verdict` and state the client's newest epoch, or None if it can change."""
+        return None
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
         """Return the number of claims to request. Each takes one commit, so they are requested together."""
@@ -115,6 +120,33 @@ class QueryRun(Generic[T, Claim]):
     def _describe_outcome(self, outcome: str) -> str:
         return f"{self._query.description}: {outcome}: {describe_failures(self._failures)}"
 
+    def _wait_for_quorum(
+        self, calls: CallSet[Proven[T] | Claim], unasked: list[int], unanswered: set[int], verdict: T, epoch: Epoch
+    ) -> bool:
+        """Return whether a quorum agrees on an immutable `verdict` sooner than an epoch check would end."""
+        if (timeout_s := self._checker.duration_s) is None:
+            return False
+        deadline = min(time.monotonic() + min(timeout_s, HEDGE_DELAY_S), self._deadline)
+        while (equal_count := self._query.count_immutable_claims(self._claims, verdict)) is not None:
+            if (missing_count := epoch.get_quorum() - equal_count) <= 0:
+                return self._connections.group.get_newest_epoch() is epoch
+            if missing_count > calls.open_count + len(unasked):
+                break
+            while calls.open_count < missing_count:
+                unanswered.add(unasked[-1])
+                calls.start_call(unasked.pop())
+            if (received := calls.receive_result(deadline - time.monotonic())) is None:
+                for late_replica in unanswered:
+                    self._connections.avoid_replica(late_replica)
+                break
+            replica, result = received
+            unanswered.remove(replica)
+            if isinstance(result, ReplicaError):
+                self._connections.record_failure(replica, result)
+            elif not isinstance(result, Proven):
+                self._claims.append(result)
+        return False
+
     def _run_round(self, epoch: Epoch) -> Proven[T] | Established[T] | None:
         connections, query, timeout_s = self._connections, self._query, self._request_timeout_s
         unasked = connections.rank_replicas(self._rotation)[::-1]
@@ -160,7 +192,11 @@ class QueryRun(Generic[T, Claim]):
             self._claims.append(result)
             self._failures[replica] = ReplicaError("unconfirmed", "too few members give the same answer")
             if established := query.evaluate_claims(self._claims, epoch):
-                return established
+                verdict = established.value
+                if isinstance(verdict, StockadeError):
+                    return established
+                is_proven = self._wait_for_quorum(calls, unasked, unanswered, verdict, epoch)
+                return Proven(verdict) if is_proven else established
         # Without proofs a claim is an answer, and only a refusing quorum excludes f + 1 equal ones.
         negative_count = len(self._claims) if query.HAS_PROOFS else 0
         for code, error_type in query.REFUSAL_ERRORS.items():

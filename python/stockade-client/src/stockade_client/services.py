@@ -25,7 +25,15 @@ class QueryResult:
     height: int
 
 
-class ServiceQuery(Query[QueryResult, QueryResult]):
+@dataclass(frozen=True, slots=True)
+class ServiceClaim:
+    result: bytes
+    height: int
+    # Whether the member states the client's newest epoch and its signing id.
+    is_epoch_equal: bool = False
+
+
+class ServiceQuery(Query[QueryResult, ServiceClaim]):
     HAS_PROOFS = False
     REFUSAL_ERRORS: ClassVar[dict[str, type[StockadeError]]] = {
         "pruned": PrunedError,
@@ -34,7 +42,7 @@ class ServiceQuery(Query[QueryResult, QueryResult]):
         "too_large": InvalidQueryError,
     }
 
-    def evaluate_claims(self, claims: list[QueryResult], epoch: Epoch) -> Established[QueryResult] | None:
+    def evaluate_claims(self, claims: list[ServiceClaim], epoch: Epoch) -> Established[QueryResult] | None:
         heights_by_result: defaultdict[bytes, list[int]] = defaultdict(list)
         for claim in claims:
             heights_by_result[claim.result].append(claim.height)
@@ -43,17 +51,22 @@ class ServiceQuery(Query[QueryResult, QueryResult]):
                 return Established(QueryResult(result, min(heights)))
         return None
 
-    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
-        return epoch.get_max_faulty() + 1 if claim_count <= epoch.get_max_faulty() else epoch.get_quorum()
-
 
 class MessageResultQuery(ServiceQuery):
     def __init__(self, index: int) -> None:
         self.description, self._request = f"result of index {index}", pb.ResultRequest(index=index)
 
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> ServiceClaim:
         response = connections.call_method(replica, "GetResult", self._request, pb.ResultResponse, timeout_s)
-        return QueryResult(response.result, response.height)
+        known_epoch = connections.group.get_newest_epoch().number, connections.group.get_signing_id()
+        is_epoch_equal = (response.newest_epoch, response.signing_id) == known_epoch
+        return ServiceClaim(response.result, response.height, is_epoch_equal)
+
+    def count_immutable_claims(self, claims: list[ServiceClaim], verdict: QueryResult) -> int:
+        return sum(claim.is_epoch_equal and claim.result == verdict.result for claim in claims)
+
+    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
+        return epoch.get_quorum()
 
 
 class StateQuery(ServiceQuery):
@@ -62,12 +75,15 @@ class StateQuery(ServiceQuery):
         self._query, self._min_height, self._is_default_height = query, min_height, is_default_height
         self._requested_height, self._height_margin = min_height, MIN_HEIGHT_MARGIN
 
-    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> QueryResult:
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> ServiceClaim:
         request = pb.QueryRequest(query=self._query, min_height=self._requested_height)
         response = connections.call_method(replica, "Query", request, pb.QueryResponse, timeout_s)
         if response.height < request.min_height:
             raise ReplicaError("behind", f"the answer's height {response.height} is below {request.min_height}")
-        return QueryResult(response.result, response.height)
+        return ServiceClaim(response.result, response.height)
+
+    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
+        return epoch.get_max_faulty() + 1 if claim_count <= epoch.get_max_faulty() else epoch.get_quorum()
 
     def prepare_round(self, connections: Connections) -> None:
         """A recovery discards the verified blocks, and the log may now end below their height."""
@@ -75,7 +91,7 @@ class StateQuery(ServiceQuery):
         if self._is_default_height and verified_height < self._min_height:
             self._min_height = self._requested_height = verified_height
 
-    def prepare_retry(self, claims: list[QueryResult], epoch: Epoch) -> float:
+    def prepare_retry(self, claims: list[ServiceClaim], epoch: Epoch) -> float:
         """A value that changes often differs between heights. Services below min_height answer at exactly it."""
         heights = sorted(claim.height for claim in claims)
         if len(heights) < epoch.get_quorum():

@@ -282,12 +282,16 @@ class ResultRequest(_message.Message):
     def __init__(self, index: _Optional[int] = ...) -> None: ...
 
 class ResultResponse(_message.Message):
-    __slots__ = ("height", "result")
+    __slots__ = ("height", "result", "newest_epoch", "signing_id")
     HEIGHT_FIELD_NUMBER: _ClassVar[int]
     RESULT_FIELD_NUMBER: _ClassVar[int]
+    NEWEST_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    SIGNING_ID_FIELD_NUMBER: _ClassVar[int]
     height: int
     result: bytes
-    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ...) -> None: ...
+    newest_epoch: int
+    signing_id: bytes
+    def __init__(self, height: _Optional[int] = ..., result: _Optional[bytes] = ..., newest_epoch: _Optional[int] = ..., signing_id: _Optional[bytes] = ...) -> None: ...
 
 class QueryRequest(_message.Message):
     __slots__ = ("query", "min_height")
