@@ -79,6 +79,14 @@ impl Group {
         result
     }
 
+    /// Looks for a later epoch in the background, unless a check is running or recent.
+    pub fn start_epoch_refresh(self: &Arc<Self>) {
+        if self.epoch_check.try_lock().is_ok() {
+            let group = self.clone();
+            tokio::spawn(async move { group.confirm_epoch(EPOCH_CHECK_LIFETIME).await });
+        }
+    }
+
     /// Looks for later epochs, and fails only if no member answers.
     pub async fn refresh_epochs(self: &Arc<Self>) -> Result<(), ClientError> {
         let known = self.get_membership();

@@ -298,7 +298,10 @@ pub(crate) async fn run_query<Q: Query>(
                 } else {
                     // Replaced members refuse calls, but can prove the epoch that names their successors.
                     // Members also time out on a query that waits for a height which a recovery has abandoned.
-                    if failures.iter().any(|failure| failure.is_answer() || Q::is_transient(failure)) {
+                    if !Q::HAS_PROOFS && claims.len() >= thresholds.quorum {
+                        // The heights of the claims determine the next request, and would be outdated after a check.
+                        group.start_epoch_refresh();
+                    } else if failures.iter().any(|failure| failure.is_answer() || Q::is_transient(failure)) {
                         let _ = group.confirm_epoch(EPOCH_CHECK_LIFETIME).await;
                     }
                     let may_converge = !claims.is_empty() || failures.iter().any(Q::is_transient);

@@ -106,7 +106,9 @@ impl Query for ServiceQuery {
     }
 
     fn get_claim_target(&self, claim_count: usize, thresholds: &Thresholds) -> usize {
-        if matches!(self, Self::State { .. }) && claim_count < thresholds.one_honest {
+        // A member that is asked late can pass a common height, so silent members must not delay that call.
+        let is_any_height = matches!(self, Self::State { min_height, requested_height, .. } if requested_height == min_height);
+        if is_any_height && claim_count < thresholds.one_honest {
             thresholds.one_honest
         } else {
             thresholds.quorum

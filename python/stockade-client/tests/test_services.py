@@ -2,11 +2,12 @@
 
 import itertools
 import json
+import threading
 import time
 
 import pytest
 
-from stockade_client import Client, NotFoundError, UnavailableError
+from stockade_client import Client, NotFoundError, UnavailableError, queries
 from stockade_client import stockade_pb2 as pb
 
 
@@ -124,3 +125,24 @@ def test_result_without_a_quorum_of_the_known_epoch_needs_a_check(client, create
     reader = create_mocked_client(create_result_mocks(client, results, check_times := [], signing_id), range(4))
     assert [reader.wait_for_result(index) for index in range(3)] == [b"a"] * 3
     assert len(check_times) >= 3
+
+
+def test_asks_quorum_for_common_height_without_waiting_for_epoch_check(create_mocked_client, monkeypatch):
+    monkeypatch.setattr(queries, "HEDGE_DELAY_S", 600)
+    heights, request_barrier, has_quorum = itertools.count(1), threading.Barrier(3), threading.Event()
+    wait_results = []
+
+    def handle_query(forward, request, context):
+        if request.min_height:
+            request_barrier.wait(30)
+            has_quorum.set()
+        height = request.min_height or next(heights)
+        return pb.QueryResponse(height=height, result=b"%d" % height)
+
+    def handle_epochs(forward, request, context):
+        wait_results.append(has_quorum.wait(30))
+        return forward(request)
+
+    client = create_mocked_client({"Query": handle_query, "GetEpochs": handle_epochs}, range(4), stall_timeout_s=60)
+    answer = client.query_service(b"key")
+    assert answer.result == b"%d" % answer.height and all(wait_results)

@@ -104,3 +104,21 @@ async fn equal_results_of_a_later_epoch_cause_an_epoch_check() {
     client.wait_for_result(7).await.unwrap();
     assert_eq!(client.get_epochs().get_newest().epoch.number, 1);
 }
+
+#[tokio::test]
+async fn query_of_a_common_height_does_not_wait_for_an_epoch_check() {
+    let group = MockGroup::start(&[]);
+    group.lock_log().epoch_delays.fill(Duration::from_secs(600));
+    group.lock_log().blocks_per_query = 10;
+    let client =
+        group.create_client(ClientConfig { request_timeout: Duration::from_secs(600), ..Default::default() });
+    let wait_for_second_round = async {
+        while group.lock_log().service_height <= 4 * 10 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        result = client.query_service("height", None) => panic!("{result:?} needs an epoch check"),
+        result = tokio::time::timeout(Duration::from_secs(60), wait_for_second_round) => result.unwrap(),
+    }
+}

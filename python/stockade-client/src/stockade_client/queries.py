@@ -101,8 +101,11 @@ class QueryRun(Generic[T, Claim]):
                 return result.value
             if connections.is_misconfigured(self._failures):
                 raise connections.describe_misconfiguration(self._query.description, self._failures)
+            if is_disputed := not (result or self._query.HAS_PROOFS) and len(self._claims) >= epoch.get_quorum():
+                # The heights of the claims determine the next request, and would be outdated after a check.
+                self._checker.refresh_epoch()
             # Replaced members refuse calls, but can prove the epoch that names their successors.
-            is_confirmed = self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
+            is_confirmed = not is_disputed and self._checker.confirm_epoch(0 if result else EPOCH_CHECK_LIFETIME_S)
             if connections.group.get_newest_epoch() is not epoch:
                 self._failures = {}
             elif result and is_confirmed:

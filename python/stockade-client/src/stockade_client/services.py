@@ -83,7 +83,10 @@ class StateQuery(ServiceQuery):
         return ServiceClaim(response.result, response.height)
 
     def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
-        return epoch.get_max_faulty() + 1 if claim_count <= epoch.get_max_faulty() else epoch.get_quorum()
+        """A member that is asked late can pass a common height, so silent members must not delay that call."""
+        if self._requested_height == self._min_height and claim_count <= epoch.get_max_faulty():
+            return epoch.get_max_faulty() + 1
+        return epoch.get_quorum()
 
     def prepare_round(self, connections: Connections) -> None:
         """A recovery discards the verified blocks, and the log may now end below their height."""
