@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import json
 import os
+import sqlite3
 import sys
 from types import SimpleNamespace
 
@@ -11,10 +12,11 @@ import pytest
 import stockade_client
 from nacl.signing import SigningKey
 from stockade_service import Message, RejectionError
+from stockade_service.connection import PROGRESS_TABLE
 from stockade_service.state import State
 
 from stockade_ledger import cli
-from stockade_ledger.ledger import Ledger, create_transfer, sign_transfer
+from stockade_ledger.ledger import ACTIVATION_RECIPIENT, Ledger, create_transfer, sign_transfer
 
 GROUP_ID = bytes(32)
 ISSUER, SENDER = SigningKey(bytes([1]) * 32), SigningKey(bytes([2]) * 32)
@@ -131,3 +133,39 @@ def test_upgraded_ledger_keeps_the_state_of_an_outdated_one_until_the_issuer_act
     assert (activate_with(SENDER), list(group.state.stream_snapshot())) == (1, expected)
     assert [activate_with(ISSUER), activate_with(ISSUER), run_transfer()] == [0, 0, 0]
     assert group.get_balance(RECIPIENT) == 500
+
+
+def create_released_database(path):
+    """The database of a `66b9789` ledger without a transfer."""
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(f"""
+            CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
+            INSERT INTO accounts VALUES (x'{bytes(ISSUER.verify_key).hex()}', 1000000000, 0);
+            CREATE TABLE {PROGRESS_TABLE} AS SELECT 0 AS height, x'' AS group_id;
+        """)
+
+
+def test_upgraded_ledger_without_a_transfer_refuses_the_transfer_command(group, tmp_path, capsys):
+    create_released_database(path := tmp_path / "released.db")
+    expected_digest = group.state.apply_block(1, []).state_digest
+    group.state = State(Ledger(bytes(ISSUER.verify_key)), path)
+    assert (run_transfer(), group.log) == (2, [])
+    assert "nothing was submitted" in capsys.readouterr().err
+    group.submit_message(create_transfer(group, SENDER, RECIPIENT, 1, 0))
+    assert group.state.apply_block(2, []).state_digest == expected_digest
+
+
+@pytest.mark.parametrize("has_transfer", [False, True])
+def test_upgraded_ledger_admits_version_2_only_after_the_activation(tmp_path, has_transfer):
+    create_released_database(path := tmp_path / "ledger.db")
+    group, ledger = LocalGroup(tmp_path), Ledger(bytes(ISSUER.verify_key), path)
+    ledger.admit_payload(GROUP_ID, first_payload := sign_transfer(GROUP_ID, ISSUER, RECIPIENT, 1, 0))
+    if has_transfer:
+        group.submit_message(first_payload)
+    for recipient in (RECIPIENT, ACTIVATION_RECIPIENT):
+        with pytest.raises(RejectionError):
+            ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, recipient, 1, 0).payload)
+    activation = create_transfer(group, ISSUER, ACTIVATION_RECIPIENT, 0, 0)
+    ledger.admit_payload(GROUP_ID, activation.payload)
+    group.submit_message(activation)
+    ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)

@@ -210,6 +210,26 @@ def test_table_that_a_message_created_in_a_released_database_is_kept(tmp_path):
     assert copy.answer_query(b"SELECT * FROM new") == b"[(7,)]"
 
 
+BOOLEAN_DEFAULT_SCRIPT = """
+    ;CREATE TABLE flags (key PRIMARY KEY) WITHOUT ROWID;
+    INSERT INTO flags VALUES (1);
+    ALTER TABLE flags ADD COLUMN is_set TEXT DEFAULT TRUE;
+"""
+
+
+@pytest.mark.parametrize("origin", ["schema", "released_message", "recreated_table"])
+def test_restore_keeps_a_boolean_default_of_a_text_column(tmp_path, origin):
+    service = ScriptRunner(StatementRunner.schema + (BOOLEAN_DEFAULT_SCRIPT if origin != "released_message" else ""))
+    if origin == "released_message":
+        path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.executescript(BOOLEAN_DEFAULT_SCRIPT)
+    state = State(service, tmp_path / "state")
+    height = state.bind_group(b"")[0] + 1
+    apply_statements(state, height, "DROP TABLE flags" + BOOLEAN_DEFAULT_SCRIPT if origin == "recreated_table" else "")
+    check_copies(tmp_path, service, state, height)
+
+
 def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
     path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
     with pytest.raises(ValueError, match="ignored PRAGMA foreign_keys"):

@@ -66,7 +66,7 @@ def generate_key(arguments: argparse.Namespace) -> None:
 
 
 def serve_ledger(arguments: argparse.Namespace) -> None:
-    run_service(Ledger(arguments.issuer), arguments.socket, arguments.database)
+    run_service(Ledger(arguments.issuer, arguments.database), arguments.socket, arguments.database)
 
 
 def print_balance(arguments: argparse.Namespace) -> None:

@@ -5,12 +5,15 @@ message's result is final. Stored logs also have version 1, which anyone can sub
 
 A ledger that knows only version 1 rejects version 2, so the two would diverge during an upgrade. A ledger whose first
 accepted transfer had version 1 therefore rejects version 2 as well, until the issuer activates it through the log.
+The earlier ledger also reports the entry replica, so an upgraded one does not admit version 2 before the activation.
 """
 
+import contextlib
 import hashlib
 import json
 import sqlite3
 import struct
+from pathlib import Path
 from typing import NamedTuple
 
 import stockade_client
@@ -92,10 +95,16 @@ def read_account(database: sqlite3.Connection, account: bytes) -> tuple[int, int
 
 
 class Ledger(Service):
-    schema = "CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID"
+    # An upgraded database lacks the view. It is outside the digest, so `apply_message` must not depend on it.
+    schema = """
+        CREATE TABLE accounts (account BLOB PRIMARY KEY, balance INTEGER, next_sequence INTEGER) WITHOUT ROWID;
+        CREATE VIEW created_by_version_2 AS SELECT 1;
+    """
 
-    def __init__(self, issuer: bytes) -> None:
-        self._issuer = issuer
+    def __init__(self, issuer: bytes, database_path: Path | None = None) -> None:
+        """Admission reads the activation from `database_path`, and without it admits version 2 at any time."""
+        self._issuer, self._database_path = issuer, database_path
+        self._is_activated = False
 
     def initialize_state(self, database: sqlite3.Connection) -> None:
         database.execute("INSERT INTO accounts VALUES (?, ?, 0)", (self._issuer, SUPPLY))
@@ -105,9 +114,25 @@ class Ledger(Service):
         if read_account(database, self._issuer)[1] > 0 and read_account(database, ACTIVATION_ACCOUNT)[1] == 0:
             raise RejectionError(INACTIVE_VERSION)
 
+    def _check_version_2_request(self, database: sqlite3.Connection) -> bool:
+        """Refuse a client's request while other members may know only version 1. Return whether it is activated."""
+        if read_account(database, ACTIVATION_ACCOUNT)[1] > 0:
+            return True
+        if not database.execute("SELECT 1 FROM sqlite_schema WHERE name = 'created_by_version_2'").fetchone():
+            raise RejectionError(INACTIVE_VERSION)
+        self._check_version_2(database)
+        return False
+
     def admit_payload(self, group_id: bytes, payload: bytes) -> None:
         # Balances are not checked here, because only the order of the log decides between two transfers.
-        verify_transfer(group_id, payload)
+        transfer = verify_transfer(group_id, payload)
+        is_version_1 = len(payload) == TRANSFER_FORMAT.size + SIGNATURE_BYTES
+        is_activation = (transfer.sender, transfer.recipient) == (self._issuer, ACTIVATION_RECIPIENT)
+        if self._database_path and not (self._is_activated or is_version_1 or is_activation):
+            uri = f"{self._database_path.resolve().as_uri()}?mode=ro"
+            with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+                database.execute("BEGIN")
+                self._is_activated = self._check_version_2_request(database)
 
     def apply_message(self, database: sqlite3.Connection, message: Message) -> bytes:
         # A hostile member bypasses admission, and is then reported. A double spend is not its entry replica's fault.
@@ -141,7 +166,7 @@ class Ledger(Service):
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
         if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
-            self._check_version_2(database)
+            self._check_version_2_request(database)
             query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")

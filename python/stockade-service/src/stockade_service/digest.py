@@ -54,8 +54,8 @@ def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[
     return missing
 
 
-def refresh_digest(database: Connection) -> None:
-    """Sum each table whose triggers are absent or do not match its name and columns."""
+def refresh_digest(database: Connection) -> list[str]:
+    """Sum each table whose triggers are absent or do not match its name and columns, and return those tables."""
     columns = read_columns(database)
     triggers = {table: format_triggers(table, columns[table]) for table in columns}
     missing = drop_digest_triggers(database, (definition for own in triggers.values() for definition in own))
@@ -68,6 +68,7 @@ def refresh_digest(database: Connection) -> None:
             database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, ?)", table, digest)
             for definition in sorted(definitions):
                 database.run_statement(f"CREATE TEMP TRIGGER {definition}")
+    return [table for table in columns if triggers[table] & missing]
 
 
 def get_digest(database: Connection) -> bytes:

@@ -90,11 +90,11 @@ class State:
                 "`schema` on every replica, because it would change the results of the stored messages"
             )
         database.run_statement(f"CREATE TABLE {SCHEMA_TABLE} (id PRIMARY KEY, type, name, sql) WITHOUT ROWID")
-        if is_new:
-            return
-        with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
-            changed_keys = schema.list_released_changes(database, initial)
-            schema.record_changes(database, schema.list_objects(initial), changed_keys)
+        if not is_new:
+            with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
+                changed_keys = schema.list_released_changes(database, initial)
+                schema.record_changes(database, schema.list_objects(initial), changed_keys)
+        schema.store_boolean_defaults(database, read_columns(database))
 
     @functools.cached_property
     def _initial_objects(self) -> schema.Objects:
@@ -171,9 +171,8 @@ class State:
                 outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
-                refresh_digest(database)
+                schema.store_boolean_defaults(database, refresh_digest(database))
                 changed_keys = schema.list_differences(database, self._listed_objects[1], schema.list_objects(database))
-                schema.store_boolean_defaults(database, sorted(name for kind, name in changed_keys if kind == "table"))
                 schema.record_changes(database, self._initial_objects, changed_keys)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
