@@ -19,3 +19,7 @@ upload elsewhere may be too late. That fault is commoner, so the change was not 
 
 A second model tried to refute this, and found that the progress is not needed. At the present time for a hedge, a small call could ask whether the entry replica answers, and only then extend the wait.
 A crashed replica would still cost 8 s and that call's timeout, and only a hostile one 21 s. It was not built.
+
+A third model examined that design, and did not build it. A hostile entry replica answers the small call, or reads at 120 kB/s, which is the execution of the test. Any client that passes the test therefore
+gives a hostile entry over 17 s. With the initial hedge delay, attempts for 2 MiB would start at 0, 22, 25 and 28 s of the message's 30 s, instead of 0, 9, 12, 16 and 22 s. With a third of the members hostile, a third of such
+messages would take 22 s and more would expire, on links of any speed. The call would also need a connection of its own, since it waits behind the upload. Only measuring the uplink at other members separates the two cases.

@@ -96,7 +96,7 @@ pub struct Log {
     /// The time that a replica takes to answer a batch of submissions.
     pub commit_latency: Duration,
     /// Added to the height of each replica's service. Each query first raises it by `blocks_per_query`.
-    service_height: u64,
+    pub service_height: u64,
     pub blocks_per_query: u64,
     /// Whether a query whose `min_height` is above the log stays unanswered.
     pub is_query_height_limited: bool,
