@@ -6,8 +6,10 @@
 
 use stockade_types::{Digest, EpochChain, EpochChainError, EpochProof, ReplicaId};
 
+use tokio::task::JoinSet;
+
 use crate::{
-    ReplicaFailure,
+    Client, ReplicaFailure,
     group::{Group, Stub},
     proto,
 };
@@ -64,5 +66,27 @@ impl Group {
             epochs.get_membership(from_epoch)?;
         }
         Some(epochs)
+    }
+}
+
+impl Client {
+    /// Returns the chain of each member that proves, within one `request_timeout`, a recovery that the client's epochs
+    /// lack. The client adopts none of them, since one member's chain may be that of a discarded plan.
+    pub async fn fetch_recovered_chains(&self) -> Vec<EpochChain> {
+        let start_fetch = |replica| {
+            let group = self.group.clone();
+            let timeout = group.config.request_timeout;
+            tokio::time::timeout(timeout, async move {
+                let request = proto::EpochsRequest { from_epoch: 1, ..Default::default() };
+                let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
+                let response = group.call_replica(replica, call).await.ok()?;
+                let signing_id = borsh::from_slice(&response.signing_id).ok();
+                group
+                    .fetch_chain(replica, signing_id.filter(|&id| !has_signing_id(&group.get_epochs(), id))?)
+                    .await
+            })
+        };
+        let fetches: JoinSet<_> = self.group.get_membership().members.iter().map(start_fetch).collect();
+        fetches.join_all().await.into_iter().flatten().flatten().collect()
     }
 }

@@ -17,6 +17,7 @@ use crate::{
     locked_disk::LockedDisk,
     plan::PlanSignature,
     snapshots::{delete_snapshots_above, verify_snapshots},
+    verification::UsableSnapshot,
 };
 
 /// By how much a plan's timestamp may exceed a signer's clock. The recovered group pauses for at most this time.
@@ -230,11 +231,16 @@ pub fn apply_plan(
         // A log that lost its unsynced blocks can still have files that were derived from them.
         let shared_height = base_height.max(stored_height);
         delete_snapshots_above(&disk.directory, shared_height)?;
-        // A restore omits the snapshots without signatures, and no running member can supply one now.
-        if first_height > 1
-            && verify_snapshots(&disk.directory)?.iter().all(|(_, snapshot)| snapshot.is_none())
-        {
-            backup.copy_usable_snapshots(&disk.directory, base_height, is_snapshot_kept)?;
+        // No running member can supply a snapshot in place of a block that this disk will lack.
+        let own_snapshots =
+            verify_snapshots(&disk.directory)?.into_iter().filter_map(|(_, snapshot)| snapshot);
+        let own_height = own_snapshots.map(|snapshot| snapshot.manifest.height).max().unwrap_or(0);
+        let is_lacking =
+            |height| height > own_height && reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err();
+        if first_height > own_height + 1 || report.damaged_heights.iter().cloned().flatten().any(is_lacking) {
+            let is_selected =
+                |snapshot: &UsableSnapshot| snapshot.id.height > own_height && is_snapshot_kept(snapshot);
+            backup.copy_usable_snapshots(&disk.directory, base_height, is_selected)?;
         }
         drop(disk);
         delete_id_runs_above(&member.storage.directory, shared_height)?;

@@ -72,8 +72,25 @@ pub fn merge_backups(
             .iter()
             .any(|snapshot| (first_height - 1..=last_height).contains(&snapshot.id.height))
     };
+    // A service needs a snapshot at or above each block that the longest backup lacks.
+    let service_height = reports[0].find_service_snapshot_height().unwrap_or(0);
+    let missing_height = reports[0].list_missing_heights().find(|&height| height > service_height);
+    let is_selected = |snapshot: &UsableSnapshot| confirmed_index.is_none() || is_confirmed(snapshot);
+    let service_snapshots = reports.iter().enumerate().flat_map(|(index, report)| {
+        let snapshots = report
+            .usable_snapshots
+            .iter()
+            .filter(|snapshot| snapshot.has_service_state && is_selected(snapshot));
+        snapshots.map(move |snapshot| (is_confirmed(snapshot), snapshot.id.height, index))
+    });
+    let is_needed = |height| {
+        missing_height.is_some_and(|missing| (missing.max(first_height - 1)..=last_height).contains(&height))
+    };
+    let service_index =
+        service_snapshots.filter(|&(_, height, _)| is_needed(height)).max().map(|(_, _, index)| index);
+    let preferred_index = service_index.or(confirmed_index);
     let gains_snapshot =
-        confirmed_index.is_some() || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
+        preferred_index.is_some() || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
     if !has_omission && !gains_snapshot && state_index == 0 && last_height == longest.get_certified_height() {
         return Ok(None);
     }
@@ -85,8 +102,7 @@ pub fn merge_backups(
     stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), stored_height)?;
     sources.swap(0, state_index);
     let snapshot_index =
-        confirmed_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
-    let is_selected = |snapshot: &UsableSnapshot| confirmed_index.is_none() || is_confirmed(snapshot);
+        preferred_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
     sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height, is_selected)?;
     import.install_log()?;
     write_description(output_directory, (first_height, stored_height), None)?;

@@ -21,7 +21,8 @@ impl Backup {
     pub fn find_unappliable_height(&self) -> Result<Option<u64>, RecoveryError> {
         let report = self.verify()?;
         let snapshot_heights = report.usable_snapshots.iter().map(|snapshot| snapshot.id.height);
-        let snapshot_height = snapshot_heights.filter(|&height| height <= self.certified_height).max();
+        let snapshot_height = (report.find_service_snapshot_height())
+            .or(snapshot_heights.filter(|&height| height <= self.certified_height).max());
         Ok(report.damaged_heights.into_iter().flatten().find(|&height| {
             (snapshot_height.unwrap_or(0) + 1..=self.certified_height).contains(&height)
                 && !self.rebuilt_blocks.contains_key(&height)

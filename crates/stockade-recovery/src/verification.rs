@@ -72,6 +72,12 @@ impl BackupReport {
         (1..self.first_height).chain(damaged_heights.filter(|&height| height <= self.certified_height))
     }
 
+    /// Returns the height of the newest usable snapshot of a certified block that has a service's state.
+    pub(crate) fn find_service_snapshot_height(&self) -> Option<u64> {
+        let snapshots = self.usable_snapshots.iter().filter(|snapshot| snapshot.has_service_state);
+        snapshots.map(|snapshot| snapshot.id.height).filter(|&height| height <= self.certified_height).max()
+    }
+
     /// Returns whether a recovery keeps `snapshot`. It keeps one without signatures only in place of a missing block that
     /// no certified snapshot covers.
     pub(crate) fn keeps_snapshot(&self, snapshot: &UsableSnapshot) -> bool {

@@ -4,10 +4,10 @@ use std::{
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use stockade_client::Client;
 use stockade_node::generate_seed;
@@ -15,7 +15,8 @@ use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
     create_plan, merge_backups, select_backup, sign_plan,
 };
-use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
+use stockade_types::{Change, Digest, EpochChain, GroupFile, Member, Membership};
+use tokio::{net::TcpStream, task::JoinSet};
 
 use crate::{
     backup::{describe_damage, fill_backup_directory, format_time, load_member, open_backup},
@@ -332,12 +333,34 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
 
 /// Fails if a reachable member proves a recovery that the planner did not know. A signer that has lost its disk and its
 /// updated group file has no other record of the plan that it signed.
-async fn check_running_members(backup: &Backup, plan: &Plan, tls: &TlsOptions) -> anyhow::Result<()> {
-    let client = Client::new(backup.get_epochs().clone(), tls.to_client_config()?);
+async fn check_running_members(
+    backup: &Backup,
+    plan: &Plan,
+    tls: &TlsOptions,
+    has_api_tls: bool,
+) -> anyhow::Result<()> {
+    let client_config = tls.to_client_config()?;
+    if has_api_tls && client_config.tls.is_none() {
+        return check_no_listener(backup.get_epochs().get_newest(), client_config.request_timeout).await;
+    }
     // Normally every replica is stopped, and no member answers.
-    client.refresh_epochs().await.ok();
-    plan.check_known_recovery(&client.get_epochs())
-        .context("a running member has later epochs, which `stockade group update` fetches")
+    for epochs in Client::new(backup.get_epochs().clone(), client_config).fetch_recovered_chains().await {
+        plan.check_known_recovery(&epochs)
+            .context("a running member has other epochs, which its group file lists")?;
+    }
+    Ok(())
+}
+
+/// Fails if a member's API accepts a connection, which cannot be used without the TLS options.
+async fn check_no_listener(membership: &Membership, timeout: Duration) -> anyhow::Result<()> {
+    let start_connection = |member: &Member| {
+        let address = member.api_address.clone();
+        tokio::time::timeout(timeout, async move { TcpStream::connect(&address).await.map(|_| address) })
+    };
+    let connections: JoinSet<_> = membership.epoch.members.iter().map(start_connection).collect();
+    (connections.join_all().await.into_iter().flatten().flatten().next()).map_or(Ok(()), |address| {
+        bail!("a member is listening at api_address {address}; stop every replica, or pass --tls-ca-file so that it can be asked for a later recovery")
+    })
 }
 
 fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
@@ -404,7 +427,12 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
                 check_epoch_limits(&config, current, &Membership::new(current.group_id, next.clone())?)?;
             }
             if !force && recovery.get_round().is_some() {
-                block_on(check_running_members(&backup, recovery.get_plan(), &tls))?;
+                block_on(check_running_members(
+                    &backup,
+                    recovery.get_plan(),
+                    &tls,
+                    config.api.tls.is_some(),
+                ))?;
             }
             if sign_plan(&mut recovery, &backup, &member, Digest(generate_seed()), force)? {
                 recovery.get_plan().write_to(&options.plan)?;

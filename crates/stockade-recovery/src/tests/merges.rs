@@ -149,3 +149,41 @@ fn lets_a_disk_with_blocks_above_a_damaged_one_sign_the_plan_of_a_merged_backup(
     fixture.check_recovery(&recovery, backup, &chain[..5]);
     assert_eq!(fixture.get_member(0).list_replaced_logs().len(), 1);
 }
+
+#[test]
+fn takes_the_service_snapshot_above_a_damaged_block_from_a_shorter_backup() {
+    for own_height in [None, Some(1)] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let write_snapshot = |index, height: usize| {
+            let path = fixture.write_snapshot(&fixture.get_backup_directory(index), &chain[..height]);
+            append_service_state(&path, b"state")
+        };
+        fixture.write_disk(0, list_records(&chain, &[]), None);
+        fixture.write_pruned_disk(1, &chain[..8], 6);
+        (0..2).for_each(|index| fixture.delete_disk(index));
+        damage_pattern(&fixture.get_backup_directory(0), b"message-2");
+        own_height.map(|height| write_snapshot(0, height));
+        let path = write_snapshot(1, 6);
+        let mut backups: Vec<_> = (0..2).map(|index| fixture.open_backup(index)).collect();
+        let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+        backups.extend(merged.unwrap());
+        let backup = select_backup(&backups).unwrap();
+        assert_eq!((backup.get_certified_height(), backup.find_unappliable_height().unwrap()), (9, None));
+        assert_eq!(fixture.find_recovered_snapshots(&backups, &[&path]), [true]);
+    }
+}
+
+#[test]
+fn gives_a_disk_with_a_prefix_of_the_log_the_snapshot_above_a_damaged_block() {
+    // The second disk has that block intact, and needs no snapshot.
+    for (stored_height, expected) in [(2, true), (5, false)] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let directory = fixture.write_disk(0, list_records(&chain, &[]), None).directory;
+        fixture.write_disk(1, list_records(&chain[..stored_height], &[]), None);
+        damage_pattern(&directory, b"message-4");
+        let path = fixture.write_snapshot(&directory, &chain[..6]);
+        assert_eq!(fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]), [expected]);
+    }
+}

@@ -169,12 +169,18 @@ fn members_start_after_a_second_recovery_from_one_backup() {
     }
 }
 
-#[test]
-fn signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable() {
+/// With `has_lost_epoch`, the second plan's backup has an epoch that the first recovery abandoned.
+fn check_second_plan(has_lost_epoch: bool) {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();
     group.save_message(0, &create_request(b"kept"));
     back_up_replica(&group, 0, "old");
+    if has_lost_epoch {
+        group.adopt_changes("--parameter block_interval_ms=20", 3);
+    }
+    let height = group.save_message(0, &create_request(b"lost"))["height"].as_u64().unwrap();
+    wait_until("the block is synced", || group.get(0, "/v1/status").1["height"].as_u64() > Some(height + 1));
+    back_up_replica(&group, 0, "later");
     let old_group_file = fs::read(path.join("group.toml")).unwrap();
     let plan_arguments = format!("recovery plan --group group.toml {PLAN_OPTIONS} old");
     stop_all(&mut group);
@@ -190,9 +196,26 @@ fn signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable() {
     }
     fs::write(path.join("group.toml"), old_group_file).unwrap();
     fs::remove_file(path.join("recovery.plan")).unwrap();
-    run_command(&path, &plan_arguments);
-    assert_command_fails(&path, &format_step("sign", 0, "old"), "has started epoch 1");
-    run_command(&path, &format!("{} --force", format_step("sign", 0, "old")));
+    run_command(&path, &plan_arguments.replace("old", "later"));
+    assert_command_fails(&path, &format_step("sign", 0, "later"), "has started epoch 1");
+
+    // Without the TLS options, the signer of a group with TLS could not ask that member.
+    let config_path = path.join("replica-1/config.toml");
+    let config = fs::read_to_string(&config_path).unwrap();
+    let tls = "\n[api.tls]\ncertificate_file = \"api.pem\"\nkey_file = \"api.key\"\n";
+    fs::write(config_path, config + tls).unwrap();
+    assert_command_fails(&path, &format_step("sign", 1, "later"), "pass --tls-ca-file");
+    run_command(&path, &format!("{} --force", format_step("sign", 0, "later")));
+}
+
+#[test]
+fn signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable() {
+    check_second_plan(false);
+}
+
+#[test]
+fn signs_no_second_plan_from_an_abandoned_epoch_while_a_recovered_member_is_reachable() {
+    check_second_plan(true);
 }
 
 #[test]
