@@ -16,11 +16,15 @@ is for any block outside the plan, and a restore keeps that vote.
 refuses if one proves a later recovery than the plan names. The signer's group file is compared in the same way: its epoch number hid a recovery that had reused the
 number of a discarded epoch. This costs up to 5 s per run if a host drops packets. A hostile member can present a complete plan that was discarded; `--force` skips the question.
 
+A model tester of disks then signed beside a running member: the plan's backup had an epoch that the first recovery had abandoned, and a client leaves its own chain only on `f + 1` claims. `sign` now verifies
+each member's chain from the genesis. Without the TLS options it could ask nobody and said nothing; it now refuses if a member's API accepts a connection.
+
 **Still open.** Let a quorum lose its disks and get the old group files back, with every other member stopped or unreachable. Its inputs are the same as if the first
 recovery had never happened, and in that execution the plan must be signed. A second model tried to refute that, and could not.
 
 Another model tried again after the second fix, and could not. The signers hold nothing from the first recovery, and awaiting every other member would refuse the recoveries that lost a host for good.
 
 **Test.** `gives_no_signing_state_to_a_second_disk_of_a_member_that_applied_the_plan` and `signs_only_one_plan_while_an_epoch_change_is_pending_and_after_a_restore`.
-`signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable` and `signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoch_number` show the second fix.
+`signs_no_second_plan_while_a_member_of_the_first_recovery_is_reachable` and `signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoch_number` show the second fix,
+with `signs_no_second_plan_from_an_abandoned_epoch_while_a_recovered_member_is_reachable`.
 `signs_no_second_plan_after_losing_the_disk_and_the_updated_group_file` is expected to fail.
