@@ -195,9 +195,11 @@ fn check_second_plan(has_lost_epoch: bool) {
         delete_data(&group, replica);
     }
     fs::write(path.join("group.toml"), old_group_file).unwrap();
-    fs::remove_file(path.join("recovery.plan")).unwrap();
-    run_command(&path, &plan_arguments.replace("old", "later"));
-    assert_command_fails(&path, &format_step("sign", 0, "later"), "has started epoch 1");
+    for backup in ["old", "later"] {
+        fs::remove_file(path.join("recovery.plan")).unwrap();
+        run_command(&path, &plan_arguments.replace("old", backup));
+        assert_command_fails(&path, &format_step("sign", 0, backup), "has started epoch 1");
+    }
 
     // Without the TLS options, the signer of a group with TLS could not ask that member.
     let config_path = path.join("replica-1/config.toml");
