@@ -19,7 +19,7 @@ use crate::{
     pacing::{MIN_ROUND, Pacer, PathMonitor, PathTotals},
     quic::{Session, get_max_unacknowledged_packets, get_stream_window_bytes},
     quota::ReadQuota,
-    segmentation::SegmentationMonitor,
+    segmentation::{LargeSendMonitor, SegmentationMonitor},
     sequencer::Sequencer,
     shard::ShardEncoder,
     socket::{MAX_SEGMENTS, Received, Route},
@@ -78,6 +78,8 @@ pub(crate) struct Link {
     opened_stream_count: usize,
     datagrams: DatagramPath,
     segmentation: SegmentationMonitor,
+    large_datagram_sends: LargeSendMonitor,
+    large_quic_sends: LargeSendMonitor,
     route: Route,
     /// The path MTU as UDP payload. Like the next field it is a copy, so that a block does not touch QUIC's memory.
     udp_payload_bytes: u16,
@@ -141,6 +143,8 @@ impl Link {
             opened_stream_count: 0,
             datagrams: DatagramPath::new(*local_id, send_secret, receive_secret, now),
             segmentation: SegmentationMonitor::default(),
+            large_datagram_sends: LargeSendMonitor::default(),
+            large_quic_sends: LargeSendMonitor::default(),
             route,
             udp_payload_bytes: connection.current_mtu(),
             quic_lost_packets: 0,
@@ -235,7 +239,13 @@ impl Link {
             &mut account.send_quota,
             &mut context.packet_buffer,
         );
-        let single_count = self.segmentation.record_send(context.packet_buffer.len(), segment_bytes);
+        let size_bytes = context.packet_buffer.len();
+        let single_count = self.large_datagram_sends.record_send(
+            size_bytes,
+            segment_bytes,
+            self.segmentation.record_send(size_bytes, segment_bytes),
+            self.udp_payload_bytes.into(),
+        );
         account.send_packets(self.route, Some(segment_bytes), single_count, context);
         self.pacer.record_unpaced_bytes(context.packet_buffer.len());
         self.live_share.round_bytes += context.packet_buffer.len();
@@ -366,7 +376,12 @@ impl Link {
                 let is_full = (MIN_UDP_PAYLOAD_BYTES.into()..=packet_bytes).contains(&packet.len());
                 self.full_packets.sent_count += usize::from(is_full);
             }
-            let single_count = if self.segmentation.is_segmentation_broken() { usize::MAX } else { 0 };
+            let single_count = self.large_quic_sends.record_send(
+                transmit.size,
+                transmit.segment_size.unwrap_or(transmit.size),
+                if self.segmentation.is_segmentation_broken() { usize::MAX } else { 0 },
+                packet_bytes,
+            );
             account.send_packets(self.route, transmit.segment_size, single_count, context);
             account.send_quota.charge_quic_send();
             account.read_quota.refund_acknowledgements(transmit.size);
@@ -545,7 +560,14 @@ impl Link {
         self.datagrams.reordering_window.update_bounds(stats.rtt, now);
         self.needs_keep_alive |= now >= self.datagrams.feedback_sent_at + LINK_CHECK_INTERVAL * 3 / 4;
         let feedback = &self.datagrams.feedback;
-        if self.segmentation.check_totals(feedback.delivered_bytes, feedback.lost_packets) {
+        let are_large_sends_lost =
+            self.large_datagram_sends.check_totals(feedback.delivered_bytes, feedback.lost_packets)
+                || self
+                    .large_quic_sends
+                    .check_totals(self.session.get_acknowledged_bytes(), self.quic_lost_packets);
+        if self.segmentation.check_totals(feedback.delivered_bytes, feedback.lost_packets)
+            || (are_large_sends_lost && self.segmentation.end_segmentation())
+        {
             tracing::warn!(address = %self.route.remote, "the path loses segmented sends, so packets leave singly");
         }
         // QUIC cannot see that datagram packets stopped fitting the path, so their loss restarts its MTU discovery.

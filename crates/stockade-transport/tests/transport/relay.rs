@@ -3,11 +3,15 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
+    io::IoSliceMut,
     net::{SocketAddr, UdpSocket},
+    os::fd::AsRawFd,
     sync::{Arc, Mutex, MutexGuard},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
+
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrIn, recvmsg};
 
 #[derive(Clone, Default)]
 pub struct Conditions {
@@ -19,6 +23,8 @@ pub struct Conditions {
     pub loss_probability: f64,
     /// The packets of a segmented send arrive as one, which fails authentication.
     pub corrupts_segmented_sends: bool,
+    /// A segmented send with a larger total is dropped. The packets of the others arrive singly.
+    pub max_segmented_send_bytes: Option<usize>,
     /// Larger packets are dropped.
     pub max_payload_bytes: Option<usize>,
     /// Rate of each replica's uplink, which has a queue of 300 ms.
@@ -77,6 +83,18 @@ impl Drop for Relay {
     }
 }
 
+/// Returns the total size, the segment size and the source of the next send.
+fn receive_send(socket: &UdpSocket, buffer: &mut [u8]) -> Option<(usize, usize, SocketAddr)> {
+    let (mut slices, mut control) = ([IoSliceMut::new(buffer)], nix::cmsg_space!(i32));
+    let message =
+        recvmsg::<SockaddrIn>(socket.as_raw_fd(), &mut slices, Some(&mut control), MsgFlags::empty()).ok()?;
+    let segment_bytes = match message.cmsgs().unwrap().next() {
+        Some(ControlMessageOwned::UdpGroSegments(size_bytes)) => size_bytes as usize,
+        _ => message.bytes,
+    };
+    Some((message.bytes, segment_bytes, message.address?.into()))
+}
+
 fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
     let mut delayed_packets = BinaryHeap::new();
     let mut uplink_idle_at = vec![Instant::now(); sockets.len()];
@@ -92,12 +110,14 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
             sockets[source_index].send_to(&packet, addresses[destination_index]).unwrap();
         }
         for (destination_index, socket) in sockets.iter().enumerate() {
-            if conditions.corrupts_segmented_sends {
+            if conditions.corrupts_segmented_sends || conditions.max_segmented_send_bytes.is_some() {
                 nix::sys::socket::setsockopt(socket, nix::sys::socket::sockopt::UdpGroSegment, &true)
                     .unwrap();
             }
             for _ in 0..64 {
-                let Ok((size_bytes, source)) = socket.recv_from(&mut buffer) else { break };
+                let Some((size_bytes, segment_bytes, source)) = receive_send(socket, &mut buffer) else {
+                    break;
+                };
                 let Some(source_index) = addresses.iter().position(|address| *address == source) else {
                     continue;
                 };
@@ -110,6 +130,9 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
                 let idle_at = &mut uplink_idle_at[source_index];
                 if ((random_state >> 32) as f64) < conditions.loss_probability * 2f64.powi(32)
                     || conditions.max_payload_bytes.is_some_and(|limit_bytes| size_bytes > limit_bytes)
+                    || conditions
+                        .max_segmented_send_bytes
+                        .is_some_and(|limit_bytes| segment_bytes < size_bytes && size_bytes > limit_bytes)
                     || *idle_at > now + Duration::from_millis(300)
                 {
                     continue;
@@ -117,12 +140,16 @@ fn forward_packets(sockets: &[UdpSocket], state: &Mutex<RelayState>) {
                 let transmission_s =
                     conditions.uplink_bytes_per_s.map_or(0.0, |rate| size_bytes as f64 / rate);
                 *idle_at = now.max(*idle_at) + Duration::from_secs_f64(transmission_s);
-                packet_count += 1;
                 let route = (source_index, addresses[destination_index]);
                 let jitter = conditions.reordering_jitter * u32::from((random_state >> 32) as u8) / 256;
                 let due_at = *idle_at + conditions.one_way_delay + jitter;
-                let entry = Reverse((due_at, packet_count, route, buffer[..size_bytes].to_vec()));
-                delayed_packets.extend(std::iter::repeat_n(entry, 1 + conditions.duplicate_count));
+                let packet_bytes =
+                    if conditions.corrupts_segmented_sends { size_bytes } else { segment_bytes };
+                for packet in buffer[..size_bytes].chunks(packet_bytes.max(1)) {
+                    packet_count += 1;
+                    let entry = Reverse((due_at, packet_count, route, packet.to_vec()));
+                    delayed_packets.extend(std::iter::repeat_n(entry, 1 + conditions.duplicate_count));
+                }
             }
         }
         let now = Instant::now();

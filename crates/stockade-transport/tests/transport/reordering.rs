@@ -137,3 +137,39 @@ fn slices_and_stream_data_arrive_on_a_path_that_corrupts_segmented_sends() {
     assert!(group.send_frame(0, 1, Bulk, create_frame(0, 2_000_000)));
     group.run_until(|group| !group.get_frames(1, Bulk).is_empty());
 }
+
+/// Each step sends a duplicated frame, whose copies are a segmented send below the MTU.
+fn connect_over_path_without_large_sends() -> Group {
+    let mut group = connect_over_duplicating_path(0);
+    group.relay.as_ref().unwrap().lock_state().conditions.max_segmented_send_bytes = Some(1472);
+    group.run_for(Duration::from_millis(500), |group| {
+        _ = group.send_frame(0, 1, Duplicated, create_frame(0, 100))
+    });
+    group
+}
+
+#[test]
+fn stream_data_arrives_on_a_path_that_loses_segmented_sends_above_the_mtu() {
+    let mut group = connect_over_path_without_large_sends();
+    assert!(group.send_frame(0, 1, Bulk, create_frame(0, 2_000_000)));
+    group.run_until(|group| {
+        group.send_frame(0, 1, Duplicated, create_frame(0, 100));
+        group.run_for(Duration::from_millis(40), |_| {});
+        !group.get_frames(1, Bulk).is_empty()
+    });
+}
+
+#[test]
+fn slices_arrive_on_a_path_that_loses_segmented_sends_above_the_mtu() {
+    let mut group = connect_over_path_without_large_sends();
+    let slice: Vec<_> = (0..20).map(|index| create_frame(index, 1000)).collect();
+    group.run_until(|group| {
+        group.replicas[1].frames.clear();
+        group.send_frame(0, 1, Duplicated, create_frame(0, 100));
+        group.run_for(Duration::from_millis(20), |_| {});
+        slice.iter().for_each(|symbol| _ = group.send_frame(0, 1, Datagram, symbol.clone()));
+        group.run_for(Duration::from_millis(20), |_| {});
+        group.get_stats(0, 1).lost_packets >= 100
+            && slice.iter().all(|symbol| group.get_frames(1, Datagram).contains(symbol))
+    });
+}
