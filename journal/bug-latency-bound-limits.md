@@ -15,6 +15,18 @@ honest, and host 3 is hostile and pretends to be slow. Then refusing half breaks
 **`admits_new_load_of_half_the_capacity_beside_filler`.** Let hosts 1, 5 and 6 each begin to offer 2.3 MB/s at a capacity of 4.5. Any one of them can be the honest one, and
 one of them gets at most 1.5, which is 65%. The test's fillers offer more, so serving the lowest demand first might pass it, but they need only offer as much as host 1.
 The argument does not cover the whole loss: host 1 gets 28%, because the controller also protects the latency of established load.
+A trace shows no wrong rule behind that. The three lanes get equal bytes, and the controller settles where the other members' p99 is just within its bound of 169 ms.
+With the spare fraction fixed, from 3 to 12 s after the onset:
+
+| Spare fraction | Admitted at host 1 | p99 of small messages at other members |
+|---|---|---|
+| Controlled, as now (about 0.11) | 19% | 163 to 168 ms |
+| 0.1 | 15% | 155 to 160 ms |
+| 0.2 | 31% | 172 to 184 ms |
+| 0.3 | 46% | 184 to 191 ms |
+| 0.42, the whole capacity | 63% | 201 to 207 ms |
+
+So on these links every larger share for host 1, which the fillers get too, breaks the bound for the others. That holds for this protocol's cost per byte, and is no proof for others.
 
 **`replaces_a_leader_that_chooses_who_can_decode`.** The leader withholds data from `f` honest members. The other `f + 1` honest members receive the same frames as under an honest
 leader whose `f` hostile members claim to lack the data, and a missing frame has no proof. If they replace the first, `f` members can replace the second.
@@ -52,3 +64,5 @@ for that switch gives 622 and 980 ms. Recoding under any load gives 326 and 580 
 **`replaces_a_leader_that_holds_every_lane_at_the_overdue_rate`.** A correct leader can hold the new load of fewer than half of the members at the least spare rate, 533 kB/s for all of them, and a hostile
 one can imitate the late commits that justify it. The test's leader stays below even that. A check like `BulkWait` for the main lane was considered and not built. It would raise the
 floor only two to four times, and one timely batch would restart it, since admission keeps a throttled lane's queue short.
+A deficit that never restarts would avoid that, but the leader can pay it with its colluders' filler. A lane is then owed only its share of 533 kB/s:
+41 kB/s at 13 members and 13 kB/s at 40, against the 30 kB/s of the test. Only a higher least spare rate would help, and twice that rate already takes p99 to 160 ms in the table above.

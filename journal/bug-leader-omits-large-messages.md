@@ -13,6 +13,18 @@ account for it. Each lane counts up to the most that fair queueing can give it b
 4 minutes at 13 loaded members, and 15 minutes if four colluders add large messages. A correct leader at the least spare rate really needs minutes
 behind `f` members' filler. The bound is loose in counting established load as spare, which a voter cannot exclude: a restarted leader knows no established load.
 
+**Second attempt, not kept.** The limit per lane was lowered in the simulator, with 600 kB/s of small messages and one omitted message of 40 kB per member.
+
+| Limit per lane, without the ordered large messages | Leader replaced, 4 members | 13 members |
+|---|---|---|
+| 8.6 MB, about as now | 31 s | Not within 60 s |
+| 4.5 MB: the own turns count with their real sizes | 23 s | Not within 60 s |
+| 0.2 MB: no allowance for fragments that travel ahead either | 16 s | 20 s |
+
+The second row is still minutes. The third passes the test, but holds only for a message of one fragment, which never waits for room to travel ahead. For a larger one, `f` members' unordered fragments could
+get a correct leader accused. That did not happen in two runs with `f` fillers, in which a correct leader took 5 s (7 members) and 12 s (13) for 2 MiB, but they were not the worst case.
+A bound that does not grow with the load needs a scheduler that reserves a rate for large messages. That rate would come out of the least spare rate, on which the other checks of the leader rely, and was not built.
+
 **Tests.** `replaces_a_leader_that_omits_the_large_messages_of_all_members`, `each_lane_excuses_a_finite_wait` and
 `no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler`.
 `replaces_a_leader_that_omits_large_messages_under_load_within_20_seconds` is expected to fail.
