@@ -14,3 +14,9 @@ The start still fails if the sector holds a block that has a commit vote and is 
 
 **Tests.** `starts_with_a_permanently_unreadable_sector_in_the_log`, `loses_no_block_with_a_commit_vote_whichever_page_is_unreadable` and the
 tests after it. Real processes ran with `EIO` on a random page of the newest segment, through `LD_PRELOAD`.
+
+## In a snapshot's files
+
+A model tester of disks found that an unreadable `manifest` or `standing` still failed every start, without naming the file. One such snapshot is now left out if another
+has a standing. Its files are kept until a later snapshot is deleted, and a log that has no other state to replay from still fails the start.
+The test is `opens_beside_one_unreadable_snapshot_and_keeps_its_files_until_a_later_one_is_deleted`.

@@ -10,7 +10,7 @@ use std::{
     io::{self, Read, Write},
     ops::RangeInclusive,
     os::unix::fs::{FileExt, MetadataExt},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Arc, Mutex},
 };
 
@@ -33,6 +33,24 @@ const EXTENSIONS: [&str; 3] = ["manifest", "data", "standing"];
 pub struct SnapshotStore {
     directory: PathBuf,
     manifests: Mutex<BTreeMap<SnapshotId, Arc<SnapshotManifest>>>,
+    /// Its files may be intact, so they are kept until a later snapshot is deleted.
+    unreadable: Mutex<Option<UnreadableSnapshot>>,
+}
+
+/// A snapshot whose manifest or standing could not be read at the start.
+struct UnreadableSnapshot {
+    height: u64,
+    manifest_path: PathBuf,
+    cause: String,
+}
+
+/// Returns `None` if the file does not exist. An error names the file.
+fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
+    match fs::read(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display()))),
+        Ok(content) => Ok(Some(content)),
+    }
 }
 
 /// A data file whose chunks may be missing or damaged.
@@ -142,20 +160,52 @@ impl Write for ChunkWriter {
 }
 
 impl SnapshotStore {
-    /// Ignores damaged manifests, whose files are deleted with the next snapshot. A failed read is an error.
+    /// Ignores damaged manifests, whose files are deleted with the next snapshot. A failed read is an error, except
+    /// that of one snapshot beside another that has a standing.
     pub fn open(directory: PathBuf) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
-        let store = Self { directory, manifests: Mutex::default() };
+        let store = Self { directory, manifests: Mutex::default(), unreadable: Mutex::default() };
+        let (mut failures, mut has_standing) = (Vec::new(), false);
         for entry in store.directory.read_dir()? {
             let path = entry?.path();
-            if path.extension().is_some_and(|extension| extension == "manifest")
-                && let Some(manifest) = SnapshotManifest::decode(&fs::read(&path)?)
-                && path == store.get_path(manifest.compute_id(), "manifest")
-            {
-                lock(&store.manifests).insert(manifest.compute_id(), Arc::new(manifest));
+            if path.extension().is_some_and(|extension| extension == "manifest") {
+                match store.load_manifest(&path) {
+                    Ok(is_standing_intact) => has_standing |= is_standing_intact,
+                    Err(error) => failures.push((path, error)),
+                }
             }
         }
+        if let Some((manifest_path, error)) = failures.pop() {
+            let height =
+                manifest_path.file_name().and_then(|name| name.to_str()?.split_once('-')?.0.parse().ok());
+            let Some(height) = height.filter(|_| has_standing && failures.is_empty()) else {
+                return Err(error);
+            };
+            tracing::warn!(height, %error, "a snapshot is unreadable, so it is not used");
+            *lock(&store.unreadable) =
+                Some(UnreadableSnapshot { height, manifest_path, cause: error.to_string() });
+        }
         Ok(store)
+    }
+
+    /// Lists the snapshot unless its manifest is damaged, and returns whether it has an intact standing.
+    fn load_manifest(&self, path: &Path) -> io::Result<bool> {
+        let manifest = read_optional_file(path)?.and_then(|content| SnapshotManifest::decode(&content));
+        let Some(manifest) =
+            manifest.filter(|manifest| path == self.get_path(manifest.compute_id(), "manifest"))
+        else {
+            return Ok(false);
+        };
+        let standing = self.read_standing(manifest.compute_id())?;
+        lock(&self.manifests).insert(manifest.compute_id(), Arc::new(manifest));
+        Ok(standing.is_some())
+    }
+
+    fn read_standing(&self, id: SnapshotId) -> io::Result<Option<SnapshotStanding>> {
+        let content = read_optional_file(&self.get_path(id, "standing"))?;
+        Ok(content
+            .and_then(|content| SnapshotStanding::decode(&content))
+            .filter(|standing| standing.offer.id == id))
     }
 
     fn get_path(&self, id: SnapshotId, extension: &str) -> PathBuf {
@@ -173,7 +223,11 @@ impl SnapshotStore {
     /// Deletes every file that belongs neither to a complete snapshot nor to `kept`.
     fn delete_other_files(&self, kept: Option<SnapshotId>) -> io::Result<()> {
         let ids = self.list_ids().into_iter().chain(kept);
-        let kept_paths: Vec<_> = ids.flat_map(|id| EXTENSIONS.map(|name| self.get_path(id, name))).collect();
+        let mut kept_paths: Vec<_> =
+            ids.flat_map(|id| EXTENSIONS.map(|name| self.get_path(id, name))).collect();
+        if let Some(unreadable) = &*lock(&self.unreadable) {
+            kept_paths.extend(EXTENSIONS.map(|name| unreadable.manifest_path.with_extension(name)));
+        }
         for entry in self.directory.read_dir()? {
             let path = entry?.path();
             if path.extension().is_some_and(|name| EXTENSIONS.iter().any(|extension| name == *extension))
@@ -187,6 +241,7 @@ impl SnapshotStore {
 
     pub fn delete_snapshot(&self, id: SnapshotId) {
         lock(&self.manifests).remove(&id);
+        lock(&self.unreadable).take_if(|unreadable| unreadable.height < id.height);
         if let Err(error) =
             EXTENSIONS.into_iter().try_for_each(|name| fs::remove_file(self.get_path(id, name)))
             && error.kind() != io::ErrorKind::NotFound
@@ -207,12 +262,7 @@ impl SnapshotStore {
     /// Returns the inputs that tell a starting replica about its snapshots.
     pub fn describe_snapshots(&self) -> io::Result<Vec<ServiceInput>> {
         let describe_snapshot = |id| {
-            let content = match fs::read(self.get_path(id, "standing")) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
-                result => result?,
-            };
-            let standing = SnapshotStanding::decode(&content).filter(|standing| standing.offer.id == id);
-            Ok(standing.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded))
+            Ok(self.read_standing(id)?.map_or(ServiceInput::SnapshotStored(id), ServiceInput::StandingLoaded))
         };
         self.list_ids().into_iter().map(describe_snapshot).collect()
     }
@@ -331,7 +381,12 @@ impl SnapshotStore {
                 Err(error) => return Err(error),
             }
         }
-        Ok(None)
+        match &*lock(&self.unreadable) {
+            Some(unreadable) if heights.contains(&unreadable.height) => {
+                Err(io::Error::other(unreadable.cause.clone()))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn open_snapshot(&self, id: SnapshotId, manifest: Arc<SnapshotManifest>) -> io::Result<PartialSnapshot> {
@@ -440,6 +495,40 @@ mod tests {
         let path = store.get_path(manifest.compute_id(), "manifest");
         fs::remove_file(&path).and_then(|()| fs::create_dir(&path)).unwrap();
         assert!(SnapshotStore::open(directory.path().into()).is_err());
+    }
+
+    #[test]
+    fn opens_beside_one_unreadable_snapshot_and_keeps_its_files_until_a_later_one_is_deleted() {
+        for extension in ["manifest", "standing"] {
+            let (directory, store, manifest) = create_store(b"state");
+            let create_snapshot = |store: &SnapshotStore, height| {
+                let manifest =
+                    store.create_snapshot(height, |output| output.write_all(b"newer").map(|()| 0), None);
+                manifest.unwrap().compute_id()
+            };
+            let (id, other_id) = (manifest.compute_id(), create_snapshot(&store, 128));
+            // The read of a link to a directory fails.
+            let path = store.get_path(id, extension);
+            drop(fs::remove_file(&path));
+            std::os::unix::fs::symlink(".", &path).unwrap();
+            let error = SnapshotStore::open(directory.path().into()).err().unwrap();
+            assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+
+            let (signature_count, certified_tag) = (0u32, 1u8);
+            store
+                .write_standing(
+                    &borsh::from_slice(&encode(&(other_id, signature_count, certified_tag))).unwrap(),
+                )
+                .unwrap();
+            let store = SnapshotStore::open(directory.path().into()).unwrap();
+            assert_eq!((store.list_ids(), store.describe_snapshots().unwrap().len()), (vec![other_id], 1));
+            assert!(store.read_checkpoint(0..=127).is_err());
+            create_snapshot(&store, 192);
+            assert!(store.get_path(id, "data").exists() && path.is_symlink());
+            store.delete_snapshot(other_id);
+            create_snapshot(&store, 256);
+            assert!(!store.get_path(id, "data").exists() && !path.is_symlink());
+        }
     }
 
     #[test]
