@@ -310,6 +310,7 @@ impl NodeConfig {
             sync_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(sync_bytes_per_s),
             sync_budget_bytes_per_s: overrides.sync_bytes_per_s.unwrap_or(default.sync_bytes_per_s),
             queue_bytes: overrides.queue_bytes.unwrap_or(default.queue_bytes),
+            total_queue_bytes: None,
             window_bytes: overrides.window_bytes.unwrap_or(window_bytes),
             socket_buffer_bytes: overrides.socket_buffer_bytes.unwrap_or(default.socket_buffer_bytes),
             max_udp_payload_bytes: overrides.max_udp_payload_bytes.unwrap_or(default.max_udp_payload_bytes),

@@ -38,6 +38,9 @@ pub struct MemoryBudget {
     /// Submissions, delivered blocks, storage writes, catch-up and service calls.
     pub queue_bytes: u64,
     pub api_bytes: u64,
+    /// The limit that all links share, if `max_memory_bytes` has no room for a full send queue on each.
+    #[serde(skip)]
+    pub(crate) total_queue_bytes: Option<usize>,
 }
 
 impl MemoryBudget {
@@ -51,18 +54,27 @@ impl MemoryBudget {
         let parameters = &membership.epoch.parameters;
         let limits = config.to_transport_limits(parameters, member_count);
         let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, member_count, max_faulty);
-        // A correct member on a slow link fills its queue as a hostile one does.
-        let send_bytes = (member_count - 1) * MemoryBound::from_limits(&limits).send_bytes_per_peer;
         let queue_bytes =
             MAX_QUEUED_SUBMISSION_BYTES + 2 * get_max_event_bytes(parameters) + BACK_PRESSURE_BYTES;
-        Self {
+        let mut budget = Self {
             base_bytes: BASE_BYTES,
             lane_bytes: get_max_data_path_bytes(membership),
             deduplication_bytes: parameters.max_live_messages * DEDUPLICATION_ENTRY_BYTES,
-            transport_bytes: (receive_bytes + send_bytes) as u64,
+            transport_bytes: receive_bytes as u64,
             queue_bytes: queue_bytes as u64 + CATCH_UP_BYTES + u64::from(has_service) * SERVICE_BYTES,
             api_bytes: config.api.get_memory_bound_bytes(),
-        }
+            total_queue_bytes: None,
+        };
+        // A correct member on a slow link fills its queue as a hostile one does. A shared limit must leave one full
+        // queue to the correct members.
+        let link_bytes = MemoryBound::from_limits(&limits).send_bytes_per_peer as u64;
+        let link_count = member_count as u64 - 1;
+        let reserve_bytes = link_count * MemoryBound::RESERVE_BYTES_PER_PEER as u64;
+        let spare_bytes = config.max_memory_bytes.saturating_sub(budget.get_total_bytes());
+        let send_bytes = spare_bytes.max((max_faulty as u64 + 1) * link_bytes + reserve_bytes).min(link_count * link_bytes);
+        budget.transport_bytes += send_bytes;
+        budget.total_queue_bytes = (send_bytes < link_count * link_bytes).then(|| (send_bytes - reserve_bytes) as usize);
+        budget
     }
 
     /// Returns the size of each member's artifacts for which `max_memory_bytes` has room beside the budget.
@@ -74,7 +86,7 @@ impl MemoryBudget {
     }
 
     pub fn get_total_bytes(&self) -> u64 {
-        let Self { base_bytes, lane_bytes, deduplication_bytes, transport_bytes, queue_bytes, api_bytes } =
+        let Self { base_bytes, lane_bytes, deduplication_bytes, transport_bytes, queue_bytes, api_bytes, .. } =
             self;
         base_bytes + lane_bytes + deduplication_bytes + transport_bytes + queue_bytes + api_bytes
     }
@@ -119,6 +131,22 @@ mod tests {
         let send_bytes = 26 * MemoryBound::from_limits(&limits).send_bytes_per_peer as u64;
         assert!(budget.get_total_bytes() - send_bytes <= 768 << 20, "{budget:?}");
         assert!(budget.get_total_bytes() <= 960 << 20, "{budget:?}");
+    }
+
+    #[test]
+    fn links_share_a_limit_if_max_memory_bytes_has_no_room_for_all_send_queues() {
+        let parameters = Parameters { lane_window_bytes: 64 << 20, ..Parameters::for_new_group() };
+        let membership = TestGroup::with_parameters(40, parameters).membership;
+        let address = "127.0.0.1:1".parse().unwrap();
+        let config = NodeConfig::new(membership.group_id, ReplicaId::from_index(0), address, address);
+        let budget = MemoryBudget::from_config(&config, &membership);
+        assert_eq!(budget.get_total_bytes(), config.max_memory_bytes);
+        let limits = config.to_transport_limits(&membership.epoch.parameters, 40);
+        let total_queue_bytes = budget.total_queue_bytes.unwrap();
+        assert!(total_queue_bytes >= 14 * MemoryBound::from_limits(&limits).send_bytes_per_peer);
+        let receive_bytes = MemoryBound::get_group_receive_bytes(&limits, 40, 13);
+        let expected_bytes = receive_bytes + total_queue_bytes + 39 * MemoryBound::RESERVE_BYTES_PER_PEER;
+        assert_eq!(budget.transport_bytes, expected_bytes as u64);
     }
 
     #[test]

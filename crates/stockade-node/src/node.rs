@@ -134,6 +134,11 @@ pub fn run_wrapped_service<P: Protocol>(
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
     let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
     let storage_config = config.to_storage_config(key.get_public_key());
+    let has_service = service.is_some() || config.service.socket_path.is_some();
+    // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
+    if stockade_storage::needs_conversion(&storage_config) {
+        MemoryBudget::from_parts(config, epochs.get_newest(), has_service).check_limit(config.max_memory_bytes)?;
+    }
     let read_snapshot = |heights| {
         SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)
     };
@@ -154,9 +159,8 @@ pub fn run_wrapped_service<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
-    let has_service = service.is_some() || config.service.socket_path.is_some();
-    MemoryBudget::from_parts(config, epochs.get_newest(), has_service)
-        .check_limit(config.max_memory_bytes)?;
+    let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
+    memory.check_limit(config.max_memory_bytes)?;
 
     let latencies = notifier.latencies.clone();
     let mut api_config = config.clone();
@@ -168,7 +172,8 @@ pub fn run_wrapped_service<P: Protocol>(
     if let Some(warning) = config.describe_bandwidth_shortfall(newest_epoch) {
         tracing::warn!("{warning}");
     }
-    let limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
+    let mut limits = config.to_transport_limits(&newest_epoch.parameters, newest_epoch.members.len());
+    limits.total_queue_bytes = memory.total_queue_bytes;
     let service = ServiceHost::start(config, epochs.get_newest(), service, reader.clone(), &notifier)?;
     let history = HistoryServer::start(service.create_history_reader(), &limits, notifier.clone())?;
     let _damage_monitor = crate::damage_monitor::start_damage_monitor(reader.clone(), notifier.clone())?;

@@ -294,6 +294,13 @@ impl Disk {
     }
 }
 
+/// Returns whether the directory has an intact identity of format version 1, which [`crate::open`] would convert.
+pub fn needs_conversion(config: &StorageConfig) -> bool {
+    let content = read_identity(&config.directory, config.group_id).unwrap_or_default();
+    let identity = decode_identity(&content, &config.directory, config.group_id).ok().flatten();
+    identity.is_some_and(|(_, salt)| content == encode_identity(1, config, salt))
+}
+
 /// Returns both copies of the identity: checksum, magic, version, group id, public key and salt.
 pub fn encode_identity(version: u16, config: &StorageConfig, salt: u64) -> Vec<u8> {
     let mut content = encode(&(MAGIC, version, config.group_id, config.public_key, salt));

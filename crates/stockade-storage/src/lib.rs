@@ -56,6 +56,7 @@ use std::{
 
 pub use config::StorageConfig;
 pub use copy::{LogCopy, copy_log, open_copy};
+pub use disk::needs_conversion;
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;
 pub use import::{LogImport, delete_id_runs_above, finish_import, list_replaced_logs};

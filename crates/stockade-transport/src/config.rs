@@ -81,6 +81,9 @@ pub struct Limits {
     /// Frames that wait for one member, on its streams together and on its unreliable channels together. The
     /// limits are never lower than a block needs; see [`Self::get_stream_queue_bytes`].
     pub queue_bytes: usize,
+    /// Queued and unacknowledged stream frames to all members together. Beyond it, a stream accepts frames only within
+    /// [`STREAM_RESERVE_BYTES`].
+    pub total_queue_bytes: Option<usize>,
     /// Flow-control window of a link, in each direction. One stream may use three quarters of it.
     pub window_bytes: usize,
     /// Kernel receive and send buffer of each socket. Linux caps it at `net.core.rmem_max` and `wmem_max`.
@@ -110,6 +113,7 @@ impl Default for Limits {
             sync_budget_bytes_per_s: u64::MAX,
             max_frame_bytes: 3 << 20,
             queue_bytes: 1 << 20,
+            total_queue_bytes: None,
             window_bytes: 1 << 20,
             socket_buffer_bytes: 2 << 20,
             max_udp_payload_bytes: MAX_UDP_PAYLOAD_BYTES,

@@ -28,6 +28,9 @@ pub struct MemoryBound {
 }
 
 impl MemoryBound {
+    /// What one link may hold beyond `total_queue_bytes`.
+    pub const RESERVE_BYTES_PER_PEER: usize = STREAM_COUNT * STREAM_RESERVE_BYTES;
+
     pub fn from_limits(limits: &Limits) -> Self {
         let reassembly_bytes = get_max_held_bytes(limits) / 8 + READ_TABLE_BYTES;
         let entry_count = get_max_run_count(limits) / 2 + get_max_unacknowledged_packets(limits);
@@ -40,7 +43,7 @@ impl MemoryBound {
                 + shard_bytes
                 + 2 * MAX_ARRIVALS_BYTES
                 + (1 + HANDSHAKE_SLOT_COUNT) * CONNECTION_STATE_BYTES,
-            send_bytes_per_peer: limits.get_stream_queue_bytes() + STREAM_COUNT * STREAM_RESERVE_BYTES,
+            send_bytes_per_peer: limits.get_stream_queue_bytes() + Self::RESERVE_BYTES_PER_PEER,
         }
     }
 

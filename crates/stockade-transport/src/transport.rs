@@ -25,6 +25,7 @@ use crate::{
     scheduler::{Scheduler, create_budget},
     shard::ShardEncoder,
     socket::{ReadBatch, Route, Socket},
+    stream::get_stream_index,
     tls::Identity,
 };
 
@@ -212,11 +213,15 @@ impl Transport {
     /// Returns false and counts a drop if there is no link, the queue is full or the frame is too large.
     pub fn send_frame(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) -> bool {
         let Some(index) = self.get_peer_index(peer) else { return false };
-        let Peer { link, account, .. } = &mut self.peers[index];
         let limits = &self.context.limits;
+        let spare_bytes = limits.total_queue_bytes.filter(|_| get_stream_index(channel).is_some()).map_or(usize::MAX, |limit_bytes| {
+            let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
+            limit_bytes.saturating_sub(links.map(|link| link.get_retained_bytes()).sum())
+        });
+        let Peer { link, account, .. } = &mut self.peers[index];
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)
-                && link.has_room_for(channel, frame.len(), limits)
+                && link.has_room_for(channel, frame.len(), spare_bytes, limits)
         });
         account.stats.queue_drops += u64::from(link.is_none());
         link.map(|link| link.queue_frame(peer, channel, frame, &mut self.encoder)).is_some()
