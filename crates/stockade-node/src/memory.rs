@@ -71,9 +71,12 @@ impl MemoryBudget {
         let link_count = member_count as u64 - 1;
         let reserve_bytes = link_count * MemoryBound::RESERVE_BYTES_PER_PEER as u64;
         let spare_bytes = config.max_memory_bytes.saturating_sub(budget.get_total_bytes());
-        let send_bytes = spare_bytes.max((max_faulty as u64 + 1) * link_bytes + reserve_bytes).min(link_count * link_bytes);
+        let send_bytes = spare_bytes
+            .max((max_faulty as u64 + 1) * link_bytes + reserve_bytes)
+            .min(link_count * link_bytes);
         budget.transport_bytes += send_bytes;
-        budget.total_queue_bytes = (send_bytes < link_count * link_bytes).then(|| (send_bytes - reserve_bytes) as usize);
+        budget.total_queue_bytes =
+            (send_bytes < link_count * link_bytes).then(|| (send_bytes - reserve_bytes) as usize);
         budget
     }
 
@@ -86,8 +89,9 @@ impl MemoryBudget {
     }
 
     pub fn get_total_bytes(&self) -> u64 {
-        let Self { base_bytes, lane_bytes, deduplication_bytes, transport_bytes, queue_bytes, api_bytes, .. } =
-            self;
+        let Self {
+            base_bytes, lane_bytes, deduplication_bytes, transport_bytes, queue_bytes, api_bytes, ..
+        } = self;
         base_bytes + lane_bytes + deduplication_bytes + transport_bytes + queue_bytes + api_bytes
     }
 

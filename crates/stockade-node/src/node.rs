@@ -137,7 +137,8 @@ pub fn run_wrapped_service<P: Protocol>(
     let has_service = service.is_some() || config.service.socket_path.is_some();
     // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
     if stockade_storage::needs_conversion(&storage_config) {
-        MemoryBudget::from_parts(config, epochs.get_newest(), has_service).check_limit(config.max_memory_bytes)?;
+        MemoryBudget::from_parts(config, epochs.get_newest(), has_service)
+            .check_limit(config.max_memory_bytes)?;
     }
     let read_snapshot = |heights| {
         SnapshotStore::open(config.data_directory.join(SNAPSHOT_DIRECTORY))?.read_checkpoint(heights)

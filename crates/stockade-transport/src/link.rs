@@ -179,13 +179,25 @@ impl Link {
         self.queues.iter().any(|queue| queue.get_queued_bytes() > 0)
     }
 
-    pub fn has_room_for(&self, channel: Channel, frame_bytes: usize, limits: &Limits) -> bool {
+    /// Returns the size of the queued and unacknowledged stream frames.
+    pub fn get_retained_bytes(&self) -> usize {
+        self.queues.iter().map(FrameQueue::get_retained_bytes).sum()
+    }
+
+    /// `spare_bytes` is what is left of `total_queue_bytes`.
+    pub fn has_room_for(
+        &self,
+        channel: Channel,
+        frame_bytes: usize,
+        spare_bytes: usize,
+        limits: &Limits,
+    ) -> bool {
         let Some(stream_index) = stream::get_stream_index(channel) else {
             return self.datagrams.get_queued_bytes(channel) < limits.get_datagram_queue_bytes();
         };
         let size_bytes = frame_bytes + RETAINED_ENTRY_BYTES;
-        let total_bytes: usize = self.queues.iter().map(FrameQueue::get_retained_bytes).sum();
-        total_bytes + size_bytes <= limits.get_stream_queue_bytes()
+        (size_bytes <= spare_bytes
+            && self.get_retained_bytes() + size_bytes <= limits.get_stream_queue_bytes())
             || self.queues[stream_index].get_retained_bytes() + size_bytes <= STREAM_RESERVE_BYTES
     }
 

@@ -214,10 +214,13 @@ impl Transport {
     pub fn send_frame(&mut self, peer: ReplicaId, channel: Channel, frame: Bytes) -> bool {
         let Some(index) = self.get_peer_index(peer) else { return false };
         let limits = &self.context.limits;
-        let spare_bytes = limits.total_queue_bytes.filter(|_| get_stream_index(channel).is_some()).map_or(usize::MAX, |limit_bytes| {
-            let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
-            limit_bytes.saturating_sub(links.map(|link| link.get_retained_bytes()).sum())
-        });
+        let spare_bytes = limits.total_queue_bytes.filter(|_| get_stream_index(channel).is_some()).map_or(
+            usize::MAX,
+            |limit_bytes| {
+                let links = self.peers.iter().filter_map(|peer| peer.link.as_ref());
+                limit_bytes.saturating_sub(links.map(|link| link.get_retained_bytes()).sum())
+            },
+        );
         let Peer { link, account, .. } = &mut self.peers[index];
         let link = link.as_mut().filter(|link| {
             frame.len() <= limits.get_max_frame_bytes(channel)

@@ -190,11 +190,16 @@ fn largest_frame_is_accepted_as_soon_as_the_previous_one_has_left_the_queue() {
 #[test]
 fn paused_readers_share_total_queue_bytes_and_leave_the_reserves() {
     let total_bytes = 2_000_000;
-    let limits = Limits { total_queue_bytes: Some(total_bytes), idle_timeout: Duration::from_secs(60), ..Limits::default() };
+    let limits = Limits {
+        total_queue_bytes: Some(total_bytes),
+        idle_timeout: Duration::from_secs(60),
+        ..Limits::default()
+    };
     let mut group = Group::connect(&[&limits; 4], None);
     group.replicas[1..3].iter_mut().for_each(|replica| replica.is_paused = true);
     let frame = create_frame(0, 200_000);
-    let accepted_count = (0..100).filter(|index| group.send_frame(0, 1 + index % 2, Batch, frame.clone())).count();
+    let accepted_count =
+        (0..100).filter(|index| group.send_frame(0, 1 + index % 2, Batch, frame.clone())).count();
     assert_eq!(accepted_count, total_bytes / frame.len() - 1, "each frame also counts its queue entry");
     assert!(!group.send_frame(0, 3, Batch, frame.clone()));
     group.exchange_frames(0, 3);
