@@ -151,8 +151,11 @@ fn opens_a_directory_of_version_1_and_raises_its_version() {
     let (config, identity_path) =
         (create_config(directory.path(), &history), directory.path().join("identity"));
     fs::write(&identity_path, encode_identity(1, &config, 7)).unwrap();
+    assert!(needs_conversion(&config));
     drop(Fixture::create_filled(&config, &history));
     fs::write(&identity_path, encode_identity(1, &config, 7)).unwrap();
+    assert!(needs_conversion(&config));
     Fixture::open(&config).unwrap().check_all_reads(&history);
     assert!(fs::read(&identity_path).unwrap() == encode_identity(2, &config, 7));
+    assert!(!needs_conversion(&config));
 }
