@@ -8,6 +8,7 @@
 //! two batches from being a proof.
 //! Nor need they hold the newest proposal. So the replica never proposes in a view that it may have led before the
 //! start. Other votes repeat an honest leader's digest, and so are no proof either.
+//! A new group's first view is granted by `q - 1` members, each to one start of its leader, so two starts never share it.
 //! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
 
 use stockade_consensus::{Orderer, select_largest};
@@ -67,6 +68,12 @@ pub(crate) struct SigningGuard {
     /// The epoch that ordered it. Every later epoch began after the start.
     start_epoch: Option<u64>,
     gap_since: Option<Instant>,
+    /// The members that have granted view 0 of epoch 0 to this start.
+    first_view_grantors: MemberSet,
+    /// The nonce of the newest query from the leader of that view. It is final once `has_synced_statement` is set.
+    first_leader_nonce: Option<Digest>,
+    /// Once set, every later start from this disk has an incarnation in its `initial_state`, and grants nothing.
+    has_synced_statement: bool,
 }
 
 impl SigningGuard {
@@ -81,6 +88,9 @@ impl SigningGuard {
             awaited_batch: None,
             start_epoch: None,
             gap_since: None,
+            first_view_grantors: MemberSet::EMPTY,
+            first_leader_nonce: None,
+            has_synced_statement: false,
         }
     }
 
@@ -116,22 +126,64 @@ impl SigningGuard {
         }
     }
 
-    fn is_view_unconfirmed(&self, epoch: u64, view: u64) -> bool {
+    pub fn record_query(&mut self, group: &Group, peer: ReplicaId, nonce: Digest) {
+        if is_first_leader(group, peer) && !(self.has_synced_statement && self.first_leader_nonce.is_some()) {
+            self.first_leader_nonce = Some(nonce);
+        }
+    }
+
+    /// Returns whether the answer to `peer`'s query with `nonce` grants view 0 of epoch 0.
+    pub fn is_first_view_granted(&self, group: &Group, peer: ReplicaId, nonce: Digest) -> bool {
+        self.initial_state.incarnation.is_none()
+            && self.has_synced_statement
+            && is_first_leader(group, peer)
+            && self.first_leader_nonce == Some(nonce)
+    }
+
+    /// Returns the sender and the nonce of a query to answer again, because the answer has become a grant.
+    pub fn record_synced_statement(&mut self, group: &Group) -> Option<(ReplicaId, Digest)> {
+        if std::mem::replace(&mut self.has_synced_statement, true) {
+            return None;
+        }
+        let (leader, nonce) = (group.membership.get_leader(0), self.first_leader_nonce?);
+        self.is_first_view_granted(group, leader, nonce).then_some((leader, nonce))
+    }
+
+    pub fn record_first_view_grant(&mut self, group: &Group, peer: ReplicaId) {
+        if is_first_leader(group, group.id) && group.peers.members.contains(peer) {
+            self.first_view_grantors.insert(peer);
+        }
+    }
+
+    /// Returns whether only missing grants keep this replica from proposing in view 0 of epoch 0.
+    fn needs_first_view_grants(&self, group: &Group) -> bool {
+        is_first_leader(group, group.id)
+            && self.unconfirmed_views.is_some_and(|views| views.lowest_view > (0, 0))
+            && self.first_view_grantors.len() + 1 < group.membership.thresholds.quorum
+    }
+
+    fn select_queried_members(&self, group: &Group) -> MemberSet {
+        let needs_grants = self.needs_first_view_grants(group);
+        group.peers.members - if needs_grants { self.first_view_grantors } else { self.answered }
+    }
+
+    fn is_view_unconfirmed(&self, group: &Group, epoch: u64, view: u64) -> bool {
         // An epoch's first view needs no leave votes, so the members that answered need not have entered it.
         let may_precede_start = view == 0 && self.start_epoch.is_none_or(|start_epoch| epoch <= start_epoch);
         self.unconfirmed_views.is_some_and(|views| {
             (views.lowest_view..=views.own_view.max(views.highest_started_view)).contains(&(epoch, view))
                 || (may_precede_start && epoch > views.own_view.0)
+                || ((epoch, view) == (0, 0) && self.needs_first_view_grants(group))
         })
     }
 
     pub fn may_propose(&self, group: &Group, orderer: &Orderer) -> bool {
-        !self.is_view_unconfirmed(group.membership.epoch.number, orderer.get_view())
+        !self.is_view_unconfirmed(group, group.membership.epoch.number, orderer.get_view())
     }
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
         let is_query_open =
-            self.unconfirmed_views.is_some() && !(group.peers.members - self.answered).is_empty();
+            self.unconfirmed_views.is_some() && !self.select_queried_members(group).is_empty();
         (group.role == Role::Recovering || is_query_open) && nonce == self.nonce
     }
 
@@ -170,7 +222,7 @@ impl SigningGuard {
         if group.role == Role::Voter {
             // Since the start, the replica has signed anything but a proposal in these views.
             return uncovered_prepare.is_some_and(|(PrepareStatement { block }, _)| {
-                self.is_view_unconfirmed(block.epoch, block.view)
+                self.is_view_unconfirmed(group, block.epoch, block.view)
                     && (group.delivered_epochs.get_membership(block.epoch))
                         .is_none_or(|membership| membership.get_leader(block.view) == group.id)
             });
@@ -200,7 +252,7 @@ impl SigningGuard {
             let is_rejoining = state.rejoin_nonce.is_some() && state.incarnation != Some(member.incarnation);
             return if is_rejoining { RoleStep::Observe } else { RoleStep::DiscardState };
         };
-        let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
+        let (unanswered, query) = (self.select_queried_members(group), Control::Query { nonce: self.nonce });
         let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
             if let Some(views) = &mut self.unconfirmed_views {
@@ -234,6 +286,11 @@ impl SigningGuard {
         }
         RoleStep::Confirm(unanswered, query)
     }
+}
+
+/// Returns whether the group is in epoch 0, and `member` leads its view 0.
+fn is_first_leader(group: &Group, member: ReplicaId) -> bool {
+    group.membership.epoch.number == 0 && group.membership.get_leader(0) == member
 }
 
 /// Returns an upper bound on the views that this key has started. Each needed the reports of `q - 1` other members.

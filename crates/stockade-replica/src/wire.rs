@@ -78,6 +78,8 @@ pub enum Control {
         nonce: Digest,
         epoch: u64,
         statements: Box<NewestStatements>,
+        /// The receiver leads view 0 of epoch 0, and the sender grants that view to no other nonce.
+        grants_first_view: bool,
     },
     /// A governance record for the receiver's lane, from a member that cannot use its own.
     Record(Bytes),

@@ -305,6 +305,16 @@ impl Replica {
         }
     }
 
+    fn answer_query(&mut self, peer: ReplicaId, nonce: stockade_types::Digest) {
+        let answer = Control::Answer {
+            nonce,
+            epoch: self.group.membership.epoch.number,
+            statements: Box::new(self.statements.get_statements(peer).clone()),
+            grants_first_view: self.guard.is_first_view_granted(&self.group, peer, nonce),
+        };
+        self.send_control(peer, Channel::Control, &answer);
+    }
+
     fn seal_batches(&mut self) {
         let (barrier_sequence, group) = (self.choose_barrier_sequence(), &self.group);
         let record_time = self.get_record_time();
@@ -484,6 +494,9 @@ impl Replica {
             || !self.orderer.publish_statement(self.group.id, (*epoch, *view), statement)
         {
             return;
+        }
+        if let Some((leader, nonce)) = self.guard.record_synced_statement(&self.group) {
+            self.answer_query(leader, nonce);
         }
         if let Some(vote) =
             effect.select_part(|_| if let Signed::Vote(vote) = statement { Some(*vote) } else { None })

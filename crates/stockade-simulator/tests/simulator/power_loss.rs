@@ -478,7 +478,10 @@ fn leader_on_an_old_copy_does_not_propose_in_a_view_that_f_hostile_members_conce
 }
 
 /// The first leader signs a proposal that nobody receives, and starts on the copy. No answer shows a signature of its key.
-fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> TestResult {
+fn restart_leader_on_a_copy_from_before_its_first_start(
+    final_height: usize,
+    restarted_hosts: &[HostId],
+) -> TestResult {
     let mut simulation = Simulation::start(create_idle_config(4))?;
     simulation.apply_fault(Fault::BackUpDisk(0))?;
     simulation.run_until(TIMEOUT, |simulation| simulation.get_blocks().len() >= final_height)?;
@@ -487,6 +490,7 @@ fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> 
     simulation.run_until(TIMEOUT, |_| frames.has_frame(|_, frame| get_proposal(frame).is_some()))?;
     // Its reports forget its commit votes, so the signing checker must count it as hostile.
     simulation.apply_fault(Fault::RestoreDisk { host: 0, is_exposed: false })?;
+    cycle_power(&mut simulation, restarted_hosts.iter().copied())?;
     simulation.apply_fault(Fault::Restart(0))?;
     let frames = FrameLog::install(&mut simulation, |_, _, frame| {
         if let Frame::Control { body: Control::Answer { statements, .. }, .. } = frame {
@@ -504,14 +508,32 @@ fn restart_leader_on_a_copy_from_before_its_first_start(final_height: usize) -> 
 
 #[test]
 fn leader_on_a_copy_from_before_its_first_start_does_not_propose_again() -> TestResult {
-    restart_leader_on_a_copy_from_before_its_first_start(4)
+    restart_leader_on_a_copy_from_before_its_first_start(4, &[])
 }
 
-/// It is the same start as that of a new group.
+/// Only the other members can tell this start from that of a new group.
 #[test]
-#[should_panic(expected = "the leader proposed in view 0 again")]
 fn leader_on_a_copy_from_before_its_first_start_does_not_propose_the_first_block_again() {
-    restart_leader_on_a_copy_from_before_its_first_start(0).unwrap();
+    restart_leader_on_a_copy_from_before_its_first_start(0, &[]).unwrap();
+}
+
+#[test]
+fn restarted_members_do_not_grant_the_first_view_again() -> TestResult {
+    restart_leader_on_a_copy_from_before_its_first_start(0, &[1, 2, 3])
+}
+
+#[test]
+fn new_group_keeps_its_first_leader_with_f_members_down_and_the_first_grants_lost() -> TestResult {
+    let mut simulation = Simulation::start(create_idle_config(7))?;
+    (5..7).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    let mut has_lost_grant = [false; 7];
+    FrameLog::install(&mut simulation, move |sender, _, frame| {
+        !matches!(frame, Frame::Control { body: Control::Answer { grants_first_view: true, .. }, .. })
+            || std::mem::replace(&mut has_lost_grant[sender], true)
+    });
+    simulation.run_until(TIMEOUT, |simulation| !simulation.get_blocks().is_empty())?;
+    assert_eq!(simulation.get_blocks()[0].header.view, 0);
+    Ok(())
 }
 
 /// Only the leader gets the closing certificate, and proposes in the next epoch. It starts on a copy from before the
