@@ -185,8 +185,13 @@ pub fn run_wrapped_service<P: Protocol>(
         .map_err(|cause| NodeError::AdminListen { path: config.admin_socket.clone(), cause })?;
     let waker = notifier.waker.get_or_init(|| transport.create_waker()).clone();
 
-    let replica_config =
-        ReplicaConfig { replica: config.replica, key, epochs: epochs.clone(), seed: generate_seed() };
+    let replica_config = ReplicaConfig {
+        replica: config.replica,
+        key,
+        epochs: epochs.clone(),
+        seed: generate_seed(),
+        is_first_start: crate::setup::record_first_start(&config.data_directory),
+    };
     let clock = Clock { origin: time::Instant::now() };
     let replica = Replica::start(clock.get_now(), replica_config.clone(), recovered, &mut replay);
     replay.check_reads()?;

@@ -22,6 +22,8 @@ pub struct ReplicaConfig {
     pub epochs: EpochChain,
     /// Fresh random bytes for each start: the source of nonces and of the choice among holders.
     pub seed: [u8; 32],
+    /// No process has started from this disk before. The host must durably record the start before it sets this.
+    pub is_first_start: bool,
 }
 
 #[derive(Clone, Debug)]

@@ -68,17 +68,20 @@ pub(crate) struct SigningGuard {
     /// The epoch that ordered it. Every later epoch began after the start.
     start_epoch: Option<u64>,
     gap_since: Option<Instant>,
-    /// The members that have granted view 0 of epoch 0 to this start.
+    /// No earlier process can have granted view 0 of epoch 0 from this disk.
+    may_grant_first_view: bool,
+    /// The start of that view's leader to which this replica has granted it.
+    granted_nonce: Option<Digest>,
+    /// The members that have granted it to this start.
     first_view_grantors: MemberSet,
-    /// The nonce of the newest query from the leader of that view. It is final once `has_synced_statement` is set.
-    first_leader_nonce: Option<Digest>,
-    /// Once set, every later start from this disk has an incarnation in its `initial_state`, and grants nothing.
-    has_synced_statement: bool,
 }
 
 impl SigningGuard {
-    pub fn new(entropy: &[u8; 32], signing_state: Option<SigningState>) -> Self {
+    pub fn new(entropy: &[u8; 32], signing_state: Option<SigningState>, is_first_start: bool) -> Self {
         Self {
+            may_grant_first_view: is_first_start && signing_state == Some(SigningState::default()),
+            granted_nonce: None,
+            first_view_grantors: MemberSet::EMPTY,
             nonce: Digest::of_value("stockade/start-nonce", entropy),
             initial_state: signing_state
                 .filter(|state| state.incarnation.is_some() || state.rejoin_nonce.is_none())
@@ -88,15 +91,12 @@ impl SigningGuard {
             awaited_batch: None,
             start_epoch: None,
             gap_since: None,
-            first_view_grantors: MemberSet::EMPTY,
-            first_leader_nonce: None,
-            has_synced_statement: false,
         }
     }
 
     /// Forgets what the disk has signed, and returns the nonce of the rejoin request.
     pub fn discard_state(&mut self) -> Digest {
-        *self = Self::new(&self.nonce.0, None);
+        *self = Self::new(&self.nonce.0, None, false);
         self.nonce
     }
 
@@ -126,45 +126,20 @@ impl SigningGuard {
         }
     }
 
-    pub fn record_query(&mut self, group: &Group, peer: ReplicaId, nonce: Digest) {
-        if is_first_leader(group, peer) && !(self.has_synced_statement && self.first_leader_nonce.is_some()) {
-            self.first_leader_nonce = Some(nonce);
-        }
-    }
-
     /// Returns whether the answer to `peer`'s query with `nonce` grants view 0 of epoch 0.
-    pub fn is_first_view_granted(&self, group: &Group, peer: ReplicaId, nonce: Digest) -> bool {
-        self.initial_state.incarnation.is_none()
-            && self.has_synced_statement
+    pub fn grant_first_view(&mut self, group: &Group, peer: ReplicaId, nonce: Digest) -> bool {
+        self.may_grant_first_view
             && is_first_leader(group, peer)
-            && self.first_leader_nonce == Some(nonce)
+            && *self.granted_nonce.get_or_insert(nonce) == nonce
     }
 
-    /// Returns the sender and the nonce of a query to answer again, because the answer has become a grant.
-    pub fn record_synced_statement(&mut self, group: &Group) -> Option<(ReplicaId, Digest)> {
-        if std::mem::replace(&mut self.has_synced_statement, true) {
-            return None;
-        }
-        let (leader, nonce) = (group.membership.get_leader(0), self.first_leader_nonce?);
-        self.is_first_view_granted(group, leader, nonce).then_some((leader, nonce))
+    pub fn record_first_view_grant(&mut self, peer: ReplicaId) {
+        self.first_view_grantors.insert(peer);
     }
 
-    pub fn record_first_view_grant(&mut self, group: &Group, peer: ReplicaId) {
-        if is_first_leader(group, group.id) && group.peers.members.contains(peer) {
-            self.first_view_grantors.insert(peer);
-        }
-    }
-
-    /// Returns whether only missing grants keep this replica from proposing in view 0 of epoch 0.
-    fn needs_first_view_grants(&self, group: &Group) -> bool {
-        is_first_leader(group, group.id)
-            && self.unconfirmed_views.is_some_and(|views| views.lowest_view > (0, 0))
-            && self.first_view_grantors.len() + 1 < group.membership.thresholds.quorum
-    }
-
-    fn select_queried_members(&self, group: &Group) -> MemberSet {
-        let needs_grants = self.needs_first_view_grants(group);
-        group.peers.members - if needs_grants { self.first_view_grantors } else { self.answered }
+    fn lacks_first_view_grants(&self, group: &Group) -> bool {
+        let grant_count = (self.first_view_grantors & group.membership.members).len();
+        is_first_leader(group, group.id) && grant_count + 1 < group.membership.thresholds.quorum
     }
 
     fn is_view_unconfirmed(&self, group: &Group, epoch: u64, view: u64) -> bool {
@@ -173,7 +148,7 @@ impl SigningGuard {
         self.unconfirmed_views.is_some_and(|views| {
             (views.lowest_view..=views.own_view.max(views.highest_started_view)).contains(&(epoch, view))
                 || (may_precede_start && epoch > views.own_view.0)
-                || ((epoch, view) == (0, 0) && self.needs_first_view_grants(group))
+                || ((epoch, view) == (0, 0) && self.lacks_first_view_grants(group))
         })
     }
 
@@ -183,7 +158,7 @@ impl SigningGuard {
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
         let is_query_open =
-            self.unconfirmed_views.is_some() && !self.select_queried_members(group).is_empty();
+            self.unconfirmed_views.is_some() && !(group.peers.members - self.answered).is_empty();
         (group.role == Role::Recovering || is_query_open) && nonce == self.nonce
     }
 
@@ -252,7 +227,7 @@ impl SigningGuard {
             let is_rejoining = state.rejoin_nonce.is_some() && state.incarnation != Some(member.incarnation);
             return if is_rejoining { RoleStep::Observe } else { RoleStep::DiscardState };
         };
-        let (unanswered, query) = (self.select_queried_members(group), Control::Query { nonce: self.nonce });
+        let (unanswered, query) = (group.peers.members - self.answered, Control::Query { nonce: self.nonce });
         let is_resumed = state.incarnation == Some(member.incarnation);
         if group.role == Role::Voter {
             if let Some(views) = &mut self.unconfirmed_views {

@@ -7,8 +7,13 @@ use stockade_types::{testing::TestGroup, *};
 fn ignores_a_link_whose_key_is_not_the_members() {
     let (group, now) = (TestGroup::new(4), Now { instant: Instant(0), unix_ms: 1_900_000_000_000 });
     let (replica, peer) = (ReplicaId::from_index(0), ReplicaId::from_index(1));
-    let config =
-        ReplicaConfig { replica, key: group.keys[0].clone(), epochs: group.epochs.clone(), seed: [0; 32] };
+    let config = ReplicaConfig {
+        replica,
+        key: group.keys[0].clone(),
+        epochs: group.epochs.clone(),
+        seed: [0; 32],
+        is_first_start: true,
+    };
     let recovered = RecoveredState { signing_state: Some(SigningState::default()), ..Default::default() };
     let mut replica = Replica::start(now, config, recovered, std::iter::empty()).unwrap();
     for (key_index, is_expected) in [(2, false), (1, true)] {

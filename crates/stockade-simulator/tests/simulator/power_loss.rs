@@ -523,13 +523,12 @@ fn restarted_members_do_not_grant_the_first_view_again() -> TestResult {
 }
 
 #[test]
-fn new_group_keeps_its_first_leader_with_f_members_down_and_the_first_grants_lost() -> TestResult {
+fn new_group_keeps_its_first_leader_with_f_members_down_and_the_first_answers_lost() -> TestResult {
     let mut simulation = Simulation::start(create_idle_config(7))?;
     (5..7).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
-    let mut has_lost_grant = [false; 7];
-    FrameLog::install(&mut simulation, move |sender, _, frame| {
-        !matches!(frame, Frame::Control { body: Control::Answer { grants_first_view: true, .. }, .. })
-            || std::mem::replace(&mut has_lost_grant[sender], true)
+    let mut has_lost_answer = [false; 7];
+    FrameLog::install(&mut simulation, move |sender, receiver, frame| {
+        receiver != 0 || !is_answer(frame) || std::mem::replace(&mut has_lost_answer[sender], true)
     });
     simulation.run_until(TIMEOUT, |simulation| !simulation.get_blocks().is_empty())?;
     assert_eq!(simulation.get_blocks()[0].header.view, 0);
