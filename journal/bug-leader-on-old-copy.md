@@ -15,17 +15,25 @@ A model tester of the core then had a member convicted without a hostile one. An
 replica became a voter, which it may do 16 blocks behind. Now the first view of every later epoch is barred until a batch of this start is final. Epochs after that block
 began after the start.
 
-**Cost.** A leader that restarts is replaced after the usual timeout, also when the whole group restarts.
+A copy from before the first start, while no block was final, still looked like a new group. Only the other members can tell the two apart. Each now grants view 0 of
+epoch 0 to the first start of its leader that queries it, and the leader needs `q - 1` grants. Two such sets share at least `f` members. A member keeps its grant in memory,
+so it grants only in the process that created the file `started`. A leader without grants is replaced like a silent one, and later views need none, so no group halts.
 
-**Not fixed.** Two starts still look like harmless ones. In one, `f` hostile reporters conceal a view that only `f` honest members have entered; believing `f`
-members would let them keep every restarted member from leading. In the other, the copy is from before the first start, no block is final, and no answering member
-has seen a signature of the key.
+A first version had no such file, and granted after the member's first synced vote. That delayed the first block by a one-way delay. Three simulator tests then failed; each also
+fails on 1 to 4 of 30 other seeds without the change, and two depend on the phase of the first block.
+
+**Cost.** A leader that restarts is replaced after the usual timeout, also when the whole group restarts. A new group can replace its first leader if that leader, or more than
+`n - q` others, restart before the first block. An answer has one more byte.
+
+**Not fixed.** A start still looks harmless if `f` hostile reporters conceal a view that only `f` honest members have entered; believing `f`
+members would let them keep every restarted member from leading. Likewise, `f` members that are hostile or on copies from before their own first start can grant the first view twice.
 
 A file copy has another inode and birth time, which storage could record. That would cover both, except after a rollback of the whole device. A group whose
 directories were all moved would then have no leader while `f` members are down, unless the members told each other of the move. That was not built.
 
-A second model tried to refute the first case, and could not from the disk's content. The `q - 1` reporters and the `q - 1` answering members share only `f`,
+A second model tried to refute the concealed view, and could not from the disk's content. The `q - 1` reporters and the `q - 1` answering members share only `f`,
 since the replica itself is the further fault. One more answer would close that gap, but `f` crashed members could then keep every restarted member from leading.
 
-**Tests.** Those named `leader_on_...` in the simulator's `power_loss.rs`, two of which are expected failures, and
+**Tests.** Those named `leader_on_...` in the simulator's `power_loss.rs`, one of which is an expected failure, `restarted_members_do_not_grant_the_first_view_again`,
+`new_group_keeps_its_first_leader_with_f_members_down_and_the_first_answers_lost` and
 `pending_epoch_closes_after_a_restart_of_all_members_but_one`.

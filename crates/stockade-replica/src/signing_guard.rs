@@ -8,6 +8,7 @@
 //! two batches from being a proof.
 //! Nor need they hold the newest proposal. So the replica never proposes in a view that it may have led before the
 //! start. Other votes repeat an honest leader's digest, and so are no proof either.
+//! A new group's first view is granted by `q - 1` members, each to one start of its leader, so two starts never share it.
 //! A lost own batch ends only the lanes: the replica votes until the epoch that restarts them.
 
 use stockade_consensus::{Orderer, select_largest};
@@ -67,11 +68,20 @@ pub(crate) struct SigningGuard {
     /// The epoch that ordered it. Every later epoch began after the start.
     start_epoch: Option<u64>,
     gap_since: Option<Instant>,
+    /// No earlier process can have granted view 0 of epoch 0 from this disk.
+    may_grant_first_view: bool,
+    /// The start of that view's leader to which this replica has granted it.
+    granted_nonce: Option<Digest>,
+    /// The members that have granted it to this start.
+    first_view_grantors: MemberSet,
 }
 
 impl SigningGuard {
-    pub fn new(entropy: &[u8; 32], signing_state: Option<SigningState>) -> Self {
+    pub fn new(entropy: &[u8; 32], signing_state: Option<SigningState>, is_first_start: bool) -> Self {
         Self {
+            may_grant_first_view: is_first_start && signing_state == Some(SigningState::default()),
+            granted_nonce: None,
+            first_view_grantors: MemberSet::EMPTY,
             nonce: Digest::of_value("stockade/start-nonce", entropy),
             initial_state: signing_state
                 .filter(|state| state.incarnation.is_some() || state.rejoin_nonce.is_none())
@@ -86,7 +96,7 @@ impl SigningGuard {
 
     /// Forgets what the disk has signed, and returns the nonce of the rejoin request.
     pub fn discard_state(&mut self) -> Digest {
-        *self = Self::new(&self.nonce.0, None);
+        *self = Self::new(&self.nonce.0, None, false);
         self.nonce
     }
 
@@ -116,17 +126,34 @@ impl SigningGuard {
         }
     }
 
-    fn is_view_unconfirmed(&self, epoch: u64, view: u64) -> bool {
+    /// Returns whether the answer to `peer`'s query with `nonce` grants view 0 of epoch 0.
+    pub fn grant_first_view(&mut self, group: &Group, peer: ReplicaId, nonce: Digest) -> bool {
+        self.may_grant_first_view
+            && is_first_leader(group, peer)
+            && *self.granted_nonce.get_or_insert(nonce) == nonce
+    }
+
+    pub fn record_first_view_grant(&mut self, peer: ReplicaId) {
+        self.first_view_grantors.insert(peer);
+    }
+
+    fn lacks_first_view_grants(&self, group: &Group) -> bool {
+        let grant_count = (self.first_view_grantors & group.membership.members).len();
+        is_first_leader(group, group.id) && grant_count + 1 < group.membership.thresholds.quorum
+    }
+
+    fn is_view_unconfirmed(&self, group: &Group, epoch: u64, view: u64) -> bool {
         // An epoch's first view needs no leave votes, so the members that answered need not have entered it.
         let may_precede_start = view == 0 && self.start_epoch.is_none_or(|start_epoch| epoch <= start_epoch);
         self.unconfirmed_views.is_some_and(|views| {
             (views.lowest_view..=views.own_view.max(views.highest_started_view)).contains(&(epoch, view))
                 || (may_precede_start && epoch > views.own_view.0)
+                || ((epoch, view) == (0, 0) && self.lacks_first_view_grants(group))
         })
     }
 
     pub fn may_propose(&self, group: &Group, orderer: &Orderer) -> bool {
-        !self.is_view_unconfirmed(group.membership.epoch.number, orderer.get_view())
+        !self.is_view_unconfirmed(group, group.membership.epoch.number, orderer.get_view())
     }
 
     pub fn is_expected_answer(&self, group: &Group, nonce: Digest) -> bool {
@@ -170,7 +197,7 @@ impl SigningGuard {
         if group.role == Role::Voter {
             // Since the start, the replica has signed anything but a proposal in these views.
             return uncovered_prepare.is_some_and(|(PrepareStatement { block }, _)| {
-                self.is_view_unconfirmed(block.epoch, block.view)
+                self.is_view_unconfirmed(group, block.epoch, block.view)
                     && (group.delivered_epochs.get_membership(block.epoch))
                         .is_none_or(|membership| membership.get_leader(block.view) == group.id)
             });
@@ -234,6 +261,11 @@ impl SigningGuard {
         }
         RoleStep::Confirm(unanswered, query)
     }
+}
+
+/// Returns whether the group is in epoch 0, and `member` leads its view 0.
+fn is_first_leader(group: &Group, member: ReplicaId) -> bool {
+    group.membership.epoch.number == 0 && group.membership.get_leader(0) == member
 }
 
 /// Returns an upper bound on the views that this key has started. Each needed the reports of `q - 1` other members.

@@ -34,6 +34,8 @@ pub struct Disk {
     /// Heights that were reported to the replica as damaged and are not repaired yet. They stay readable.
     pub damaged_heights: BTreeSet<u64>,
     pending_sync: Option<PendingSync>,
+    /// A process has run on this disk. It is durable at once.
+    pub(crate) has_started: bool,
     pub(crate) snapshots: SnapshotStore,
     /// The blocks up to this height are pruned, or replaced by an installed checkpoint.
     pruned_height: u64,
