@@ -5,9 +5,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature};
+use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Thresholds};
 
-use crate::tuning::*;
+use crate::{select_largest, tuning::*};
 
 /// What a suspicion rests on, which decides how other members count it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -104,15 +104,6 @@ impl Default for Peer {
 }
 
 impl Peer {
-    pub fn set_round_trip(&mut self, round_trip: Duration) {
-        self.round_trip = round_trip.min(MAX_ROUND_TRIP);
-        self.lowest_round_trip = self.lowest_round_trip.min(self.round_trip);
-        self.base_round_trip = self.round_trip.min(self.base_round_trip + BASE_ROUND_TRIP_RISE);
-        self.unlimited_round_trip = Some(
-            self.unlimited_round_trip.map_or(round_trip, |base| round_trip.min(base + BASE_ROUND_TRIP_RISE)),
-        );
-    }
-
     pub fn record_batch(&mut self, statement: BatchStatement, signature: Signature) {
         if !self.has_stated_batch(&statement) {
             if self.recent_batches.len() >= MAX_RECENT_BATCHES {
@@ -166,6 +157,20 @@ impl Peers {
         self.members.iter().map(|member| &self[member])
     }
 
+    /// Records a measurement of the link to `member`. It counts up to [`MAX_ROUND_TRIP`], or up to the base round trip
+    /// of `f + 1` links if that is longer, since one of them is to a correct member.
+    pub fn set_round_trip(&mut self, member: ReplicaId, round_trip: Duration, thresholds: Thresholds) {
+        let base_round_trip = (self[member].unlimited_round_trip)
+            .map_or(round_trip, |base| round_trip.min(base + BASE_ROUND_TRIP_RISE));
+        self[member].unlimited_round_trip = Some(base_round_trip);
+        let long_round_trips =
+            self.iter().filter_map(|peer| peer.unlimited_round_trip).filter(|&base| base > MAX_ROUND_TRIP);
+        let limit = select_largest(long_round_trips, thresholds.one_honest).unwrap_or(MAX_ROUND_TRIP);
+        let peer = &mut self[member];
+        (peer.round_trip, peer.base_round_trip) = (round_trip.min(limit), base_round_trip.min(limit));
+        peer.lowest_round_trip = peer.lowest_round_trip.min(peer.round_trip);
+    }
+
     pub fn select_members(&self, predicate: impl Fn(&Peer) -> bool) -> MemberSet {
         self.members.iter().filter(|&member| predicate(&self[member])).collect()
     }
@@ -181,5 +186,23 @@ impl std::ops::Index<ReplicaId> for Peers {
 impl std::ops::IndexMut<ReplicaId> for Peers {
     fn index_mut(&mut self, peer: ReplicaId) -> &mut Peer {
         &mut self.peers[peer.to_index()]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn round_trip_exceeds_the_limit_only_as_far_as_a_correct_link_does() {
+        for (correct_ms, expected_ms) in [(100, 2_000), (4_400, 4_400)] {
+            let mut peers = Peers { members: (1..7).map(ReplicaId::from_index).collect(), ..Peers::default() };
+            for (index, round_trip_ms) in [(1, correct_ms), (5, 60_000), (6, 60_000)] {
+                let round_trip = Duration::from_millis(round_trip_ms);
+                peers.set_round_trip(ReplicaId::from_index(index), round_trip, Thresholds::from_member_count(7));
+            }
+            let peer = &peers[ReplicaId::from_index(6)];
+            assert_eq!([peer.round_trip, peer.base_round_trip], [Duration::from_millis(expected_ms); 2]);
+        }
     }
 }

@@ -65,7 +65,7 @@ pub(crate) const MAX_PACE: Duration = from_ms(140);
 pub(crate) const RESPONSIVE_TIMEOUT: Duration = from_ms(400);
 /// Assumed until the transport has measured the link.
 pub(crate) const INITIAL_ROUND_TRIP: Duration = from_ms(100);
-/// A larger measurement is treated as this value, so that a peer cannot inflate timeouts without bound.
+/// A larger measurement is treated as this value unless `f + 1` links have one, so that a peer cannot inflate timeouts.
 pub(crate) const MAX_ROUND_TRIP: Duration = from_ms(2_000);
 /// The base round trip rises by this much per measurement, so that it follows a longer route.
 pub(crate) const BASE_ROUND_TRIP_RISE: Duration = Duration::from_micros(500);

@@ -74,6 +74,12 @@ impl Handshake {
     }
 }
 
+struct EarlierAddress {
+    resolver: Resolver,
+    /// When it was last dialed since a link started.
+    dialed_at: Option<Instant>,
+}
+
 pub(crate) struct Peer {
     pub account: Account,
     pub link: Option<Link>,
@@ -85,7 +91,7 @@ pub(crate) struct Peer {
     endpoint: PeerEndpoint,
     resolver: Resolver,
     /// The member may still listen at one of these, since nobody can check a new address before its epoch starts.
-    earlier_resolvers: Vec<Resolver>,
+    earlier_addresses: Vec<EarlierAddress>,
     /// The dials since the last link started.
     dial_count: usize,
     handshakes: [Option<Box<Handshake>>; HANDSHAKE_SLOT_COUNT],
@@ -115,7 +121,7 @@ impl Peer {
             public_key: config.public_key,
             endpoint: PeerEndpoint::new(identity, context.local_id, config),
             resolver: Resolver::new(config.address.clone()),
-            earlier_resolvers: Vec::new(),
+            earlier_addresses: Vec::new(),
             dial_count: 0,
             handshakes: Default::default(),
             handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
@@ -139,8 +145,16 @@ impl Peer {
     }
 
     pub fn set_earlier_addresses(&mut self, addresses: &[&str]) {
-        if !self.earlier_resolvers.iter().map(Resolver::get_address).eq(addresses.iter().copied()) {
-            self.earlier_resolvers = addresses.iter().map(|&address| Resolver::new(address.into())).collect();
+        if !self
+            .earlier_addresses
+            .iter()
+            .map(|earlier| earlier.resolver.get_address())
+            .eq(addresses.iter().copied())
+        {
+            self.earlier_addresses = addresses
+                .iter()
+                .map(|&address| EarlierAddress { resolver: Resolver::new(address.into()), dialed_at: None })
+                .collect();
         }
     }
 
@@ -161,9 +175,14 @@ impl Peer {
             return None;
         }
         let index =
-            (self.dial_count / DIALS_PER_EARLIER_ADDRESS).checked_rem(self.earlier_resolvers.len())?;
+            (self.dial_count / DIALS_PER_EARLIER_ADDRESS).checked_rem(self.earlier_addresses.len())?;
         self.dial_count += 1;
-        let address = self.earlier_resolvers[index].select_address(local_address).ok()??;
+        let EarlierAddress { resolver, dialed_at } = &mut self.earlier_addresses[index];
+        let address = resolver.select_address(local_address).ok()??;
+        // A late reply arrives during the dials to other addresses, whose timeouts then reset the factor.
+        if dialed_at.replace(now).is_some_and(|dialed_at| self.last_packet_at >= Some(dialed_at)) {
+            self.dial_timeout_factor = MAX_TIMEOUT_FACTOR;
+        }
         self.next_dial_at = now + MIN_DIAL_INTERVAL;
         Some(address)
     }
@@ -374,6 +393,7 @@ impl Peer {
             // The peer drops datagram packets that arrive before the stream credit.
             let _ = link.transmit_packets(usize::MAX / 2, &mut self.account, context, now);
             (self.dial_timeout_factor, self.dial_count) = (1, 0);
+            self.earlier_addresses.iter_mut().for_each(|earlier| earlier.dialed_at = None);
             self.probe_count = Some(0);
             self.account.stats.incompatible_wire_version = None;
             self.account.stats.is_connected = true;

@@ -36,6 +36,25 @@ fn saves_messages_at_a_round_trip_above_two_seconds() -> TestResult {
 }
 
 #[test]
+fn keeps_an_honest_leader_at_round_trips_up_to_the_longest_of_a_link() -> TestResult {
+    for round_trip_ms in [3_000, 4_400, 4_750] {
+        let (mut config, round_trip) = (create_idle_config(4), Duration::from_millis(round_trip_ms));
+        config.parameters.block_interval_ms = 40;
+        config.network.round_trip = round_trip..=round_trip;
+        let mut simulation = Simulation::start(config)?;
+        simulation.run_for(Duration::from_secs(40))?;
+        let mut request_indexes = Vec::new();
+        for _ in 0..6 {
+            request_indexes.push(submit_payload(&mut simulation, 2, 16));
+            simulation.run_for(Duration::from_secs(15))?;
+        }
+        assert_eq!(get_highest_view(&simulation), 0, "round_trip_ms={round_trip_ms}");
+        assert!(request_indexes.iter().all(|&index| simulation.get_completion(index).is_some()));
+    }
+    Ok(())
+}
+
+#[test]
 fn saves_messages_at_a_round_trip_above_four_seconds() {
     let mut config = create_idle_config(4);
     config.network.round_trip = Duration::from_millis(4_500)..=Duration::from_millis(4_500);

@@ -8,7 +8,7 @@ use stockade_types::Channel;
 
 use crate::{
     group::{Group, Replica, create_config, create_frame, create_members},
-    relay::Conditions,
+    relay::{Conditions, Relay},
 };
 
 fn create_delay(one_way_ms: u64) -> Option<Conditions> {
@@ -40,6 +40,25 @@ fn handshakes_converge_under_heavy_loss() {
 #[test]
 fn link_starts_at_a_round_trip_of_two_seconds() {
     Group::connect(&[&Limits::default(); 2], create_delay(1000));
+}
+
+/// The unanswered dials to the advertised address and to the other earlier one keep the short timeout.
+#[test]
+fn link_starts_at_an_earlier_address_at_a_round_trip_of_two_seconds() {
+    let silent_sockets = [0, 1].map(|_| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let silent_addresses = silent_sockets.each_ref().map(|socket| socket.local_addr().unwrap());
+    let mut replicas: Vec<_> =
+        (0..2).map(|index| Replica::bind(create_config(index, &Limits::default()))).collect();
+    let addresses = replicas.iter().map(|replica| replica.transport.get_local_address()).collect();
+    let relay = Relay::start(addresses, create_delay(1000).unwrap());
+    let members = create_members(&silent_addresses);
+    replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&members));
+    let earlier_addresses =
+        [relay.advertised_addresses[1], silent_addresses[1]].map(|address| address.to_string());
+    replicas[0]
+        .transport
+        .set_earlier_addresses(members[1].id, &[&earlier_addresses[0], &earlier_addresses[1]]);
+    Group { replicas, members, relay: Some(relay) }.run_until(|group| group.is_connected());
 }
 
 /// A known bug: an unanswered dial is abandoned after at most 4.8 s.
