@@ -5,7 +5,9 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Thresholds};
+use stockade_types::{
+    BatchStatement, Instant, MAX_MEMBERS, MemberSet, RecoveryId, ReplicaId, Signature, Thresholds,
+};
 
 use crate::{select_largest, tuning::*};
 
@@ -196,10 +198,15 @@ mod tests {
     #[test]
     fn round_trip_exceeds_the_limit_only_as_far_as_a_correct_link_does() {
         for (correct_ms, expected_ms) in [(100, 2_000), (4_400, 4_400)] {
-            let mut peers = Peers { members: (1..7).map(ReplicaId::from_index).collect(), ..Peers::default() };
+            let mut peers =
+                Peers { members: (1..7).map(ReplicaId::from_index).collect(), ..Peers::default() };
             for (index, round_trip_ms) in [(1, correct_ms), (5, 60_000), (6, 60_000)] {
                 let round_trip = Duration::from_millis(round_trip_ms);
-                peers.set_round_trip(ReplicaId::from_index(index), round_trip, Thresholds::from_member_count(7));
+                peers.set_round_trip(
+                    ReplicaId::from_index(index),
+                    round_trip,
+                    Thresholds::from_member_count(7),
+                );
             }
             let peer = &peers[ReplicaId::from_index(6)];
             assert_eq!([peer.round_trip, peer.base_round_trip], [Duration::from_millis(expected_ms); 2]);
