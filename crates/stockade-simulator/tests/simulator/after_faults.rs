@@ -50,6 +50,10 @@ fn keeps_an_honest_leader_at_round_trips_up_to_the_longest_of_a_link() -> TestRe
         }
         assert_eq!(get_highest_view(&simulation), 0, "round_trip_ms={round_trip_ms}");
         assert!(request_indexes.iter().all(|&index| simulation.get_completion(index).is_some()));
+        simulation.apply_fault(Fault::Destroy(0))?;
+        let request_index = submit_payload(&mut simulation, 2, 16);
+        simulation.run_for(Duration::from_secs(45))?;
+        assert!(simulation.get_completion(request_index).is_some(), "no message is saved without the leader");
     }
     Ok(())
 }
