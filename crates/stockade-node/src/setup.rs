@@ -18,6 +18,9 @@ use stockade_types::{
 
 use crate::{ConfigError, IdentityError, NodeConfig, generate_seed, identity::encode_key, load_identity};
 
+/// In a data directory, it shows that a replica has started there.
+const STARTED_FILE: &str = "started";
+
 #[derive(Debug, thiserror::Error)]
 pub enum SetupError {
     #[error("{0} already exists, and is not overwritten")]
@@ -140,6 +143,12 @@ pub fn create_file(path: &Path, mode: u32, text: &str) -> Result<(), SetupError>
     })
 }
 
+/// Returns whether this call durably created [`STARTED_FILE`]. After an I/O error it is `false`, which is always safe.
+pub(crate) fn record_first_start(data_directory: &Path) -> bool {
+    let path = data_directory.join(STARTED_FILE);
+    !path.exists() && create_file(&path, 0o600, "").is_ok()
+}
+
 pub fn write_key_file(path: &Path, key: &SecretKey) -> Result<(), SetupError> {
     create_file(path, 0o600, &encode_key(key))
 }
@@ -225,5 +234,14 @@ impl LocalGroup {
             initialize_replica(&config_path, config).map(|()| config_path)
         };
         self.keys.iter().zip(&self.configs).map(write_replica).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn only_one_start_of_a_data_directory_is_the_first() {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!([(); 2].map(|()| super::record_first_start(directory.path())), [true, false]);
     }
 }

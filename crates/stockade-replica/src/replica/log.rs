@@ -37,7 +37,7 @@ impl Replica {
         recovered: RecoveredState,
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
-        let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed } = config;
+        let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed, is_first_start } = config;
         let ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads } =
             replay_log(&known_epochs, &recovered, replay)?;
         epochs
@@ -67,7 +67,7 @@ impl Replica {
             monitor: LeaderMonitor::new(now.instant),
             catch_up: CatchUp::new(id)
                 .with_unreplayed_headers(recovered.unreplayed_headers, unreplayed_heads),
-            guard: SigningGuard::new(&seed, signing_state.clone()),
+            guard: SigningGuard::new(&seed, signing_state.clone(), is_first_start),
             join_sender: JoinSender::new(signing_state.as_ref().and_then(|state| state.rejoin_nonce)),
             readiness: Readiness::new(),
             read_barrier: Default::default(),
