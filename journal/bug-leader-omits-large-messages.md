@@ -24,6 +24,7 @@ behind `f` members' filler. The bound is loose in counting established load as s
 The second row is still minutes. The third passes the test, but holds only for a message of one fragment, which never waits for room to travel ahead. For a larger one, `f` members' unordered fragments could
 get a correct leader accused. That did not happen in two runs with `f` fillers, in which a correct leader took 5 s (7 members) and 12 s (13) for 2 MiB, but they were not the worst case.
 A bound that does not grow with the load needs a scheduler that reserves a rate for large messages. That rate would come out of the least spare rate, on which the other checks of the leader rely, and was not built.
+No check by voters alone gets below the wait that a correct leader can cause: at the least spare rate with every lane waiting, 2 MiB take 51 s at 13 members and 157 s at 40.
 
 **Tests.** `replaces_a_leader_that_omits_the_large_messages_of_all_members`, `each_lane_excuses_a_finite_wait` and
 `no_member_accuses_an_honest_leader_whose_large_messages_wait_behind_filler`.
