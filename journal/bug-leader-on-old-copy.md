@@ -19,6 +19,8 @@ A copy from before the first start, while no block was final, still looked like 
 epoch 0 to the first start of its leader that queries it, and the leader needs `q - 1` grants. Two such sets share at least `f` members. A member keeps its grant in memory,
 so it grants only in the process that created the file `started`. A leader without grants is replaced like a silent one, and later views need none, so no group halts.
 
+On four real processes with one down, a new group kept view 0. It became ready in view 1 after its leader had restarted on such a copy, and after two members had restarted before the first block.
+
 A first version had no such file, and granted after the member's first synced vote. That delayed the first block by a one-way delay. Three simulator tests then failed; each also
 fails on 1 to 4 of 30 other seeds without the change, and two depend on the phase of the first block.
 

@@ -22,4 +22,12 @@ A second model tried to refute this, and found that it holds only while each mem
 The bug is therefore open, and not impossible to fix. The second design was not built: in a group of 40, every slow change would need 14 operators to act within
 minutes of each other, which is more common than the attack.
 
+A third model examined two more, and built neither:
+
+- A lifetime of an hour would let the signers wait for the outcome. But `fleet approve` replaces a host that lost its keys with approvals from a quorum of hosts, in any
+  order, and has no learner form for that. Slow operators could then never replace it.
+- A late quorum could wait for a statement of each new key that signs a recent block time. That needs only the new member's operator, keeps the seven days, and covers all
+  three changes. It needs a new record, new stored state, a command and a step in `fleet`, since the new process of `--replace` or `--rekey` cannot link before the
+  adoption. This is the design to try next.
+
 **Test.** `withheld_approval_does_not_adopt_a_change_days_later` is expected to fail.
