@@ -6,6 +6,8 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 
+import pytest
+
 from stockade_client import Client, ClientOptions
 
 
@@ -81,3 +83,21 @@ def test_subscription_doubles_its_timeout_once_two_members_are_silent(create_moc
     subscription = create_mocked_client({"Subscribe": stall_stream}, range(3), stall_timeout_s=2).subscribe()
     next(subscription)
     assert factors == [1, 1, 2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest_timeout(client, create_mocked_client):
+    def delay_page(page):
+        time.sleep(page.ByteSize() / 50_000)
+        return page
+
+    index = min(receipt.index for receipt in client.submit_messages([bytes(1000)] * 200))
+    handlers = {
+        "Subscribe": lambda forward, request, _: map(delay_page, forward(request)),
+        "Read": lambda forward, request, _: delay_page(forward(request)),
+    }
+    with create_mocked_client(handlers, range(4), stall_timeout_s=0.1).subscribe(index) as subscription:
+        deadline = time.monotonic() + 10
+        while subscription.next_index < index + 200 and time.monotonic() < deadline:
+            subscription.receive_messages(1)
+        assert subscription.next_index >= index + 200

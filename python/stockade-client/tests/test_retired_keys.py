@@ -22,6 +22,8 @@ def read_key(group, replica):
 
 
 def rotate_key(group, replica):
+    # The status can lag behind a group's first receipt, and `member propose` needs a ready member.
+    group.wait_until_ready()
     key_path, config_path = group.directory / "new.key", group.get_config_path(replica)
     public_key = group.run_command("keygen", "--output-file", key_path).strip()
     proposer, *approvers = (group.get_config_path(other) for other in range(4) if other != replica)

@@ -129,7 +129,10 @@ class State:
             rows = self._database.run_statement(f"SELECT * FROM {PARTIAL_BLOCK_TABLE} ORDER BY position")
             outcomes = list(map(MessageOutcome._make, rows))
             if [item.message_id for item in outcomes] != [item.message_id for item in messages[: len(outcomes)]]:
-                raise ValueError(f"the state has a part of another block than that of height {height}")
+                raise ValueError(
+                    f"the state has a part of another block than that of height {height}, probably one that a "
+                    f"recovery lost. Delete {self._path} and restart the service; the replica refills it"
+                )
             end_position = len(messages)
             while True:
                 part = self._apply_part(height, messages, range(len(outcomes), end_position), rejections)
