@@ -468,7 +468,7 @@ def test_block_that_is_interrupted_after_a_rollback_conflict_is_hidden_and_conti
     for read_state in (lambda: state.answer_query(b"SELECT * FROM items"), lambda: encode_snapshot(state)):
         with pytest.raises(sqlite3.OperationalError, match="only a part"):
             read_state()
-    with pytest.raises(ValueError, match="another block.*Delete .*continued"):
+    with pytest.raises(ValueError, match=r"another block.*Delete .*continued"):
         apply_statements(state, 1)
     assert apply_statements(state, 1, *CONFLICTING_INSERTS) == expected
     restored = State(CountingRunner(), tmp_path / "restored")
