@@ -10,7 +10,7 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, copy_log, open_copy};
+use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, copy_log_with_bad_sectors, open_copy};
 use stockade_types::{
     Batch, Digest, EpochChain, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
 };
@@ -61,7 +61,7 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, |_| true)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
-    let prepared = copy_log(&source.directory, &target)?.and_then(|state| state.prepared);
+    let prepared = copy_log_with_bad_sectors(&source.directory, &target)?.and_then(|state| state.prepared);
     copy_snapshots(&source.directory, output_directory, |_| true)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
     let is_certified =

@@ -56,6 +56,12 @@ pub enum RecoveryError {
     )]
     UnappliableBlock { height: u64, certified_height: u64 },
     #[error(
+        "the blocks below height {first_height} are pruned, and no intact, certified snapshot in the backups covers \
+         them, so no service could restore its state. Add a backup that has such a snapshot. If the services have stored \
+         their state after those blocks, pass --damaged-blocks keep"
+    )]
+    MissingServiceSnapshot { first_height: u64 },
+    #[error(
         "this group file has a later recovery, which started epoch {epoch} and abandoned this plan; apply that recovery's plan"
     )]
     SupersededPlan { epoch: u64 },

@@ -108,6 +108,14 @@ impl IntactSnapshot {
     }
 }
 
+/// Returns whether a manifest lists a service's state, whether or not its snapshot is intact or certified.
+pub fn has_service_manifest(data_directory: &Path) -> Result<bool, RecoveryError> {
+    let paths =
+        list_files(data_directory)?.into_iter().map(|(_, path)| path).filter(|path| is_manifest(path));
+    let mut manifests = paths.filter_map(|path| SnapshotManifest::decode(&fs::read(path).ok()?));
+    Ok(manifests.any(|manifest| manifest.service_bytes.is_some()))
+}
+
 /// Returns the height of each snapshot, and the snapshot if it is intact.
 pub fn verify_snapshots(data_directory: &Path) -> Result<Vec<(u64, Option<IntactSnapshot>)>, RecoveryError> {
     let verify_snapshot = |height: u64, path: PathBuf| {

@@ -13,7 +13,7 @@ use crate::{
     Backup, RecoveryError,
     backup::{check_output_directory, write_description},
     import::stage_blocks,
-    snapshots::verify_snapshots,
+    snapshots::{has_service_manifest, verify_snapshots},
 };
 
 impl Backup {
@@ -36,6 +36,18 @@ impl Backup {
         (self.find_unappliable_height()?.filter(|_| has_service)).map_or(Ok(()), |height| {
             Err(RecoveryError::UnappliableBlock { height, certified_height: self.certified_height })
         })
+    }
+
+    /// Fails if a manifest in `backups` shows that the group has a service, and no usable snapshot of this backup covers
+    /// its pruned blocks.
+    pub fn check_service_snapshot(&self, backups: &[Self]) -> Result<(), RecoveryError> {
+        let report = self.verify()?;
+        for backup in backups {
+            if report.lacks_snapshot && has_service_manifest(&backup.directory)? {
+                return Err(RecoveryError::MissingServiceSnapshot { first_height: report.first_height });
+            }
+        }
+        Ok(())
     }
 
     /// Creates a backup with the certified blocks below `end_height` in the new or empty `output_directory`.

@@ -7,6 +7,7 @@
 use std::{
     fs::{self, File},
     io::{self, Read},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
@@ -18,8 +19,8 @@ use crate::{
     Reader, Replay, Shared, StorageConfig, StorageError,
     block_store::BlockStore,
     commit::{self, COMMIT_AREA_BYTES, Commit},
-    disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, SECTOR_BYTES},
-    earlier_log::EARLIER_LOG_DIRECTORY,
+    disk::{self, AttachedFile, Disk, IDENTITY_FILE, LOG_DIRECTORY, PAGE_BYTES, SECTOR_BYTES},
+    earlier_log::{EARLIER_LOG_DIRECTORY, FIRST_EARLIER_POSITION},
     error::IoContext,
     id_index::IdIndex,
     recovery::recover_log,
@@ -37,6 +38,12 @@ pub struct LogCopy {
     pub reader: Reader,
     /// Unlike those of `recovered`, they include the proofs above the final height.
     pub epoch_proofs: Vec<Arc<EpochProof>>,
+}
+
+/// The last page of a log that could not be read.
+struct UnreadablePage {
+    end_position: u64,
+    error: StorageError,
 }
 
 /// Opens a result of [`copy_log`] without writing to it.
@@ -57,11 +64,29 @@ pub fn copy_log(
     source_directory: &Path,
     target: &StorageConfig,
 ) -> Result<Option<SigningState>, StorageError> {
+    copy_directory(source_directory, target, false)
+}
+
+/// Like [`copy_log`], but copies a bad sector as damage if the copy still has the log's first and greatest height, so
+/// that a verification finds each block that it lacks.
+pub fn copy_log_with_bad_sectors(
+    source_directory: &Path,
+    target: &StorageConfig,
+) -> Result<Option<SigningState>, StorageError> {
+    copy_directory(source_directory, target, true)
+}
+
+fn copy_directory(
+    source_directory: &Path,
+    target: &StorageConfig,
+    allows_bad_sectors: bool,
+) -> Result<Option<SigningState>, StorageError> {
     let source = Disk::open_read_only(source_directory, target.group_id)?;
     let _lock = disk::lock_directory(&target.directory)?;
     clear_empty_log(target)?;
-    copy_segments(&source, &target.directory, EARLIER_LOG_DIRECTORY)?;
-    let signing_state = copy_segments(&source, &target.directory, LOG_DIRECTORY)?;
+    let (mut earlier_page, mut main_page) = (None, None);
+    copy_segments(&source, &target.directory, EARLIER_LOG_DIRECTORY, &mut earlier_page)?;
+    let signing_state = copy_segments(&source, &target.directory, LOG_DIRECTORY, &mut main_page)?;
 
     let blocks = Arc::new(BlockStore::open(source.to_copy(&target.directory))?);
     for segments in [&blocks.earlier_segments, &blocks.segments] {
@@ -73,6 +98,20 @@ pub fn copy_log(
             .try_for_each(|segment| blocks.index_segment(segment, |_, _| true).map(drop))?;
     }
     recover_log(&blocks, target)?;
+    // The earlier log is in descending order. No gap would reveal a lost block after the last one of either log.
+    let extent = blocks.get_extent();
+    for (page, last_height, max_position) in [
+        (earlier_page, extent.first_height, u64::MAX),
+        (main_page, extent.stored_height, FIRST_EARLIER_POSITION),
+    ] {
+        let Some(UnreadablePage { end_position, error }) = page else { continue };
+        let has_later_block = (blocks.read_entry(last_height))
+            .is_ok_and(|entry| (end_position..max_position).contains(&entry.location.position));
+        if !(allows_bad_sectors && has_later_block) {
+            return Err(error);
+        }
+        tracing::warn!(%error, "an unreadable sector is copied as damage");
+    }
     blocks.heights.sync_entries()?;
     IdIndex::open(blocks.clone())?;
     blocks.disk.write_identity(target)?;
@@ -110,6 +149,7 @@ fn copy_segments(
     source: &Disk,
     target_directory: &Path,
     log_name: &str,
+    unreadable_page: &mut Option<UnreadablePage>,
 ) -> Result<Option<SigningState>, StorageError> {
     let (source_log, target_log) = (source.directory.join(log_name), target_directory.join(log_name));
     disk::create_directory(&target_log)?;
@@ -126,17 +166,18 @@ fn copy_segments(
                 }
                 result => result.add_context("open", &source_path)?,
             };
+            let input = AttachedFile::new(file, source_path)?;
             match segments.get(index + 1) {
                 Some(next) if finished_copies.insert((segment, *next)) => {
-                    let mut content = file.take(next.base - segment.base);
-                    disk::create_durably(&target_path, |mut output| {
-                        io::copy(&mut content, &mut output).map(drop)
+                    let positions = segment.base..next.base;
+                    disk::create_durably(&target_path, |output| {
+                        copy_content(source, &input, positions, output, unreadable_page)
                     })?;
                 }
                 Some(_) => {}
                 None => {
-                    let input = AttachedFile::new(file, source_path)?;
-                    signing_state = copy_newest_segment(source, segment, &input, &target_path)?
+                    signing_state =
+                        copy_newest_segment(source, segment, &input, &target_path, unreadable_page)?
                 }
             }
         }
@@ -153,12 +194,45 @@ fn copy_segments(
     }
 }
 
+/// Copies the start of `input`, which has the log's `positions`. A bad sector becomes damage and updates
+/// `unreadable_page`; any other failed read is an error.
+fn copy_content(
+    source: &Disk,
+    input: &AttachedFile,
+    positions: Range<u64>,
+    mut output: &File,
+    unreadable_page: &mut Option<UnreadablePage>,
+) -> io::Result<()> {
+    let length = positions.end - positions.start;
+    let result = io::copy(&mut (&input.file).take(length), &mut output);
+    #[cfg(test)]
+    let result = result.and(crate::tests::run_read_hook(&input.path, 0..length));
+    if result.is_ok() {
+        return Ok(());
+    }
+    let (length, mut buffer) = (length.min(input.file.metadata()?.len()), [0; PAGE_BYTES]);
+    for offset in (0..length).step_by(PAGE_BYTES) {
+        let page = &mut buffer[..(length - offset).min(PAGE_BYTES as u64) as usize];
+        source.read_lossy(input, page, offset);
+        source.find_bad_sector().map_err(io::Error::other)?;
+        let end_position = positions.start + offset + page.len() as u64;
+        if let Err(error) = source.check_reads()
+            && unreadable_page.as_ref().is_none_or(|previous| previous.end_position < end_position)
+        {
+            *unreadable_page = Some(UnreadablePage { end_position, error });
+        }
+        output.write_all_at(page, offset)?;
+    }
+    Ok(())
+}
+
 /// Copies the records of the newest commit, which no later write changes, under a commit without a signing state.
 fn copy_newest_segment(
     source: &Disk,
     segment: Segment,
     input: &AttachedFile,
     target_path: &Path,
+    unreadable_page: &mut Option<UnreadablePage>,
 ) -> Result<Option<SigningState>, StorageError> {
     let commit = (0..COMMIT_READ_ATTEMPTS).find_map(|_| commit::recover_commit(source, input, segment.base));
     source.check_reads()?;
@@ -167,8 +241,8 @@ fn copy_newest_segment(
     let length = commit.as_ref().map_or(file_length, |commit| commit.synced_length);
     let copied_commit = Commit { previous_length: length, synced_length: length, ..Commit::default() };
     let commit_area = commit::encode_commit_area(source, segment.base, &copied_commit)?;
-    disk::create_durably(target_path, |mut output| {
-        io::copy(&mut (&input.file).take(length), &mut output)?;
+    disk::create_durably(target_path, |output| {
+        copy_content(source, input, segment.base..segment.base + length, output, unreadable_page)?;
         // A file that ends at its synced length would have a successor.
         output.set_len(length + SECTOR_BYTES as u64)?;
         output.write_all_at(&commit_area, 0)

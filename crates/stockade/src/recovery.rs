@@ -110,8 +110,8 @@ struct PlanArguments {
     /// Continue from backups that end before the group file's newest epoch
     #[arg(long)]
     discard_later_epochs: bool,
-    /// What to do if no backup has the messages of a block above the newest snapshot [default: refuse if a snapshot
-    /// has a service's state, and otherwise keep]
+    /// What to do if no backup has the messages of a block above the newest snapshot, or a snapshot in place of
+    /// pruned blocks [default: refuse if a snapshot has a service's state, and otherwise keep]
     #[arg(long, value_name = "ACTION")]
     damaged_blocks: Option<DamageAction>,
     #[command(flatten)]
@@ -272,7 +272,11 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     let truncated_directory = plan_path.with_added_extension("truncated");
     let write_plan = || {
         backups.extend(merge_backups(&backups, &epochs, &merged_directory)?);
-        let truncated = apply_damage_action(select_backup(&backups)?, damaged_blocks, &truncated_directory)?;
+        let selected = select_backup(&backups)?;
+        if damaged_blocks != Some(DamageAction::Keep) {
+            selected.check_service_snapshot(&backups)?;
+        }
+        let truncated = apply_damage_action(selected, damaged_blocks, &truncated_directory)?;
         let candidates = truncated.as_ref().map_or(&backups[..], std::slice::from_ref);
         let (plan, backup) = create_plan(candidates, &epochs, discard_later_epochs, now_ms, create_changes)?;
         let recovery = Recovery::resume(backup, plan)?;

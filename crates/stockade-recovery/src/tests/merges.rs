@@ -132,6 +132,29 @@ fn ends_the_log_below_a_lost_batch_that_no_snapshot_covers() {
 }
 
 #[test]
+fn refuses_a_pruned_log_of_a_service_unless_an_intact_snapshot_covers_it() {
+    for (has_service, height, is_damaged, expected) in
+        [(true, 6, true, true), (true, 2, false, true), (true, 6, false, false), (false, 6, true, false)]
+    {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(8);
+        let backup = fixture.write_pruned_disk(0, &chain, 6);
+        let path = fixture.write_snapshot(backup.get_directory(), &chain[..height]);
+        let path = if has_service { append_service_state(&path, b"state") } else { path };
+        if is_damaged {
+            std::fs::write(path.with_extension("data"), b"damaged").unwrap();
+        }
+        let backups = [fixture.open_backup(0)];
+        let result = backups[0].check_service_snapshot(&backups);
+        assert_eq!(
+            matches!(result, Err(RecoveryError::MissingServiceSnapshot { .. })),
+            expected,
+            "has_service={has_service} height={height} is_damaged={is_damaged}: {result:?}"
+        );
+    }
+}
+
+#[test]
 fn lets_a_disk_with_blocks_above_a_damaged_one_sign_the_plan_of_a_merged_backup() {
     let fixture = Fixture::new();
     let chain = fixture.build_expiring_chain(9);

@@ -157,6 +157,46 @@ fn open_with_bad_range(
     run_with_failing_reads(is_failing, || Fixture::open(config))
 }
 
+/// A copy either fails, or has the heights of its source, so that reading them finds each lost block.
+#[test]
+fn copies_a_bad_sector_as_damage_unless_it_could_hide_the_first_or_last_block() {
+    let (history, directory) = (History::generate(1, 43), create_directory());
+    let config = create_config(&directory.path().join("source"), &history);
+    let fixture = restore_snapshot(&config, &history, 20);
+    prepend_blocks(&fixture, &history, 1).unwrap();
+    fixture.catch_up(&history);
+    drop(fixture);
+    let target = create_config(&directory.path().join("target"), &history);
+    for log_name in ["log", "earlier-log"] {
+        let (mut damaged_count, mut refused_count) = (0, 0);
+        let path = list_paths(&config.directory.join(log_name)).pop().unwrap();
+        let length = get_synced_length(&fs::read(&path).unwrap());
+        for offset in (crate::commit::COMMIT_AREA_BYTES as u64..length as u64).step_by(PAGE_BYTES) {
+            let [strict_result, result] =
+                [crate::copy_log, crate::copy_log_with_bad_sectors].map(|copy_log| {
+                    fs::remove_dir_all(&target.directory).ok();
+                    let bad_path = path.clone();
+                    let is_failing = move |path: &Path, offsets: Range<u64>| {
+                        path == bad_path && offsets.start < offset + PAGE_BYTES as u64 && offset < offsets.end
+                    };
+                    run_with_failing_reads(is_failing, || copy_log(&config.directory, &target))
+                });
+            assert!(strict_result.is_err(), "log_name={log_name} offset={offset}");
+            if let Err(error) = result {
+                assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
+                refused_count += 1;
+                continue;
+            }
+            let reader = crate::open_copy(&target.directory, target.group_id).unwrap().reader;
+            let heights = (reader.get_first_height(), reader.get_stored_height());
+            assert_eq!(heights, (1, 43), "log_name={log_name} offset={offset}");
+            let is_damaged = |height| reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err();
+            damaged_count += usize::from((1..=43).any(is_damaged));
+        }
+        assert!(damaged_count > 0 && refused_count > 0, "{log_name}: {damaged_count}, {refused_count}");
+    }
+}
+
 /// Stores `history` in one segment, without the final record of its last block, for which the signing state has a
 /// commit vote. Returns that state.
 fn store_with_prepared_block(config: &StorageConfig, history: &History) -> SigningState {
