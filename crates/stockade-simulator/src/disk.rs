@@ -74,11 +74,24 @@ impl Disk {
         self.batches.get(&digest).is_some_and(|&(record_index, _)| record_index < self.synced_record_count)
     }
 
+    /// Returns the index of the first record whose block closes the epoch before `epoch`.
+    pub(crate) fn find_closing_record(&self, epoch: u64) -> Option<usize> {
+        let is_closing = |record: &LogRecord| matches!(record, LogRecord::Final(block) if block.next_epoch.as_ref().is_some_and(|next| next.number == epoch));
+        self.records.iter().position(is_closing)
+    }
+
     /// Returns whether a start would find the proof of `epoch`, even after a power loss.
     pub(crate) fn is_epoch_synced(&self, epoch: u64) -> bool {
-        let is_closing = |record: &LogRecord| matches!(record, LogRecord::Final(block) if block.next_epoch.as_ref().is_some_and(|next| next.number == epoch));
-        self.records[..self.synced_record_count].iter().any(is_closing)
+        self.find_closing_record(epoch).is_some_and(|record_index| record_index < self.synced_record_count)
             || self.installed_epoch_proofs.iter().any(|proof| proof.epoch.number == epoch)
+    }
+
+    /// Makes the first `record_count` records durable. Does nothing while a requested sync is outstanding, because
+    /// the log's writer executes syncs in order.
+    pub(crate) fn sync_records(&mut self, record_count: usize) {
+        if self.pending_sync.is_none() {
+            self.synced_record_count = self.synced_record_count.max(record_count);
+        }
     }
 
     pub(crate) fn append_record(&mut self, record: LogRecord) {

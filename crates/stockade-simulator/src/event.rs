@@ -12,6 +12,7 @@ use crate::{Fault, HostId};
 pub(crate) enum Event {
     Wake { host: HostId },
     SyncDone { host: HostId, start_count: u64 },
+    BackgroundSync { host: HostId, start_count: u64, record_count: usize },
     Datagram { sender: HostId, receiver: HostId, link: u64, frame: Bytes },
     StreamReady { sender: HostId, receiver: HostId, channel: Channel },
     HandshakeDone { first: HostId, second: HostId },

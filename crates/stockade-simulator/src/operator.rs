@@ -12,6 +12,8 @@ use stockade_types::{Change, ChangeProposal, Digest, Parameters, Record, Replica
 use crate::{Fault, HostId, Simulation, Violation, event::Event};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// The log's writer syncs a final block after this time, even if the replica requests no sync.
+const MAX_UNSYNCED_DURATION: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug)]
 pub enum MembershipChange {
@@ -59,11 +61,12 @@ impl Simulation {
     }
 
     fn drive_changes(&mut self) -> Result<(), Violation> {
-        if self.operators.proposal.is_some()
-            && self.get_pending_proposal().is_none()
-            && self.can_finish_change()
-        {
-            self.finish_change()?;
+        if self.operators.proposal.is_some() && self.get_pending_proposal().is_none() {
+            if self.can_finish_change() {
+                self.finish_change()?;
+            } else {
+                self.schedule_background_syncs();
+            }
         }
         let Some(change) = self.operators.changes.front().cloned() else { return Ok(()) };
         if self.operators.proposal.is_none() {
@@ -145,6 +148,30 @@ impl Simulation {
         let epoch = self.get_epochs().get_newest().epoch.number;
         let mut hosts = self.get_honest_members().into_iter().map(|host| &self.hosts[host]);
         hosts.any(|host| host.replica != replica && host.disk.is_epoch_synced(epoch))
+    }
+
+    /// Models the writer's background sync of the newest closing block, which no vote syncs while the new epoch lacks
+    /// a quorum. It is modeled only while the operators wait for it, so a power loss can drop any other unsynced block.
+    fn schedule_background_syncs(&mut self) {
+        let epoch = self.get_epochs().get_newest().epoch.number;
+        for host in self.get_honest_members() {
+            if let Some(record_index) = self.hosts[host].disk.find_closing_record(epoch)
+                && self.hosts[host].is_running()
+            {
+                let (start_count, record_count) = (self.hosts[host].start_count, record_index + 1);
+                let event = Event::BackgroundSync { host, start_count, record_count };
+                self.events.schedule_event(self.events.now + MAX_UNSYNCED_DURATION, event);
+            }
+        }
+    }
+
+    /// Handles [`Event::BackgroundSync`].
+    pub(crate) fn complete_background_sync(&mut self, host: HostId, start_count: u64, record_count: usize) {
+        let host = &mut self.hosts[host];
+        if host.start_count == start_count && host.is_running() && !self.config.disk.acknowledges_without_sync
+        {
+            host.disk.sync_records(record_count);
+        }
     }
 
     fn finish_change(&mut self) -> Result<(), Violation> {

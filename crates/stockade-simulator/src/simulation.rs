@@ -139,6 +139,9 @@ impl Simulation {
         match event {
             Event::Wake { host } => self.wake_host(host)?,
             Event::SyncDone { host, start_count } => self.complete_sync(host, start_count),
+            Event::BackgroundSync { host, start_count, record_count } => {
+                self.complete_background_sync(host, start_count, record_count)
+            }
             Event::Datagram { sender, receiver, link, frame } => {
                 self.deliver_frame(sender, receiver, link, frame)
             }

@@ -302,3 +302,18 @@ fn closed_epochs_keys_cannot_abort_a_syncing_replica_with_a_false_summary() -> T
     assert!(has_forged.take());
     Ok(())
 }
+
+/// The new epoch has no quorum until the new key runs, so only a background sync may store the closing block.
+#[test]
+fn resumes_after_a_key_rotation_while_f_other_members_are_down() -> TestResult {
+    for destroyed_host in 0..4 {
+        for rekeyed_host in (0..4).filter(|&host| host != destroyed_host) {
+            let mut simulation = start_steady_group(create_idle_config(4))?;
+            simulation.apply_fault(Fault::Destroy(destroyed_host))?;
+            change_membership(&mut simulation, MembershipChange::Rekey(to_replica(rekeyed_host)))?;
+            simulation.verify_recovery()?;
+            assert_eq!(get_epoch_number(&simulation), 1);
+        }
+    }
+    Ok(())
+}
