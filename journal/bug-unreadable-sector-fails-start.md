@@ -7,7 +7,7 @@ Recorded by a model helper as the cost of `bug-read-error-discards-data.md`.
 **Fix.** A failed read still proves no damage, so the start continues only if it can do without the bytes. It must have the signing state,
 the proofs up to that state's epoch, every proposal and batch of the prepared chain, and a checkpoint or snapshot. It deletes no file. Final
 blocks in the sector are fetched from peers, and are read again if the sector recovers. A read that succeeds when repeated, or an unreadable
-`identity`, means an outage, and fails the start as before. Backups and recovery commands still fail after any failed read.
+`identity`, means an outage, and fails the start as before. Recovery commands still fail after any failed read; for backups see `bug-unreadable-sector-fails-backup.md`.
 
 **Cost.** A batch in the sector that no commit vote covers is forgotten, as after damage; if it is the replica's own, the replica rejoins.
 The start still fails if the sector holds a block that has a commit vote and is not final, since that may be a copy of a saved message.

@@ -484,3 +484,36 @@ fn ends_the_recovered_log_below_a_lost_batch_on_request() {
     assert_eq!(group.save_message(1, &create_request(b"new"))["index"], 1);
     check_receipt(&group, &group.read_common_log(2), &kept);
 }
+
+#[test]
+fn plans_from_a_pruned_log_without_the_snapshot_of_its_service_only_on_request() {
+    let mut group = Group::start(
+        "--set snapshots.retention_s=0 --set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576",
+    );
+    let path = group.get_path().to_owned();
+    wait_until("the first message is pruned", || {
+        let mut request = create_request(&[0; 100_000]);
+        request["expires_at_ms"] =
+            (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1_500).into();
+        group.post_message(0, &request);
+        group.get(0, "/v1/status").1["first_index"].as_u64() > Some(0)
+    });
+    (0..REPLICA_COUNT).for_each(|replica| assert!(group.stop_replica(replica, Signal::SIGTERM)));
+    back_up_replica(&group, 0, "pruned");
+    // Each manifest gets `service_bytes`, which its signatures do not cover.
+    for entry in fs::read_dir(path.join("pruned/snapshots")).unwrap() {
+        let manifest_path = entry.unwrap().path();
+        if manifest_path.extension().is_some_and(|extension| extension == "manifest") {
+            let mut fields: (u16, [u64; 3], Option<u64>, Vec<Digest>) =
+                borsh::from_slice(&fs::read(&manifest_path).unwrap()).unwrap();
+            fields.2 = Some(0);
+            fs::write(manifest_path, borsh::to_vec(&fields).unwrap()).unwrap();
+        }
+    }
+    let format_plan = |option| format!("recovery plan --group group.toml {option} {PLAN_OPTIONS} pruned");
+    for option in ["", "--damaged-blocks discard"] {
+        assert_command_fails(&path, &format_plan(option), "no service could restore its state");
+    }
+    let report = run_json_command(&path, &format_plan("--damaged-blocks keep"));
+    assert_eq!(report["backup_report"]["lacks_snapshot"], true);
+}
