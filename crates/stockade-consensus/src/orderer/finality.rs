@@ -76,6 +76,8 @@ impl Orderer {
         if self.pipeline.blocks.pop_front_if(|block| block.proposal.digest == digest).is_none() {
             self.pipeline = Pipeline::new(&self.ledger);
         }
+        // Bodies that were resolved behind the missing body of `header` are now in the held prefix, which must be executed.
+        self.pipeline.execute_held_blocks(&mut self.ledger, context.membership);
         delivered
     }
 
@@ -156,5 +158,67 @@ impl Orderer {
         self.insert_certificate(certificate);
         self.update_pipeline(context);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use stockade_types::{testing::TestGroup, *};
+
+    use super::*;
+    use crate::{GroupClock, LedgerState};
+
+    /// The pipeline lacks the body of block 1, so it has resolved the empty body of block 2 without executing it.
+    #[test]
+    fn finalizes_a_synced_block_whose_body_was_resolved_behind_a_missing_one() {
+        let group = TestGroup::new(4);
+        let (membership, now) = (&group.membership, Now { instant: Instant(0), unix_ms: 0 });
+        let context = Context {
+            now,
+            id: ReplicaId::from_index(1),
+            is_voter: true,
+            is_draining: false,
+            membership,
+            pending_epoch: None,
+            unfit_members: MemberSet::EMPTY,
+            demoted_members: MemberSet::EMPTY,
+            limited_members: MemberSet::EMPTY,
+            peers: &Default::default(),
+            timing: &Default::default(),
+            clock: &GroupClock::new(now, 0),
+            deadline: &Cell::new(now.instant),
+        };
+        let ledger = Ledger::new(LedgerState::from_group_id(membership.group_id));
+        let mut orderer = Orderer::new(membership, group.keys[1].clone(), SigningState::default(), ledger);
+        let (parent, content) =
+            (LaneTip::empty(LaneId::main_of(ReplicaId::from_index(0))), BatchContent::Messages(Vec::new()));
+        let batch = Arc::new(Batch::seal(membership.group_id, &group.keys[0], 0, parent, content));
+        let blocks = [(1, vec![batch.clone()]), (2, Vec::new())].map(|(height, batches)| {
+            let header = BlockHeader {
+                format_version: FORMAT_VERSION,
+                group_id: membership.group_id,
+                epoch: 0,
+                view: 0,
+                height,
+                parent: orderer.pipeline.end.digest,
+                timestamp_ms: 1_000 * height,
+                backlog_bytes: batches.iter().map(|batch| batch.charge_bytes).sum(),
+                cut: batches.iter().map(|batch| batch.to_tip()).collect(),
+                next_epoch: None,
+            };
+            let (digest, signature) = (header.compute_digest(), batch.signature);
+            let proposal = Proposal { view: 0, digest, header: header.clone(), signature };
+            assert!(orderer.pipeline.append_block(now.instant, proposal.into(), membership));
+            (header, batches)
+        });
+        orderer.pipeline.resolve_bodies(&mut orderer.bodies, membership, 0);
+        assert!(orderer.pipeline.blocks.iter().map(|block| block.body.is_ok()).eq([false, true]));
+
+        for (header, batches) in blocks {
+            let delivered = orderer.finalize_synced_block(&context, &header, None, &batches, None, false);
+            assert_eq!(delivered.map(|delivered| delivered.block.header.height), Some(header.height));
+        }
     }
 }
