@@ -197,6 +197,30 @@ fn replaces_a_leader_that_holds_every_lane_at_the_overdue_rate() {
     assert!(get_highest_view(&simulation) > 0, "the leader still throttles every lane after 15 s");
 }
 
+/// Host 1 admits a burst of 50 messages of 30 kB. If `drops_batches`, the leader gets its lane only as overdue batches.
+fn check_burst_latency(drops_batches: bool) {
+    let mut config = create_wide_area_config(4);
+    config.parameters.capacity_bytes_per_s = 32_000_000;
+    let mut simulation = start_steady_group(config).unwrap();
+    FrameLog::install(&mut simulation, move |sender, _, frame| {
+        !(drops_batches && sender == 1 && matches!(frame, Frame::Batch(_)))
+    });
+    (0..50).for_each(|_| assert_eq!(offer_payload(&mut simulation, 1, 30_000), Admission::Admitted));
+    simulation.run_for(Duration::from_secs(10)).unwrap();
+    assert_eq!(simulation.get_status(1).unwrap().message_count, 50, "the burst is not saved after 10 s");
+}
+
+#[test]
+fn saves_a_burst_within_10_seconds_under_an_honest_leader() {
+    check_burst_latency(false);
+}
+
+#[test]
+#[should_panic(expected = "the burst is not saved after 10 s")]
+fn saves_a_burst_within_10_seconds_although_the_leader_drops_the_batches_of_its_lane() {
+    check_burst_latency(true);
+}
+
 /// Runs each attack for 20 s and prints the view and the latency of the last 12 s.
 #[test]
 #[ignore = "a measurement; run it with --profile simulation --nocapture"]
