@@ -70,6 +70,8 @@ pub struct Peer {
     pub base_round_trip: Duration,
     /// The same without the limit of [`MAX_ROUND_TRIP`], which the peer can therefore inflate. `None` until it is measured.
     pub unlimited_round_trip: Option<Duration>,
+    /// The transport's newest measurement, without any limit. The peer can inflate it, so no timeout may follow it.
+    pub measured_round_trip: Duration,
     /// The lowest round trip since this replica started.
     pub lowest_round_trip: Duration,
     /// The round trip of the newest status, including both hosts' queues.
@@ -93,6 +95,7 @@ impl Default for Peer {
             round_trip: INITIAL_ROUND_TRIP,
             base_round_trip: MAX_ROUND_TRIP,
             unlimited_round_trip: None,
+            measured_round_trip: Duration::ZERO,
             lowest_round_trip: MAX_ROUND_TRIP,
             status_round_trip: Duration::ZERO,
             position: Position::default(),
@@ -169,6 +172,7 @@ impl Peers {
             self.iter().filter_map(|peer| peer.unlimited_round_trip).filter(|&base| base > MAX_ROUND_TRIP);
         let limit = select_largest(long_round_trips, thresholds.one_honest).unwrap_or(MAX_ROUND_TRIP);
         let peer = &mut self[member];
+        peer.measured_round_trip = round_trip;
         (peer.round_trip, peer.base_round_trip) = (round_trip.min(limit), base_round_trip.min(limit));
         peer.lowest_round_trip = peer.lowest_round_trip.min(peer.round_trip);
     }

@@ -50,9 +50,11 @@ impl Readiness {
         }
     }
 
-    pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, age: Duration) {
+    /// `link_round_trip` extends only the echoes of `peer`. A hostile peer gains nothing by inflating it, since it
+    /// could send current echoes instead.
+    pub fn record_echo(&mut self, now: Instant, peer: ReplicaId, age: Duration, link_round_trip: Duration) {
         let expiry = &mut self.echo_expiries[peer.to_index()];
-        *expiry = (QUORUM_TIMEOUT + self.round_trip)
+        *expiry = (QUORUM_TIMEOUT + self.round_trip.max(link_round_trip))
             .checked_sub(age)
             .map_or(*expiry, |remainder| (now + remainder).max(*expiry));
     }

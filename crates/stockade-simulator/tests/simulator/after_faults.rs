@@ -67,3 +67,37 @@ fn saves_messages_at_a_round_trip_above_four_seconds() {
     simulation.run_for(Duration::from_secs(90)).unwrap();
     assert!(simulation.get_completion(request_index).is_some(), "no message is saved");
 }
+
+/// Asserts that a message submitted to each of `hosts` is saved within 90 s.
+fn assert_messages_are_saved(simulation: &mut Simulation, hosts: &[usize]) -> TestResult {
+    let request_indexes: Vec<_> = hosts.iter().map(|&host| submit_payload(simulation, host, 16)).collect();
+    simulation.run_for(Duration::from_secs(90))?;
+    for (host, request_index) in hosts.iter().zip(request_indexes) {
+        assert!(simulation.get_completion(request_index).is_some(), "no message is saved at host {host}");
+    }
+    Ok(())
+}
+
+#[test]
+fn saves_messages_after_round_trips_rise_above_two_seconds() -> TestResult {
+    for round_trip_ms in [2_100, 3_000, 4_400] {
+        let mut simulation = Simulation::start(create_idle_config(4))?;
+        save_message(&mut simulation, 1)?;
+        for (first, second) in [(0, 1), (0, 2), (0, 3), (1, 2), (1, 3), (2, 3)] {
+            simulation.set_round_trip(first, second, Duration::from_millis(round_trip_ms));
+        }
+        simulation.run_for(Duration::from_secs(20))?;
+        assert_messages_are_saved(&mut simulation, &[0, 1, 2, 3])?;
+    }
+    Ok(())
+}
+
+#[test]
+fn saves_messages_when_the_quorum_needs_the_only_distant_member() -> TestResult {
+    let mut simulation = Simulation::start(create_idle_config(4))?;
+    (0..3).for_each(|peer| simulation.set_round_trip(3, peer, Duration::from_millis(4_400)));
+    simulation.run_for(Duration::from_secs(30))?;
+    simulation.apply_fault(Fault::Destroy(2))?;
+    simulation.run_for(Duration::from_secs(20))?;
+    assert_messages_are_saved(&mut simulation, &[0, 1, 3])
+}
