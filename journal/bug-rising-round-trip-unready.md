@@ -15,3 +15,4 @@ after the last echo arrived.
 **Not changed.** Timeouts still follow the base round trips, so they assume at most 2 s for minutes after such a rise.
 
 **Tests.** `saves_messages_after_round_trips_rise_above_two_seconds` and `saves_messages_when_the_quorum_needs_the_only_distant_member`.
+On real processes behind a delaying proxy, every submission got 200 after a rise to 3 s or 4.4 s, and with the single distant member.
