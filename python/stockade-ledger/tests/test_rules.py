@@ -169,3 +169,11 @@ def test_upgraded_ledger_admits_version_2_only_after_the_activation(tmp_path, ha
     ledger.admit_payload(GROUP_ID, activation.payload)
     group.submit_message(activation)
     ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_upgraded_ledger_on_a_deleted_database_refuses_the_transfer_command(group, tmp_path):
+    create_released_database(path := tmp_path / "released.db")
+    path.unlink()
+    group.state = State(Ledger(bytes(ISSUER.verify_key)), path)
+    assert (run_transfer(), group.log) == (2, [])

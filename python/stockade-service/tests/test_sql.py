@@ -490,3 +490,68 @@ def test_endless_trigger_recursion_rejects_only_its_message(tmp_path, triggers):
     outcome = apply_statements(state, 1, "INSERT INTO items VALUES (1, 1)", "INSERT INTO items VALUES (2, 0)")
     assert outcome.results == [b"rejected: too many levels of trigger recursion", b"done"]
     assert check_copies(tmp_path, service, state, 1).answer_query(b"SELECT * FROM items") == b"[(2, 0)]"
+
+
+COLLIDING_DEFAULT_SCRIPT = (
+    BOOLEAN_DEFAULT_SCRIPT + "CREATE UNIQUE INDEX by_flag ON flags (is_set); INSERT INTO flags VALUES (2, TRUE)"
+)
+
+
+def create_released_database(directory, script):
+    """Return the path of a database of 66b9789 at height 1, in which messages have run `script`."""
+    path = shutil.copy(RELEASED_DIRECTORY / "database", directory / "state")
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        database.executescript(script)
+    return path
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block(tmp_path, is_released):
+    path = create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT if is_released else "")
+    state = State(ScriptRunner(), path)
+    outcome = apply_statements(state, 2, "" if is_released else COLLIDING_DEFAULT_SCRIPT)
+    assert outcome.results == [b"done"]
+    assert state.answer_query(b"SELECT * FROM flags ORDER BY key") == b"[(1, 1), (2, '1')]"
+    assert apply_statements(State(ScriptRunner(), path), 3).state_digest == outcome.state_digest
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
+def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_path):
+    state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
+    check_copies(tmp_path, ScriptRunner(), state, 1)
+
+
+@pytest.mark.parametrize(
+    "name", ["by_value", pytest.param("by_pair", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+)
+def test_rebuilt_index_keeps_the_digests_equal_if_the_schema_has_other_whitespace(tmp_path, name):
+    statements = {
+        "by_value": "CREATE INDEX by_value ON items (value)",
+        "by_pair": "CREATE INDEX by_pair ON items (value, key)",
+    }
+    script = ";".join(statements.values())
+    service = ScriptRunner(f"{StatementRunner.schema};{script.replace(', ', ',')};")
+    upgraded = State(service, create_released_database(tmp_path, script))
+    restored = State(service, tmp_path / "restored")
+    restored.restore_snapshot(1, io.BytesIO(encode_snapshot(upgraded)))
+    rebuild = f"DROP INDEX {name};{statements[name]}"
+    assert apply_statements(upgraded, 2, rebuild) == apply_statements(restored, 2, rebuild)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released_database(tmp_path):
+    script = "DROP TRIGGER copy; CREATE TRIGGER copy AFTER INSERT ON items BEGIN SELECT 1; END"
+    upgraded = State(ScriptRunner(), create_released_database(tmp_path, script))
+    restored = State(ScriptRunner(), tmp_path / "restored")
+    restored.restore_snapshot(1, io.BytesIO(encode_snapshot(upgraded)))
+    insert = "INSERT INTO items VALUES ('new', 0)"
+    assert apply_statements(upgraded, 2, insert) == apply_statements(restored, 2, insert)
+
+
+@pytest.mark.xfail(strict=True, raises=ValueError)
+def test_partly_committed_block_that_a_recovery_lost_is_undone(tmp_path):
+    with contextlib.suppress(OSError):
+        interrupted = State(CountingRunner(CONFLICTING_INSERTS[7].encode()), tmp_path / "state")
+        apply_statements(interrupted, 1, *CONFLICTING_INSERTS)
+    expected = apply_statements(State(CountingRunner(), tmp_path / "new"), 1)
+    assert apply_statements(State(CountingRunner(), tmp_path / "state"), 1) == expected

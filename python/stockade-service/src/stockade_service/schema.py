@@ -86,9 +86,13 @@ def list_ordered_types(database: Connection) -> list[str]:
 def list_differences(database: Connection, first: Objects, second: Objects) -> set[tuple[str, str]]:
     """Return the objects that differ in their statement, or in an order that affects results."""
     ordered_types = list_ordered_types(database)
-    common_keys = {key for key in first if key in second and key[0] in ordered_types}
-    orders = ([key for key in objects if key in common_keys] for objects in (first, second))
-    moved_keys = {key for key, other_key in zip(*orders, strict=True) if key != other_key}
+    positions = {key: position for position, key in enumerate(first) if key[0] in ordered_types}
+    # Only an object that now follows a former successor has moved. The text of that successor may be replica-local.
+    moved_keys, max_position = set(), -1
+    for key in filter(positions.__contains__, second):
+        if positions[key] < max_position:
+            moved_keys.add(key)
+        max_position = max(max_position, positions[key])
     return moved_keys | {key for key, _ in first.items() ^ second.items()}
 
 
@@ -169,8 +173,9 @@ def replace_schema(database: Connection, statements: Sequence[str]) -> None:
 
 def store_boolean_defaults(database: Connection, tables: Iterable[str]) -> None:
     """Rows from before `ADD COLUMN name TEXT DEFAULT TRUE` read an integer, which a restore would convert to text."""
+    # A row whose text value would violate a constraint keeps its integer, so that no start or block fails.
     statements = [
-        f"UPDATE main.{quote_name(table)} SET {quote_name(name)} = {quote_name(name)} "
+        f"UPDATE OR IGNORE main.{quote_name(table)} SET {quote_name(name)} = {quote_name(name)} "
         f"WHERE typeof({quote_name(name)}) = 'integer'"
         for table in tables
         for name, kind, default in database.run_statement(
