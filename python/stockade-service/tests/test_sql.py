@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import random
 import shutil
 import sqlite3
 import threading
@@ -209,6 +210,26 @@ def test_table_that_a_message_created_in_a_released_database_is_kept(tmp_path):
     assert copy.answer_query(b"SELECT * FROM new") == b"[(7,)]"
 
 
+BOOLEAN_DEFAULT_SCRIPT = """
+    ;CREATE TABLE flags (key PRIMARY KEY) WITHOUT ROWID;
+    INSERT INTO flags VALUES (1);
+    ALTER TABLE flags ADD COLUMN is_set TEXT DEFAULT TRUE;
+"""
+
+
+@pytest.mark.parametrize("origin", ["schema", "released_message", "recreated_table"])
+def test_restore_keeps_a_boolean_default_of_a_text_column(tmp_path, origin):
+    service = ScriptRunner(StatementRunner.schema + (BOOLEAN_DEFAULT_SCRIPT if origin != "released_message" else ""))
+    if origin == "released_message":
+        path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
+        with contextlib.closing(sqlite3.connect(path)) as database:
+            database.executescript(BOOLEAN_DEFAULT_SCRIPT)
+    state = State(service, tmp_path / "state")
+    height = state.bind_group(b"")[0] + 1
+    apply_statements(state, height, "DROP TABLE flags" + BOOLEAN_DEFAULT_SCRIPT if origin == "recreated_table" else "")
+    check_copies(tmp_path, service, state, height)
+
+
 def test_foreign_keys_are_not_turned_on_in_a_released_database(tmp_path):
     path = shutil.copy(RELEASED_DIRECTORY / "database", tmp_path / "state")
     with pytest.raises(ValueError, match="ignored PRAGMA foreign_keys"):
@@ -357,6 +378,47 @@ def test_restore_keeps_the_order_of_creation_that_decides_results(tmp_path, kind
     assert apply_statements(copy, height + 2, script) == apply_statements(state, height + 3, script)
 
 
+def generate_definition(generator, kind, name):
+    """Most definitions repeat an earlier text, so that only the order of creation distinguishes the objects."""
+    variant = "" if generator.random() < 0.8 else " "
+    return {
+        "TABLE": f'CREATE TABLE "{name}" ({variant}key PRIMARY KEY REFERENCES users ON DELETE CASCADE) WITHOUT ROWID',
+        "INDEX": f"CREATE UNIQUE INDEX {name} ON users ({variant}mail)",
+        "VIEW": f"CREATE VIEW {name} AS SELECT {variant}1",
+        "TRIGGER": f"CREATE TRIGGER {name} AFTER DELETE ON users BEGIN SELECT {variant}1; END",
+    }[kind]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_restore_keeps_the_order_of_creation_after_random_schema_changes(tmp_path, seed):
+    generator, kinds = random.Random(seed), ["TABLE", "INDEX", "VIEW", "TRIGGER"]
+    keys = [(kind, f"{kind.lower()}_{number}") for kind in kinds for number in range(4)]
+    present_keys = generator.sample(keys, 13)
+    service = ScriptRunner(ORDER_SCHEMA + ";".join(generate_definition(generator, *key) for key in present_keys))
+    state, copy = State(service, tmp_path / "state"), State(service, tmp_path / "copy")
+    query = b"""
+        SELECT type, name, sql FROM sqlite_schema WHERE name NOT LIKE '%stockade%'
+        ORDER BY type, iif(type = 'view', name, rowid)
+    """
+    for height in range(1, 41):
+        block = []
+        for kind, name in generator.choices(keys, k=generator.choice([1, 4, 24])):
+            free_key = generator.choice(keys[:4])
+            if (kind, name) not in present_keys:
+                block.append(generate_definition(generator, kind, name))
+                present_keys.append((kind, name))
+                continue
+            present_keys.remove((kind, name))
+            if kind == "TABLE" and free_key not in present_keys and free_key != (kind, name):
+                block.append(f"ALTER TABLE {name} RENAME TO {free_key[1]}")
+                present_keys.append(free_key)
+            else:
+                block.append(f"DROP {kind} {name}")
+        assert apply_statements(copy, height, *block) == apply_statements(state, height, *block)
+        copy.restore_snapshot(height, io.BytesIO(encode_snapshot(state)))
+        assert copy.answer_query(query) == state.answer_query(query), f"height {height}"
+
+
 def test_schema_change_copies_the_schema_once_for_all_triggers(tmp_path, monkeypatch):
     script = "".join(
         f"CREATE TABLE t{number} (key PRIMARY KEY) WITHOUT ROWID; "
@@ -406,7 +468,7 @@ def test_block_that_is_interrupted_after_a_rollback_conflict_is_hidden_and_conti
     for read_state in (lambda: state.answer_query(b"SELECT * FROM items"), lambda: encode_snapshot(state)):
         with pytest.raises(sqlite3.OperationalError, match="only a part"):
             read_state()
-    with pytest.raises(ValueError, match="another block"):
+    with pytest.raises(ValueError, match=r"another block.*Delete .*continued"):
         apply_statements(state, 1)
     assert apply_statements(state, 1, *CONFLICTING_INSERTS) == expected
     restored = State(CountingRunner(), tmp_path / "restored")

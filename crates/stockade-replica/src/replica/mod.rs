@@ -610,7 +610,7 @@ impl Protocol for Replica {
             }
             Input::Disconnected { peer } => self.replace_link(peer, false),
             Input::RoundTrip { peer, round_trip } => {
-                self.group.peers[peer].set_round_trip(round_trip);
+                self.group.peers.set_round_trip(peer, round_trip, self.group.membership.thresholds);
                 self.gossip.set_round_trip(peer, self.group.peers[peer].round_trip);
             }
             Input::Frame { peer, frame } => self.handle_frame(peer, frame),
