@@ -9,7 +9,7 @@ use stockade_types::{Digest, EpochChain, EpochChainError, EpochProof, ReplicaId}
 use tokio::task::JoinSet;
 
 use crate::{
-    Client, ReplicaFailure,
+    Client, Failures, ReplicaFailure,
     group::{Group, Stub},
     proto,
 };
@@ -54,6 +54,21 @@ impl Group {
         }
     }
 
+    /// Returns the chain of `replica` if it states a signing id that the client's epochs lack.
+    async fn fetch_unknown_chain(&self, replica: ReplicaId) -> Result<Option<EpochChain>, ReplicaFailure> {
+        let request = proto::EpochsRequest { from_epoch: 1, ..Default::default() };
+        let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
+        let response = self.call_replica(replica, call).await?;
+        match borsh::from_slice(&response.signing_id) {
+            Ok(signing_id) if !has_signing_id(&self.get_epochs(), signing_id) => self
+                .fetch_chain(replica, signing_id)
+                .await
+                .map(Some)
+                .ok_or_else(|| report_other_history(replica)),
+            _ => Ok(None),
+        }
+    }
+
     /// Returns the epochs up to the first page that reaches `signing_id`.
     async fn fetch_chain(&self, replica: ReplicaId, signing_id: Digest) -> Option<EpochChain> {
         let mut epochs = EpochChain::from_genesis(self.get_epochs().get_genesis().epoch.clone()).ok()?;
@@ -71,22 +86,25 @@ impl Group {
 
 impl Client {
     /// Returns the chain of each member that proves, within one `request_timeout`, a recovery that the client's epochs
-    /// lack. The client adopts none of them, since one member's chain may be that of a discarded plan.
-    pub async fn fetch_recovered_chains(&self) -> Vec<EpochChain> {
+    /// lack, and the failure of each member that gives no usable answer. The client adopts none of the chains, since
+    /// one member's chain may be that of a discarded plan.
+    pub async fn fetch_recovered_chains(&self) -> (Vec<EpochChain>, Failures) {
         let start_fetch = |replica| {
             let group = self.group.clone();
             let timeout = group.config.request_timeout;
-            tokio::time::timeout(timeout, async move {
-                let request = proto::EpochsRequest { from_epoch: 1, ..Default::default() };
-                let call = |mut stub: Stub| async move { stub.get_epochs(request).await };
-                let response = group.call_replica(replica, call).await.ok()?;
-                let signing_id = borsh::from_slice(&response.signing_id).ok();
-                group
-                    .fetch_chain(replica, signing_id.filter(|&id| !has_signing_id(&group.get_epochs(), id))?)
-                    .await
-            })
+            async move {
+                let result = tokio::time::timeout(timeout, group.fetch_unknown_chain(replica)).await;
+                result.unwrap_or_else(|_| Err(ReplicaFailure::from_timeout(replica, timeout)))
+            }
         };
         let fetches: JoinSet<_> = self.group.get_membership().members.iter().map(start_fetch).collect();
-        fetches.join_all().await.into_iter().flatten().flatten().collect()
+        let (mut chains, mut failures) = (Vec::new(), Failures::default());
+        for result in fetches.join_all().await {
+            match result {
+                Ok(chain) => chains.extend(chain),
+                Err(failure) => failures.record_failure(failure),
+            }
+        }
+        (chains, failures)
     }
 }

@@ -335,8 +335,8 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
     format.print_result(&result, text + &describe_recovery(&recovery, &report))
 }
 
-/// Fails if a reachable member proves a recovery that the planner did not know. A signer that has lost its disk and its
-/// updated group file has no other record of the plan that it signed.
+/// Fails if a reachable member proves a recovery that the planner did not know, or cannot be asked. A signer that has lost
+/// its disk and its updated group file has no other record of the plan that it signed.
 async fn check_running_members(
     backup: &Backup,
     plan: &Plan,
@@ -344,27 +344,39 @@ async fn check_running_members(
     has_api_tls: bool,
 ) -> anyhow::Result<()> {
     let client_config = tls.to_client_config()?;
+    let (membership, timeout) = (backup.get_epochs().get_newest(), client_config.request_timeout);
     if has_api_tls && client_config.tls.is_none() {
-        return check_no_listener(backup.get_epochs().get_newest(), client_config.request_timeout).await;
+        let listener = find_listener(membership.epoch.members.iter(), timeout).await;
+        return listener.map_or(Ok(()), |Member { api_address, .. }| {
+            bail!("a member is listening at api_address {api_address}; stop every replica, or pass --tls-ca-file and any client certificate so that it can be asked for a later recovery")
+        });
     }
-    // Normally every replica is stopped, and no member answers.
-    for epochs in Client::new(backup.get_epochs().clone(), client_config).fetch_recovered_chains().await {
+    let (chains, failures) =
+        Client::new(backup.get_epochs().clone(), client_config).fetch_recovered_chains().await;
+    for epochs in chains {
         plan.check_known_recovery(&epochs)
             .context("a running member has other epochs, which its group file lists")?;
     }
-    Ok(())
+    // Normally every replica is stopped, so each call fails and no address accepts a connection.
+    let get_failure = |member: &Member| failures.iter().find(|failure| failure.replica == member.replica);
+    let failed_members = membership.epoch.members.iter().filter(|member| get_failure(member).is_some());
+    let listener = find_listener(failed_members, timeout).await;
+    listener.as_ref().and_then(|member| Some((&member.api_address, get_failure(member)?))).map_or(Ok(()), |(address, failure)| {
+        bail!("a member is listening at api_address {address}, but could not be asked for a later recovery ({failure}); stop it, or correct --tls-ca-file, --tls-certificate-file and --tls-key-file")
+    })
 }
 
-/// Fails if a member's API accepts a connection, which cannot be used without the TLS options.
-async fn check_no_listener(membership: &Membership, timeout: Duration) -> anyhow::Result<()> {
+/// Returns one of `members` whose API accepts a TCP connection within `timeout`.
+async fn find_listener(members: impl Iterator<Item = &Member>, timeout: Duration) -> Option<Member> {
     let start_connection = |member: &Member| {
-        let address = member.api_address.clone();
-        tokio::time::timeout(timeout, async move { TcpStream::connect(&address).await.map(|_| address) })
+        let member = member.clone();
+        tokio::time::timeout(
+            timeout,
+            async move { TcpStream::connect(&member.api_address).await.map(|_| member) },
+        )
     };
-    let connections: JoinSet<_> = membership.epoch.members.iter().map(start_connection).collect();
-    (connections.join_all().await.into_iter().flatten().flatten().next()).map_or(Ok(()), |address| {
-        bail!("a member is listening at api_address {address}; stop every replica, or pass --tls-ca-file so that it can be asked for a later recovery")
-    })
+    let connections: JoinSet<_> = members.map(start_connection).collect();
+    connections.join_all().await.into_iter().flatten().flatten().next()
 }
 
 fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {

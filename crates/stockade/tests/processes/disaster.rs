@@ -207,6 +207,11 @@ fn check_second_plan(has_lost_epoch: bool) {
     let tls = "\n[api.tls]\ncertificate_file = \"api.pem\"\nkey_file = \"api.key\"\n";
     fs::write(config_path, config + tls).unwrap();
     assert_command_fails(&path, &format_step("sign", 1, "later"), "pass --tls-ca-file");
+    // A failed TLS handshake does not show that the member is stopped.
+    let authority = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+    fs::write(path.join("authority.pem"), authority.cert.pem()).unwrap();
+    let arguments = format!("{} --tls-ca-file authority.pem", format_step("sign", 1, "later"));
+    assert_command_fails(&path, &arguments, "could not be asked for a later recovery");
     run_command(&path, &format!("{} --force", format_step("sign", 0, "later")));
 }
 
