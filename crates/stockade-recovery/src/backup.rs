@@ -59,10 +59,10 @@ pub struct Backup {
 pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<(), RecoveryError> {
     check_output_directory(output_directory)?;
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
-    copy_snapshots(&source.directory, output_directory, |_| true)?;
+    copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
     let prepared = copy_log_with_bad_sectors(&source.directory, &target)?.and_then(|state| state.prepared);
-    copy_snapshots(&source.directory, output_directory, |_| true)?;
+    copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
     let is_certified =
         |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());

@@ -2,7 +2,7 @@
 
 use std::{
     fs::{self, File},
-    io::{self, Read},
+    io::{self, Read, Seek},
     os::unix::fs::DirBuilderExt,
     path::{Path, PathBuf},
 };
@@ -37,9 +37,11 @@ fn is_manifest(path: &Path) -> bool {
 
 /// Copies the files that the target lacks of each complete snapshot whose manifest path `is_selected` accepts. All files
 /// are opened before the first is copied, so a replica that deletes a snapshot meanwhile does not affect its copy.
+/// With `allows_read_errors`, the copy of an unreadable file is empty, which verification treats like any other damage.
 pub fn copy_snapshots(
     source_directory: &Path,
     target_directory: &Path,
+    allows_read_errors: bool,
     is_selected: impl Fn(&Path) -> bool,
 ) -> Result<(), RecoveryError> {
     let directory = target_directory.join(SNAPSHOT_DIRECTORY);
@@ -55,15 +57,22 @@ pub fn copy_snapshots(
         {
             match File::open(&path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
-                result => copies.push((target_path, result.add_context("open", &path)?)),
+                result => copies.push((target_path, result.add_context("open", &path)?, path)),
             }
         }
     }
     // A manifest is written after its data, and marks the snapshot as complete.
-    copies.sort_by_key(|(path, _)| is_manifest(path));
-    for (path, mut file) in copies {
-        if !is_manifest(&path) || path.with_extension("data").exists() {
-            replace_file(&path, &mut file)?;
+    copies.sort_by_key(|(path, ..)| is_manifest(path));
+    for (path, mut file, source_path) in copies {
+        if (!is_manifest(&path) || path.with_extension("data").exists())
+            && let Err(copy_error) = replace_file(&path, &mut file)
+        {
+            // `copy_error` does not distinguish a failed read from a failed write.
+            match file.rewind().and_then(|()| io::copy(&mut file, &mut io::sink())) {
+                Ok(_) => return Err(copy_error),
+                Err(_) if allows_read_errors => replace_file(&path, &mut io::empty())?,
+                Err(error) => return Err(error).add_context("read", &source_path),
+            }
         }
     }
     Ok(())

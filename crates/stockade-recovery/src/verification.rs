@@ -162,7 +162,7 @@ impl Backup {
     ) -> Result<(), RecoveryError> {
         let mut snapshots = self.verify()?.usable_snapshots;
         snapshots.retain(|snapshot| snapshot.id.height <= max_height && is_selected(snapshot));
-        copy_snapshots(&self.directory, directory, |path| {
+        copy_snapshots(&self.directory, directory, false, |path| {
             snapshots.iter().any(|snapshot| snapshot.manifest_path == path)
         })
     }

@@ -270,3 +270,31 @@ fn continues_from_a_snapshot_after_a_damaged_block_that_cannot_be_rebuilt() {
         }
     }
 }
+
+#[test]
+fn copies_an_unreadable_snapshot_file_as_damage() {
+    for extension in ["manifest", "standing", "data"] {
+        let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+        let chain = fixture.build_expiring_chain(8);
+        fixture.write_pruned_disk(0, &chain, 6);
+        let storage = fixture.get_member(0).storage;
+        let [older_path, newer_path] = [6, 7].map(|height| {
+            let path = fixture.write_snapshot(&storage.directory, &chain[..height]);
+            fixture.certify_snapshot(&path, 2);
+            path.with_extension(extension)
+        });
+        // With both snapshots unreadable, none covers the pruned blocks.
+        for (index, path, expected_lacks_snapshot) in [(1, older_path, false), (2, newer_path, true)] {
+            fs::remove_file(&path).unwrap();
+            // A directory can be opened, but each read fails.
+            fs::create_dir(&path).unwrap();
+            create_backup(&storage, &fixture.get_backup_directory(index)).unwrap();
+            let report = fixture.open_backup(index).verify().unwrap();
+            assert_eq!(report.lacks_snapshot, expected_lacks_snapshot, "extension={extension}");
+        }
+        let target_directory = fixture.get_backup_directory(3);
+        let error =
+            snapshots::copy_snapshots(&storage.directory, &target_directory, false, |_| true).unwrap_err();
+        assert!(error.to_string().contains(&format!("read {}", storage.directory.display())), "{error}");
+    }
+}

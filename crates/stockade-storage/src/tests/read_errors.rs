@@ -305,3 +305,32 @@ fn fails_the_start_if_a_sector_is_unreadable_only_temporarily() {
     };
     assert!(run_with_failing_reads(is_failing, || Fixture::open(&config)).is_err());
 }
+
+/// Copies a log whose newest segment is unreadable in the page that `select_offset` returns for its synced length.
+fn copy_log_with_unreadable_page(select_offset: fn(u64) -> u64) {
+    let (history, directory) = (History::generate(1, 43), create_directory());
+    let config = create_config(&directory.path().join("source"), &history);
+    store_with_prepared_block(&config, &history);
+    let bad_path = list_paths(&config.directory.join("log")).pop().unwrap();
+    let synced_length = get_synced_length(&fs::read(&bad_path).unwrap()) as u64;
+    let offset = select_offset(synced_length) / PAGE_BYTES as u64 * PAGE_BYTES as u64;
+    let is_failing = move |path: &Path, offsets: Range<u64>| {
+        path == bad_path && offsets.start < offset + PAGE_BYTES as u64 && offset < offsets.end
+    };
+    let target = create_config(&directory.path().join("target"), &history);
+    let result =
+        run_with_failing_reads(is_failing, || crate::copy_log_with_bad_sectors(&config.directory, &target));
+    assert!(result.is_ok(), "the readable blocks are not copied: offset={offset} result={result:?}");
+}
+
+#[test]
+#[should_panic(expected = "the readable blocks are not copied")]
+fn copies_a_log_with_a_bad_sector_in_its_signing_state() {
+    copy_log_with_unreadable_page(|_| 0);
+}
+
+#[test]
+#[should_panic(expected = "the readable blocks are not copied")]
+fn copies_a_log_with_a_bad_sector_after_its_last_block() {
+    copy_log_with_unreadable_page(|synced_length| synced_length - 1);
+}
