@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
-use stockade_types::{Checkpoint, LogRecord, RECOVERY_VIEW, SigningState};
+use stockade_types::{Checkpoint, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState};
 
 use crate::{
     Backup, RecoveryError,
@@ -20,6 +20,13 @@ pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), Rec
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
     // The running members supply a certified snapshot in place of one without signatures.
     import_backup(backup, target, recovery_vote, false, |snapshot| snapshot.is_certified)
+}
+
+/// Returns whether the log has an unreplayed checkpoint, epoch proof or block above `height`. The first two outlast a
+/// damaged block, and a start would apply them to the block that a recovery stores at their height.
+pub(crate) fn has_records_above(recovered: &RecoveredState, height: u64) -> bool {
+    recovered.unreplayed_checkpoints.iter().any(|checkpoint| checkpoint.height > height)
+        || recovered.unreplayed_headers.iter().any(|header| header.height > height)
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
@@ -69,7 +76,9 @@ pub(crate) fn import_backup(
     }
     let (reader, first_height) = (&backup.reader, backup.reader.get_first_height());
     let last_height = backup.get_certified_height().max(first_height - 1);
-    if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2] {
+    if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
+        && !has_records_above(&backup.recovered, last_height)
+    {
         copy_log(&backup.directory, &import.staging)?;
     } else {
         stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), last_height)?;

@@ -13,7 +13,7 @@ use stockade_types::{
 
 use crate::{
     Backup, Recovery, RecoveryError,
-    import::import_backup,
+    import::{has_records_above, import_backup},
     locked_disk::LockedDisk,
     plan::PlanSignature,
     snapshots::{delete_snapshots_above, verify_snapshots},
@@ -213,10 +213,15 @@ pub fn apply_plan(
     }
     let has_unusable_blocks = disk.check_prefix(backup, &digests, stored_height).is_err()
         && disk.check_coverage(backup, &digests[..recovery.get_tail().len()])?;
+    // A later block is unreadable, and may be of the abandoned history.
+    let shared_height = (base_height + 1..=stored_height)
+        .rfind(|&height| reader.read_block(height).is_ok())
+        .unwrap_or(base_height);
     // The log cannot be extended past a block that is pruned in the backup, or whose record is damaged there.
     let mut missing_heights = reader.get_final_height() + 1..=base_height;
-    let replaces_blocks =
-        has_unusable_blocks || missing_heights.any(|height| backup.read_block(height).is_err());
+    let replaces_blocks = has_unusable_blocks
+        || has_records_above(recovered, shared_height)
+        || missing_heights.any(|height| backup.read_block(height).is_err());
     let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
     let omitted_heights = first_height..=stored_height.min(backup_first_height - 1);
     if replaces_blocks && !member.has_retention && !omitted_heights.is_empty() {
@@ -229,7 +234,6 @@ pub fn apply_plan(
         import_backup(backup, &member.storage, state, replaces_blocks, is_snapshot_kept)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
-        let shared_height = base_height.max(stored_height);
         delete_snapshots_above(&disk.directory, shared_height)?;
         // No running member can supply a snapshot in place of a block that this disk will lack.
         let own_snapshots =

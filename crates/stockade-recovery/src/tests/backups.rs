@@ -298,3 +298,33 @@ fn copies_an_unreadable_snapshot_file_as_damage() {
         assert!(error.to_string().contains(&format!("read {}", storage.directory.display())), "{error}");
     }
 }
+
+#[test]
+fn recovers_without_the_checkpoint_and_the_snapshot_of_a_lost_last_block() {
+    for case in [(false, false, true), (true, false, true), (true, true, true), (true, true, false)] {
+        let ((keeps_disk, has_later_segment, has_checkpoint), fixture) = (case, Fixture::new());
+        let (chain, storage) = (fixture.build_expiring_chain(4), fixture.get_member(0).storage);
+        let later_records = Vec::from_iter(
+            has_checkpoint.then(|| LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into())),
+        );
+        fixture.write_disk(0, [list_records(&chain, &[]), later_records].concat(), None);
+        let snapshot_path = fixture.write_snapshot(&storage.directory, &chain);
+        if has_later_segment {
+            let state = fixture.read_signing_state(0);
+            locked_disk::LockedDisk::open(&storage).unwrap().sync_state(Some(state)).unwrap();
+        }
+        let (last, kept_blocks) = chain.split_last().unwrap();
+        damage_pattern(&storage.directory, &encode(&last.block.summary));
+        create_backup(&storage, &fixture.get_backup_directory(1)).unwrap();
+        if !keeps_disk {
+            fixture.delete_disk(0);
+        }
+        let backups = [fixture.open_backup(1)];
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        while recovery.get_round().is_some() {
+            fixture.sign_as(&[0, 1, 2], &mut recovery, backup).unwrap();
+        }
+        fixture.check_recovery(&recovery, backup, kept_blocks);
+        assert!(!snapshot_path.exists(), "case={case:?}");
+    }
+}
