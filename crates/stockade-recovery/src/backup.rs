@@ -10,7 +10,9 @@ use std::{
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_storage::{LogCopy, ReadError, Reader, StorageConfig, copy_log_with_bad_sectors, open_copy};
+use stockade_storage::{
+    CopyReport, LogCopy, ReadError, Reader, StorageConfig, UnreadEnds, copy_log_with_bad_sectors, open_copy,
+};
 use stockade_types::{
     Batch, Digest, EpochChain, FinalBlock, HistoryReader, PrepareCertificate, RecoveredState,
 };
@@ -25,7 +27,9 @@ use crate::{
 const DESCRIPTION_FILE: &str = "backup";
 /// Read if the description is damaged. Earlier releases wrote none.
 const DESCRIPTION_COPY_FILE: &str = "backup.copy";
-const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 1);
+const DESCRIPTION_FORMAT: DocumentFormat = ("Stockade backup description", 2);
+/// Lacks `unread_ends`.
+const EARLIER_DESCRIPTION_FORMAT: DocumentFormat = (DESCRIPTION_FORMAT.0, 1);
 
 /// A final block with the batches that it orders.
 pub(crate) type WholeBlock = (Arc<FinalBlock>, Vec<Arc<Batch>>);
@@ -36,6 +40,7 @@ struct Description {
     heights: (u64, u64),
     /// From the source's signing state.
     prepared: Option<Arc<PrepareCertificate>>,
+    unread_ends: UnreadEnds,
 }
 
 /// A backup that is open for reading. Opening checks its structure; [`Backup::verify`] checks its content.
@@ -44,6 +49,7 @@ pub struct Backup {
     pub(crate) recovered: RecoveredState,
     pub(crate) reader: Reader,
     pub(crate) prepared: Option<Arc<PrepareCertificate>>,
+    pub(crate) unread_ends: UnreadEnds,
     /// The epochs that the backup proves.
     pub(crate) epochs: EpochChain,
     /// The epochs of the group file.
@@ -61,14 +67,20 @@ pub fn create_backup(source: &StorageConfig, output_directory: &Path) -> Result<
     // The snapshot that covers the pruned blocks of the copied log exists before the copy or after it.
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let target = StorageConfig { directory: output_directory.to_owned(), ..source.clone() };
-    let prepared = copy_log_with_bad_sectors(&source.directory, &target)?.and_then(|state| state.prepared);
+    let CopyReport { signing_state, unread_ends } = copy_log_with_bad_sectors(&source.directory, &target)?;
+    let prepared = signing_state.and_then(|state| state.prepared);
     copy_snapshots(&source.directory, output_directory, true, |_| true)?;
     let reader = open_copy(output_directory, source.group_id)?.reader;
     let is_certified =
         |&height: &u64| reader.read_block(height).is_ok_and(|block| block.certificate.is_some());
     let certified_height = (reader.get_first_height()..=reader.get_stored_height()).rfind(is_certified);
     delete_snapshots_above(output_directory, certified_height.unwrap_or(reader.get_first_height() - 1))?;
-    write_description(output_directory, (reader.get_first_height(), reader.get_stored_height()), prepared)
+    write_description(
+        output_directory,
+        (reader.get_first_height(), reader.get_stored_height()),
+        prepared,
+        unread_ends,
+    )
 }
 
 /// Fails unless `directory` is missing or empty. A new volume has the directory `lost+found`.
@@ -83,14 +95,21 @@ pub(crate) fn write_description(
     directory: &Path,
     heights: (u64, u64),
     prepared: Option<Arc<PrepareCertificate>>,
+    unread_ends: UnreadEnds,
 ) -> Result<(), RecoveryError> {
-    let description = Description { heights, prepared };
+    let description = Description { heights, prepared, unread_ends };
     ([DESCRIPTION_COPY_FILE, DESCRIPTION_FILE].into_iter())
         .try_for_each(|name| write_document(&directory.join(name), DESCRIPTION_FORMAT, &description))
 }
 
 fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
-    let read_file = |name| read_document(&directory.join(name), DESCRIPTION_FORMAT);
+    let read_file = |name| {
+        let path = directory.join(name);
+        read_document(&path, DESCRIPTION_FORMAT).or_else(|error| {
+            let (heights, prepared) = read_document(&path, EARLIER_DESCRIPTION_FORMAT).or(Err(error))?;
+            Ok(Description { heights, prepared, unread_ends: UnreadEnds::default() })
+        })
+    };
     match read_file(DESCRIPTION_FILE) {
         Err(error @ RecoveryError::MalformedDocument { .. }) => {
             read_file(DESCRIPTION_COPY_FILE).or(Err(error))
@@ -102,7 +121,7 @@ fn read_description(directory: &Path) -> Result<Description, RecoveryError> {
 impl Backup {
     /// Opens a backup of the group of `known_epochs`. It fails if they show that a recovery abandoned its log.
     pub fn open(directory: &Path, known_epochs: &EpochChain) -> Result<Self, RecoveryError> {
-        let Description { heights, prepared } = read_description(directory)?;
+        let Description { heights, prepared, unread_ends } = read_description(directory)?;
         let LogCopy { recovered, reader, epoch_proofs, .. } =
             open_copy(directory, known_epochs.get_group_id())?;
         let epochs = EpochChain::from_genesis(known_epochs.get_genesis().epoch.clone())
@@ -116,6 +135,7 @@ impl Backup {
             recovered,
             reader,
             prepared,
+            unread_ends,
             epochs,
         };
         let actual_heights = (backup.reader.get_first_height(), backup.reader.get_stored_height());

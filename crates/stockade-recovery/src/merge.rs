@@ -5,7 +5,7 @@
 
 use std::path::Path;
 
-use stockade_storage::{LogImport, StorageConfig};
+use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
 use stockade_types::{EpochChain, PublicKey};
 
 use crate::{
@@ -105,6 +105,10 @@ pub fn merge_backups(
         preferred_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
     sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height, is_selected)?;
     import.install_log()?;
-    write_description(output_directory, (first_height, stored_height), None)?;
+    let unread_ends = UnreadEnds {
+        is_start_unread: first_height > 1 && sources.iter().any(|source| source.unread_ends.is_start_unread),
+        is_end_unread: sources.iter().any(|source| source.unread_ends.is_end_unread),
+    };
+    write_description(output_directory, (first_height, stored_height), None, unread_ends)?;
     Backup::open(output_directory, known_epochs).map(Some)
 }

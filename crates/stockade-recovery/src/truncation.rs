@@ -6,7 +6,7 @@
 
 use std::{path::Path, sync::Arc};
 
-use stockade_storage::{LogImport, StorageConfig};
+use stockade_storage::{LogImport, StorageConfig, UnreadEnds};
 use stockade_types::PublicKey;
 
 use crate::{
@@ -73,7 +73,8 @@ impl Backup {
         stage_blocks(&import, &[self], checkpoint, last_height)?;
         self.copy_usable_snapshots(&import.staging.directory, last_height, |_| true)?;
         import.install_log()?;
-        write_description(output_directory, (first_height, last_height), None)?;
+        let unread_ends = UnreadEnds { is_end_unread: false, ..self.unread_ends };
+        write_description(output_directory, (first_height, last_height), None, unread_ends)?;
         Self::open(output_directory, &self.known_epochs)
     }
 }

@@ -46,6 +46,10 @@ pub struct BackupReport {
     pub epoch: u64,
     /// The blocks that are unreadable, or whose certificate is.
     pub damaged_heights: Vec<RangeInclusive<u64>>,
+    /// Whether the source had an unreadable sector that may hold blocks below `first_height`.
+    pub is_start_unread: bool,
+    /// Whether the source's signing state or last records were unreadable, so that it may have later blocks or votes.
+    pub is_end_unread: bool,
     /// The heights of the intact snapshots.
     pub snapshot_heights: Vec<u64>,
     /// The heights of the snapshots that do not match their manifests.
@@ -254,6 +258,8 @@ impl Backup {
             timestamp_ms: head.timestamp_ms,
             epoch: self.epochs.get_newest().epoch.number,
             damaged_heights,
+            is_start_unread: self.unread_ends.is_start_unread,
+            is_end_unread: self.unread_ends.is_end_unread,
             snapshot_heights,
             rebuilt_heights: self.rebuilt_blocks.keys().copied().collect(),
             lacks_snapshot: first_height > 1 && snapshots.is_empty(),

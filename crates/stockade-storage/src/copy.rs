@@ -13,6 +13,7 @@ use std::{
     sync::Arc,
 };
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{Digest, EpochProof, PublicKey, RecoveredState, SigningState};
 
 use crate::{
@@ -40,10 +41,40 @@ pub struct LogCopy {
     pub epoch_proofs: Vec<Arc<EpochProof>>,
 }
 
-/// The last page of a log that could not be read.
-struct UnreadablePage {
-    end_position: u64,
-    error: StorageError,
+/// The ends of a log at which its copy may lack records. Unlike a lost block in between, they leave no gap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct UnreadEnds {
+    /// The source may have blocks below the copy's first height.
+    pub is_start_unread: bool,
+    /// The source may have later blocks, unfinalized records or a prepare certificate that the copy lacks.
+    pub is_end_unread: bool,
+}
+
+/// What [`copy_log_with_bad_sectors`] has read.
+#[derive(Debug)]
+pub struct CopyReport {
+    /// The signing state of the copied commit.
+    pub signing_state: Option<SigningState>,
+    pub unread_ends: UnreadEnds,
+}
+
+/// What could not be read of one log.
+#[derive(Default)]
+struct ReadFailures {
+    /// The first error of a bad sector.
+    error: Option<StorageError>,
+    /// The position after the last unreadable page of records.
+    end_position: Option<u64>,
+    /// Whether no copy of the newest commit is intact.
+    lacks_commit: bool,
+}
+
+impl ReadFailures {
+    /// Returns whether a read of `source` has hit a bad sector since the last call. Any other failed read is an error.
+    fn record_bad_sector(&mut self, source: &Disk) -> Result<bool, StorageError> {
+        source.find_bad_sector()?;
+        Ok(source.check_reads().map_err(|error| self.error.get_or_insert(error)).is_err())
+    }
 }
 
 /// Opens a result of [`copy_log`] without writing to it.
@@ -64,15 +95,15 @@ pub fn copy_log(
     source_directory: &Path,
     target: &StorageConfig,
 ) -> Result<Option<SigningState>, StorageError> {
-    copy_directory(source_directory, target, false)
+    Ok(copy_directory(source_directory, target, false)?.signing_state)
 }
 
-/// Like [`copy_log`], but copies a bad sector as damage if the copy still has the log's first and greatest height, so
-/// that a verification finds each block that it lacks.
+/// Like [`copy_log`], but copies a bad sector as damage. Each lost record is either reported, or belongs to a height of
+/// the copy, where a verification finds it.
 pub fn copy_log_with_bad_sectors(
     source_directory: &Path,
     target: &StorageConfig,
-) -> Result<Option<SigningState>, StorageError> {
+) -> Result<CopyReport, StorageError> {
     copy_directory(source_directory, target, true)
 }
 
@@ -80,13 +111,19 @@ fn copy_directory(
     source_directory: &Path,
     target: &StorageConfig,
     allows_bad_sectors: bool,
-) -> Result<Option<SigningState>, StorageError> {
+) -> Result<CopyReport, StorageError> {
     let source = Disk::open_read_only(source_directory, target.group_id)?;
     let _lock = disk::lock_directory(&target.directory)?;
     clear_empty_log(target)?;
-    let (mut earlier_page, mut main_page) = (None, None);
-    copy_segments(&source, &target.directory, EARLIER_LOG_DIRECTORY, &mut earlier_page)?;
-    let signing_state = copy_segments(&source, &target.directory, LOG_DIRECTORY, &mut main_page)?;
+    let (mut earlier_failures, mut main_failures) = (ReadFailures::default(), ReadFailures::default());
+    copy_segments(&source, &target.directory, EARLIER_LOG_DIRECTORY, &mut earlier_failures)?;
+    let signing_state = copy_segments(&source, &target.directory, LOG_DIRECTORY, &mut main_failures)?;
+    for error in [earlier_failures.error, main_failures.error].into_iter().flatten() {
+        if !allows_bad_sectors {
+            return Err(error);
+        }
+        tracing::warn!(%error, "an unreadable sector is copied as damage");
+    }
 
     let blocks = Arc::new(BlockStore::open(source.to_copy(&target.directory))?);
     for segments in [&blocks.earlier_segments, &blocks.segments] {
@@ -100,22 +137,20 @@ fn copy_directory(
     recover_log(&blocks, target)?;
     // The earlier log is in descending order. No gap would reveal a lost block after the last one of either log.
     let extent = blocks.get_extent();
-    for (page, last_height, max_position) in [
-        (earlier_page, extent.first_height, u64::MAX),
-        (main_page, extent.stored_height, FIRST_EARLIER_POSITION),
-    ] {
-        let Some(UnreadablePage { end_position, error }) = page else { continue };
-        let has_later_block = (blocks.read_entry(last_height))
-            .is_ok_and(|entry| (end_position..max_position).contains(&entry.location.position));
-        if !(allows_bad_sectors && has_later_block) {
-            return Err(error);
-        }
-        tracing::warn!(%error, "an unreadable sector is copied as damage");
-    }
+    let precedes_block = |end_position: u64, height, max_position| {
+        blocks
+            .read_entry(height)
+            .is_ok_and(|entry| (end_position..max_position).contains(&entry.location.position))
+    };
+    let is_start_unread = (earlier_failures.end_position)
+        .is_some_and(|position| !precedes_block(position, extent.first_height, u64::MAX));
+    let is_end_unread = main_failures.lacks_commit
+        || (main_failures.end_position)
+            .is_some_and(|position| !precedes_block(position, extent.stored_height, FIRST_EARLIER_POSITION));
     blocks.heights.sync_entries()?;
     IdIndex::open(blocks.clone())?;
     blocks.disk.write_identity(target)?;
-    Ok(signing_state)
+    Ok(CopyReport { signing_state, unread_ends: UnreadEnds { is_start_unread, is_end_unread } })
 }
 
 /// Deletes the identity and the log of a directory without blocks.
@@ -149,7 +184,7 @@ fn copy_segments(
     source: &Disk,
     target_directory: &Path,
     log_name: &str,
-    unreadable_page: &mut Option<UnreadablePage>,
+    failures: &mut ReadFailures,
 ) -> Result<Option<SigningState>, StorageError> {
     let (source_log, target_log) = (source.directory.join(log_name), target_directory.join(log_name));
     disk::create_directory(&target_log)?;
@@ -171,14 +206,11 @@ fn copy_segments(
                 Some(next) if finished_copies.insert((segment, *next)) => {
                     let positions = segment.base..next.base;
                     disk::create_durably(&target_path, |output| {
-                        copy_content(source, &input, positions, output, unreadable_page)
+                        copy_content(source, &input, positions, output, failures)
                     })?;
                 }
                 Some(_) => {}
-                None => {
-                    signing_state =
-                        copy_newest_segment(source, segment, &input, &target_path, unreadable_page)?
-                }
+                None => signing_state = copy_newest_segment(source, segment, &input, &target_path, failures)?,
             }
         }
         // A listing that overlaps pruning can miss a segment, which the next listing reveals.
@@ -195,13 +227,13 @@ fn copy_segments(
 }
 
 /// Copies the start of `input`, which has the log's `positions`. A bad sector becomes damage and updates
-/// `unreadable_page`; any other failed read is an error.
+/// `failures`; any other failed read is an error.
 fn copy_content(
     source: &Disk,
     input: &AttachedFile,
     positions: Range<u64>,
     mut output: &File,
-    unreadable_page: &mut Option<UnreadablePage>,
+    failures: &mut ReadFailures,
 ) -> io::Result<()> {
     let length = positions.end - positions.start;
     let result = io::copy(&mut (&input.file).take(length), &mut output);
@@ -214,12 +246,10 @@ fn copy_content(
     for offset in (0..length).step_by(PAGE_BYTES) {
         let page = &mut buffer[..(length - offset).min(PAGE_BYTES as u64) as usize];
         source.read_lossy(input, page, offset);
-        source.find_bad_sector().map_err(io::Error::other)?;
-        let end_position = positions.start + offset + page.len() as u64;
-        if let Err(error) = source.check_reads()
-            && unreadable_page.as_ref().is_none_or(|previous| previous.end_position < end_position)
+        if failures.record_bad_sector(source).map_err(io::Error::other)? && offset >= COMMIT_AREA_BYTES as u64
         {
-            *unreadable_page = Some(UnreadablePage { end_position, error });
+            failures.end_position =
+                failures.end_position.max(Some(positions.start + offset + page.len() as u64));
         }
         output.write_all_at(page, offset)?;
     }
@@ -232,17 +262,18 @@ fn copy_newest_segment(
     segment: Segment,
     input: &AttachedFile,
     target_path: &Path,
-    unreadable_page: &mut Option<UnreadablePage>,
+    failures: &mut ReadFailures,
 ) -> Result<Option<SigningState>, StorageError> {
     let commit = (0..COMMIT_READ_ATTEMPTS).find_map(|_| commit::recover_commit(source, input, segment.base));
-    source.check_reads()?;
+    failures.record_bad_sector(source)?;
+    failures.lacks_commit = commit.is_none();
     let file_length =
         input.file.metadata().add_context("inspect", &input.path)?.len().max(COMMIT_AREA_BYTES as u64);
     let length = commit.as_ref().map_or(file_length, |commit| commit.synced_length);
     let copied_commit = Commit { previous_length: length, synced_length: length, ..Commit::default() };
     let commit_area = commit::encode_commit_area(source, segment.base, &copied_commit)?;
     disk::create_durably(target_path, |output| {
-        copy_content(source, input, segment.base..segment.base + length, output, unreadable_page)?;
+        copy_content(source, input, segment.base..segment.base + length, output, failures)?;
         // A file that ends at its synced length would have a successor.
         output.set_len(length + SECTOR_BYTES as u64)?;
         output.write_all_at(&commit_area, 0)

@@ -55,7 +55,7 @@ use std::{
 };
 
 pub use config::StorageConfig;
-pub use copy::{LogCopy, copy_log, copy_log_with_bad_sectors, open_copy};
+pub use copy::{CopyReport, LogCopy, UnreadEnds, copy_log, copy_log_with_bad_sectors, open_copy};
 pub use disk::needs_conversion;
 pub use error::{ReadError, StorageError};
 pub use id_index::IdLookup;

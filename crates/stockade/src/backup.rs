@@ -131,8 +131,26 @@ pub fn describe_damage(report: &BackupReport) -> Option<String> {
             report.first_height
         )
     });
-    Some(ranges.chain(rebuilt).chain(snapshots).chain(missing).collect::<Vec<_>>().join(", "))
-        .filter(|text| !text.is_empty())
+    let start = report.is_start_unread.then(|| {
+        format!("any blocks below height {} (that part of its source was unreadable)", report.first_height)
+    });
+    let end = report.is_end_unread.then(|| {
+        format!(
+            "any blocks and votes above height {} (that part of its source was unreadable)",
+            report.certified_height
+        )
+    });
+    Some(
+        ranges
+            .chain(start)
+            .chain(end)
+            .chain(rebuilt)
+            .chain(snapshots)
+            .chain(missing)
+            .collect::<Vec<_>>()
+            .join(", "),
+    )
+    .filter(|text| !text.is_empty())
 }
 
 /// Prints the report, and fails if the backup is damaged.

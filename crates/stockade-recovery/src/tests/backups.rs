@@ -328,3 +328,21 @@ fn recovers_without_the_checkpoint_and_the_snapshot_of_a_lost_last_block() {
         assert!(!snapshot_path.exists(), "case={case:?}");
     }
 }
+
+#[test]
+fn reports_a_backup_without_the_signing_state_and_recovers_its_blocks() {
+    let fixture = Fixture::new();
+    let (chain, storage) = (fixture.build_expiring_chain(4), fixture.get_member(0).storage);
+    let backup = fixture.write_disk(0, list_records(&chain[..3], &chain[3..]), chain.last());
+    assert!(!backup.verify().unwrap().is_end_unread);
+    for _copy in 0..2 {
+        damage_pattern(&storage.directory, &encode(&backup.prepared.as_ref().unwrap().signatures[0]));
+    }
+    create_backup(&storage, &fixture.get_backup_directory(1)).unwrap();
+    let backups = [fixture.open_backup(1)];
+    assert!(backups[0].verify().unwrap().is_end_unread);
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    assert!(!recovery.build_report().is_lossless);
+    fixture.check_recovery(&recovery, backup, &chain[..3]);
+}

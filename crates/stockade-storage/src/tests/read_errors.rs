@@ -11,7 +11,7 @@ use super::{
     history::History,
 };
 use crate::{
-    StorageConfig,
+    StorageConfig, UnreadEnds,
     block_store::BlockStore,
     disk::{Disk, PAGE_BYTES},
     recovery::recover_log,
@@ -157,9 +157,62 @@ fn open_with_bad_range(
     run_with_failing_reads(is_failing, || Fixture::open(config))
 }
 
-/// A copy either fails, or has the heights of its source, so that reading them finds each lost block.
+/// Replaces `target` by a copy of `source` while `bad_offsets` of `bad_path` are unreadable, which must fail `copy_log`.
+fn copy_with_bad_range(
+    source: &StorageConfig,
+    target: &StorageConfig,
+    bad_path: &Path,
+    bad_offsets: Range<u64>,
+) -> crate::CopyReport {
+    let (path_text, bad_path) = (bad_path.to_str().unwrap(), bad_path.to_owned());
+    let is_failing = move |path: &Path, offsets: Range<u64>| {
+        path == bad_path && offsets.start < bad_offsets.end && bad_offsets.start < offsets.end
+    };
+    run_with_failing_reads(is_failing, || {
+        fs::remove_dir_all(&target.directory).ok();
+        let error = crate::copy_log(&source.directory, target).unwrap_err();
+        assert!(error.to_string().contains(path_text), "{error}");
+        fs::remove_dir_all(&target.directory).unwrap();
+        crate::copy_log_with_bad_sectors(&source.directory, target).unwrap()
+    })
+}
+
+/// A copy never returns an older signing state, and reports the loss of the newest one or of the last final block.
 #[test]
-fn copies_a_bad_sector_as_damage_unless_it_could_hide_the_first_or_last_block() {
+fn copies_the_newest_signing_state_and_block_or_reports_an_unread_end() {
+    let (history, directory) = (History::generate(1, 9), create_directory());
+    let [config, target] = ["source", "target"].map(|name| StorageConfig {
+        segment_bytes: 1 << 20,
+        ..create_config(&directory.path().join(name), &history)
+    });
+    let state = store_with_prepared_block(&config, &history);
+    let path = get_newest_segment(&config);
+    let length = get_written_length(&fs::read(&path).unwrap()) as u64;
+    let (mut lost_state_count, mut lost_block_count) = (0, 0);
+    for (offset, page_count) in (0..length).step_by(PAGE_BYTES).flat_map(|offset| [(offset, 1), (offset, 2)])
+    {
+        let bad_offsets = offset..offset + page_count * PAGE_BYTES as u64;
+        let report = copy_with_bad_range(&config, &target, &path, bad_offsets.clone());
+        let stored_height =
+            crate::open_copy(&target.directory, target.group_id).unwrap().reader.get_stored_height();
+        let (lacks_state, lacks_block) = (report.signing_state.is_none(), stored_height < 8);
+        assert!(lacks_state || report.signing_state.as_ref() == Some(&state), "{bad_offsets:?}");
+        assert!(report.unread_ends.is_end_unread || !(lacks_state || lacks_block), "{bad_offsets:?}");
+        if bad_offsets.end <= crate::commit::COMMIT_AREA_BYTES as u64 {
+            assert!(
+                !lacks_block && (page_count == 2 || !report.unread_ends.is_end_unread),
+                "{bad_offsets:?}"
+            );
+        }
+        lost_state_count += usize::from(lacks_state);
+        lost_block_count += usize::from(lacks_block);
+    }
+    assert!(lost_state_count > 0 && lost_block_count > 0, "{lost_state_count}, {lost_block_count}");
+}
+
+/// A copy either reports an unread end, or has the heights of its source, so that reading them finds each lost block.
+#[test]
+fn copies_a_bad_sector_as_damage_and_reports_if_it_could_hide_the_first_or_last_block() {
     let (history, directory) = (History::generate(1, 43), create_directory());
     let config = create_config(&directory.path().join("source"), &history);
     let fixture = restore_snapshot(&config, &history, 20);
@@ -168,23 +221,18 @@ fn copies_a_bad_sector_as_damage_unless_it_could_hide_the_first_or_last_block() 
     drop(fixture);
     let target = create_config(&directory.path().join("target"), &history);
     for log_name in ["log", "earlier-log"] {
-        let (mut damaged_count, mut refused_count) = (0, 0);
+        let (mut damaged_count, mut reported_count) = (0, 0);
         let path = list_paths(&config.directory.join(log_name)).pop().unwrap();
         let length = get_synced_length(&fs::read(&path).unwrap());
         for offset in (crate::commit::COMMIT_AREA_BYTES as u64..length as u64).step_by(PAGE_BYTES) {
-            let [strict_result, result] =
-                [crate::copy_log, crate::copy_log_with_bad_sectors].map(|copy_log| {
-                    fs::remove_dir_all(&target.directory).ok();
-                    let bad_path = path.clone();
-                    let is_failing = move |path: &Path, offsets: Range<u64>| {
-                        path == bad_path && offsets.start < offset + PAGE_BYTES as u64 && offset < offsets.end
-                    };
-                    run_with_failing_reads(is_failing, || copy_log(&config.directory, &target))
-                });
-            assert!(strict_result.is_err(), "log_name={log_name} offset={offset}");
-            if let Err(error) = result {
-                assert!(error.to_string().contains(path.to_str().unwrap()), "{error}");
-                refused_count += 1;
+            let bad_offsets = offset..offset + PAGE_BYTES as u64;
+            let ends = copy_with_bad_range(&config, &target, &path, bad_offsets).unread_ends;
+            if ends != UnreadEnds::default() {
+                assert_eq!(
+                    ends,
+                    UnreadEnds { is_start_unread: log_name != "log", is_end_unread: log_name == "log" }
+                );
+                reported_count += 1;
                 continue;
             }
             let reader = crate::open_copy(&target.directory, target.group_id).unwrap().reader;
@@ -193,7 +241,7 @@ fn copies_a_bad_sector_as_damage_unless_it_could_hide_the_first_or_last_block() 
             let is_damaged = |height| reader.read_messages(height, 0..usize::MAX, usize::MAX).is_err();
             damaged_count += usize::from((1..=43).any(is_damaged));
         }
-        assert!(damaged_count > 0 && refused_count > 0, "{log_name}: {damaged_count}, {refused_count}");
+        assert!(damaged_count > 0 && reported_count > 0, "{log_name}: {damaged_count}, {reported_count}");
     }
 }
 
@@ -324,13 +372,11 @@ fn copy_log_with_unreadable_page(select_offset: fn(u64) -> u64) {
 }
 
 #[test]
-#[should_panic(expected = "the readable blocks are not copied")]
 fn copies_a_log_with_a_bad_sector_in_its_signing_state() {
     copy_log_with_unreadable_page(|_| 0);
 }
 
 #[test]
-#[should_panic(expected = "the readable blocks are not copied")]
 fn copies_a_log_with_a_bad_sector_after_its_last_block() {
     copy_log_with_unreadable_page(|synced_length| synced_length - 1);
 }
