@@ -7,6 +7,6 @@ A lead of a model tester, reproduced on real processes with `EIO` on one page of
 **Fix.** After a failed copy, the segment is copied page by page. A bad sector, as a start defines it, becomes damage, and the verification reports each block that is not repaired.
 That needs a readable block after the sector, since nothing would reveal the loss of a log's last blocks. `restore` and `apply` still fail after any failed read.
 
-**Cost.** A second, slower copy of that segment. A backup still fails while the sector is in the newest commit area or follows the last block: see `bug-unreadable-log-end-fails-backup.md`. For snapshots see `bug-unreadable-snapshot-fails-backup.md`.
+**Cost.** A second, slower copy of that segment. For a sector in the newest commit area or after the last block, see `bug-unreadable-log-end-fails-backup.md`. For snapshots see `bug-unreadable-snapshot-fails-backup.md`.
 
-**Test.** `copies_a_bad_sector_as_damage_unless_it_could_hide_the_first_or_last_block`.
+**Test.** `copies_a_bad_sector_as_damage_and_reports_if_it_could_hide_the_first_or_last_block`.
