@@ -204,6 +204,7 @@ impl Appender {
         for UnpublishedBlock { stored, location, is_repair } in self.unpublished_blocks.drain(..) {
             let (block, height) = (&stored.block, stored.block.header.height);
             self.blocks.heights.write_entry(height, HeightEntry::new(block, location))?;
+            self.blocks.summaries.write_summary(&block.summary);
             self.blocks.clear_damage(height);
             self.blocks.update_extent(|extent| {
                 if !is_repair {
@@ -302,7 +303,7 @@ impl Appender {
     /// Frees everything below the first height, including the `segment_count` oldest segments.
     fn delete_pruned_data(&mut self, segment_count: usize) -> Result<(), StorageError> {
         self.earlier_log.delete_all_segments()?;
-        self.blocks.heights.discard_entries_below(self.manifest.first_height);
+        self.blocks.discard_entries_below(self.manifest.first_height);
         self.blocks.segments.delete_oldest_segments(segment_count)
     }
 

@@ -24,6 +24,7 @@ use crate::{
     height_index::{self, HeightEntry, HeightIndex},
     record::{Location, RecordKind},
     segments::{Segment, Segments},
+    summary_copies::{self, SummaryCopies},
 };
 
 const CACHE_BYTES: usize = 2 << 20;
@@ -83,6 +84,7 @@ pub struct BlockStore {
     pub segments: Segments,
     pub earlier_segments: Segments,
     pub heights: HeightIndex,
+    pub summaries: SummaryCopies,
     extent: Mutex<Extent>,
     extent_changed: Condvar,
     damaged_heights: Mutex<BTreeSet<u64>>,
@@ -99,6 +101,7 @@ impl BlockStore {
             segments: Segments::open(disk.clone(), LOG_DIRECTORY)?,
             earlier_segments: Segments::open(disk.clone(), EARLIER_LOG_DIRECTORY)?,
             heights: HeightIndex::open(disk.clone())?,
+            summaries: SummaryCopies::open(&disk),
             disk,
             extent: Mutex::default(),
             extent_changed: Condvar::new(),
@@ -155,7 +158,13 @@ impl BlockStore {
         let entry_count = (stored_height + 1).saturating_sub(first_height);
         self.segments.get_used_bytes()
             + self.earlier_segments.get_used_bytes()
-            + entry_count * height_index::ENTRY_BYTES
+            + entry_count * (height_index::ENTRY_BYTES + summary_copies::ENTRY_BYTES)
+    }
+
+    /// Frees the index entries and the summary copies below `height`.
+    pub fn discard_entries_below(&self, height: u64) {
+        self.heights.discard_entries_below(height);
+        self.summaries.discard_summaries_below(height);
     }
 
     pub fn get_damaged_heights(&self) -> Vec<u64> {
@@ -168,6 +177,14 @@ impl BlockStore {
     /// Returns whether [`Self::report_damage`] would list another height.
     pub fn can_list_damage(&self) -> bool {
         self.damaged_heights.lock().len() < MAX_DAMAGED_HEIGHTS
+    }
+
+    /// Adds `height` to a full list, and removes the lowest height.
+    pub fn replace_lowest_damage(&self, height: u64) {
+        let mut damaged_heights = self.damaged_heights.lock();
+        if damaged_heights.len() >= MAX_DAMAGED_HEIGHTS && damaged_heights.insert(height) {
+            damaged_heights.pop_first();
+        }
     }
 
     pub fn clear_damage(&self, height: u64) {
@@ -232,6 +249,7 @@ impl BlockStore {
             if kind == RecordKind::Final
                 && let Ok(StoredBlock { block, .. }) = borsh::from_slice(body)
             {
+                self.summaries.restore_summary(&block.summary);
                 let (height, entry) = (block.header.height, HeightEntry::new(&block, location));
                 let write_result =
                     self.heights.restore_entry(height, entry, |stored| should_replace(stored, entry));
@@ -249,16 +267,20 @@ impl BlockStore {
             .ok_or_else(|| self.report_damage(height))
     }
 
-    /// Searches the damaged record of the parent of `child` for the summary whose digest `child` states.
+    /// Returns the summary whose digest `child` states, from its copy or else from the damaged record.
     pub fn find_parent_summary(&self, child: &DeliverySummary) -> Option<DeliverySummary> {
         let height = child.height.checked_sub(1)?;
+        let is_parent = |summary: &DeliverySummary| summary.compute_digest() == child.previous;
+        if let Some(summary) = self.summaries.read_unverified_summary(height).filter(is_parent) {
+            return Some(summary);
+        }
         let location = self.read_entry(height).ok()?.location;
         let record = self.select_segments(location.position).read_unverified_record(location).ok()??;
         // A summary starts with a digest and its height.
         let windows = record.get(size_of_val(&child.previous)..)?.array_windows().enumerate();
         (windows.filter(|(_, bytes)| **bytes == height.to_le_bytes()))
             .filter_map(|(offset, _)| borsh::BorshDeserialize::deserialize(&mut &record[offset..]).ok())
-            .find(|summary: &DeliverySummary| summary.compute_digest() == child.previous)
+            .find(is_parent)
     }
 
     /// Reads from the disk, for sequential passes that would only displace the cache's content.

@@ -18,7 +18,7 @@ use std::{
 
 use borsh::BorshDeserialize;
 use parking_lot::Mutex;
-use rustix::fs::{Advice, AtFlags, CWD, Statx, StatxFlags, fadvise, statx};
+use rustix::fs::{Advice, AtFlags, CWD, FallocateFlags, Statx, StatxFlags, fadvise, fallocate, statx};
 use stockade_types::{Digest, PublicKey, encode};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
@@ -374,6 +374,13 @@ pub fn reload_file(file: &File, path: &Path) -> Result<(), StorageError> {
     crate::tests::run_fault_hook(crate::tests::Operation::Evict, path).add_context("evict", path)?;
     fadvise(file, 0, None, Advice::DontNeed).add_context("evict the cached pages of", path)?;
     sync_parent_directory(path)
+}
+
+/// Frees the space of the first `length` bytes of `file`, if the file system supports holes.
+pub fn discard_prefix(file: &File, length: u64) {
+    if let Err(error) = fallocate(file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 0, length) {
+        tracing::debug!(%error, length, "cannot free the entries of pruned blocks");
+    }
 }
 
 pub fn sync_parent_directory(path: &Path) -> Result<(), StorageError> {

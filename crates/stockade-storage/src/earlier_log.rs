@@ -119,6 +119,7 @@ impl EarlierLog {
         for (block, entry) in self.unpublished_blocks.drain(..) {
             let height = block.header.height;
             self.blocks.heights.write_entry(height, entry)?;
+            self.blocks.summaries.write_summary(&block.summary);
             self.blocks.update_extent(|extent| {
                 extent.lower_start(height, entry.first_index);
                 if block.certificate.is_some() {
@@ -141,7 +142,7 @@ impl EarlierLog {
                 (extent.first_height, extent.first_index) = (newest.previous_height, entry.first_index);
             });
             self.blocks.earlier_segments.delete_newest_segment()?;
-            self.blocks.heights.discard_entries_below(newest.previous_height);
+            self.blocks.discard_entries_below(newest.previous_height);
         }
         Ok(())
     }

@@ -8,7 +8,6 @@ use std::{collections::BTreeMap, fs::File, path::PathBuf, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use rustix::fs::{FallocateFlags, fallocate};
 use stockade_types::{FinalBlock, encode};
 
 use crate::{
@@ -114,9 +113,6 @@ impl HeightIndex {
 
     /// Frees the space of the entries below `height`, if the file system supports holes.
     pub fn discard_entries_below(&self, height: u64) {
-        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
-        if let Err(error) = fallocate(&self.file, flags, 0, height * ENTRY_BYTES) {
-            tracing::debug!(%error, height, "cannot free pruned entries of the height index");
-        }
+        disk::discard_prefix(&self.file, height * ENTRY_BYTES);
     }
 }

@@ -16,7 +16,7 @@ use crate::{Shared, StorageError, block_store::BlockStore, error::IoContext};
 const INDEX_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 250 });
 const MERGE_INTERVAL: Duration = Duration::from_millis(if cfg!(test) { 5 } else { 1000 });
 /// Time between the end of a scrub pass and the start of the next.
-const SCRUB_PAUSE: Duration = Duration::from_secs(600);
+pub const SCRUB_PAUSE: Duration = Duration::from_secs(600);
 /// Charged to the scrub's budget for each block, since a small read still costs a disk operation.
 const MIN_SCRUB_CHARGE_BYTES: u64 = 4096;
 
@@ -64,6 +64,7 @@ impl Maintenance {
                 tracing::warn!(%error, "cannot maintain the message id index");
             }
             let budget_bytes = shared.config.scrub_bytes_per_s as f64 * MERGE_INTERVAL.as_secs_f64();
+            scrub.is_space_low = shared.space.get_usage().is_space_low;
             scrub.verify_next_blocks(&shared.blocks, budget_bytes as u64, should_stop);
         })?;
         Ok(maintenance)
@@ -101,13 +102,17 @@ impl Drop for Maintenance {
 }
 
 /// Reads every block and batch in passes, so that damage is listed before a client or a peer needs the data.
-/// A pass waits for repairs while the list is full.
+/// A pass waits for repairs while the list is full. After [`SCRUB_PAUSE`] without one it continues, and keeps the highest
+/// heights listed: no peer can repair the old blocks of an archive, and they must not prevent the repair of recent ones.
 pub struct Scrub {
     /// The rest of the current pass.
     heights: Range<u64>,
-    last_read_time: Instant,
+    pub last_read_time: Instant,
+    waits_for_repairs: bool,
     /// Bytes read beyond the budget of earlier steps.
     debt_bytes: u64,
+    /// While set, missing summary copies are not written.
+    is_space_low: bool,
 }
 
 impl Scrub {
@@ -116,7 +121,9 @@ impl Scrub {
         Self {
             heights: extent.first_height..extent.final_height + 1,
             last_read_time: Instant::now(),
+            waits_for_repairs: true,
             debt_bytes: 0,
+            is_space_low: false,
         }
     }
 
@@ -126,19 +133,28 @@ impl Scrub {
         budget_bytes: u64,
         should_stop: &dyn Fn() -> bool,
     ) {
-        if self.heights.is_empty() && self.last_read_time.elapsed() > SCRUB_PAUSE {
-            *self = Self::new(blocks);
+        if self.last_read_time.elapsed() > SCRUB_PAUSE {
+            if self.heights.is_empty() {
+                *self = Self::new(blocks);
+            } else if !blocks.can_list_damage() {
+                self.waits_for_repairs = false;
+            }
         }
         self.heights.start = self.heights.start.max(blocks.get_extent().first_height);
         let mut read_positions = None;
         while self.debt_bytes < budget_bytes
             && !should_stop()
-            && blocks.can_list_damage()
+            && (blocks.can_list_damage() || !self.waits_for_repairs)
             && let Some(height) = self.heights.next()
         {
             self.last_read_time = Instant::now();
             self.debt_bytes += MIN_SCRUB_CHARGE_BYTES;
-            let Ok(stored) = blocks.read_uncached_block(height) else { continue };
+            let Ok(stored) = blocks.read_uncached_block(height) else {
+ blocks.replace_lowest_damage(height);
+ continue; };
+            if !self.is_space_low {
+                blocks.summaries.restore_summary(&stored.block.summary);
+            }
             if let Ok(entry) = blocks.read_entry(height) {
                 let position = entry.location.position;
                 read_positions.get_or_insert(position..position).end = position;
@@ -146,6 +162,7 @@ impl Scrub {
             for (batch_index, location) in stored.batch_locations.iter().enumerate() {
                 self.debt_bytes += u64::from(location.length);
                 if blocks.read_batch(&stored, batch_index).is_err() {
+ blocks.replace_lowest_damage(height);
                     break;
                 }
             }

@@ -3,7 +3,7 @@
 //! Invariant: a returned message was hashed and has the id that its block lists.
 //! Memory: a call holds its result and one batch.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{ops::{Range, RangeInclusive}, sync::Arc, time::Duration};
 
 use bytes::{Buf, Bytes};
 use stockade_types::{
@@ -11,7 +11,7 @@ use stockade_types::{
     read_message_prefix,
 };
 
-use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::StoredBlock};
+use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock}};
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]
@@ -154,17 +154,45 @@ impl Reader {
     /// Returns the summaries from `height` to the next certified block, with that block's certificate.
     /// [`ReadError::NotFinal`] if no such block is stored yet.
     pub fn read_block_proof(&self, height: u64) -> Result<BlockProof, ReadError> {
-        let mut summaries = Vec::new();
+        self.read_block(height)?;
+        self.read_range_proof(height..=height)
+    }
+
+    /// Returns the summaries of `heights` and those up to the next intact certified block, with its certificate.
+    /// The other blocks may be damaged, if [`Self::read_parent_summary`] finds their summaries.
+    pub fn read_range_proof(&self, heights: RangeInclusive<u64>) -> Result<BlockProof, ReadError> {
+        let (certified_height, mut proof) = self.read_next_certificate(*heights.end())?;
+        let mut child = proof.summaries[0];
+        // The number of steps is fixed, because the summaries of an edited backup can state any height.
+        for _ in *heights.start()..certified_height {
+            child = self.read_parent_summary(&child)?;
+            proof.summaries.push(child);
+        }
+        proof.summaries.reverse();
+        Ok(proof)
+    }
+
+    /// Returns the height and the proof of the first intact certified block from `height` on.
+    fn read_next_certificate(&self, mut height: u64) -> Result<(u64, BlockProof), ReadError> {
+        let (mut first_error, mut damaged_count) = (None, 0);
         loop {
-            let block = self.read_block(height + summaries.len() as u64)?;
-            summaries.push(block.summary);
-            if let Some(certificate) = block.certificate.as_deref() {
-                return Ok(BlockProof { summaries, certificate: certificate.clone() });
+            match self.read_block(height) {
+                Ok(block) => {
+                    if let Some(certificate) = block.certificate.as_deref().cloned() {
+                        return Ok((height, BlockProof { summaries: vec![block.summary], certificate }));
+                    }
+                }
+                Err(error @ ReadError::Damaged { .. }) if damaged_count < MAX_DAMAGED_HEIGHTS => {
+                    first_error.get_or_insert(error);
+                    damaged_count += 1;
+                }
+                Err(error) => return Err(first_error.unwrap_or(error)),
             }
+            height += 1;
         }
     }
 
-    /// Returns the summary that precedes `child`, also from a damaged record in which the summary is intact.
+    /// Returns the summary that precedes `child`, also that of a damaged block if one of its two copies is intact.
     pub fn read_parent_summary(&self, child: &DeliverySummary) -> Result<DeliverySummary, ReadError> {
         match self.read_block(child.height.saturating_sub(1)) {
             Err(error @ ReadError::Damaged { .. }) => {

@@ -212,6 +212,7 @@ fn scan_newest_segments(blocks: &BlockStore, segments: &[Segment]) -> Result<Man
         let mut write_result = Ok(());
         blocks.segments.scan_segment(segment, |location, kind, body| {
             if let Some(stored) = manifest.apply_record(location, kind, body, u64::MAX) {
+                blocks.summaries.restore_summary(&stored.block.summary);
                 let entry = HeightEntry::new(&stored.block, location);
                 let is_different = |stored: HeightEntry| stored.location != location;
                 write_result = blocks.heights.restore_entry(stored.block.header.height, entry, is_different);

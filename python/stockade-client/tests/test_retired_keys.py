@@ -116,6 +116,34 @@ def test_descendants_prove_the_history_that_only_one_member_has(create_mocked_cl
         assert [client.read_messages(index, 1)[0].payload for index in range(20)] == payloads
 
 
+def damage_summary(group, replica, summary):
+    """Overwrite the summary in the log of `replica`."""
+    encoding, copy_count = struct.pack(SUMMARY_LAYOUT, *summary[:-1]), 0
+    for path in group.get_config_path(replica).parent.glob("**/log/*.segment"):
+        with path.open("r+b") as file:
+            if (offset := file.read().find(encoding)) >= 0:
+                file.seek(offset)
+                file.write(bytes(byte ^ 0xFF for byte in encoding))
+                copy_count += 1
+    assert copy_count == 1
+
+
+def test_descendants_prove_an_archive_across_a_damaged_summary(create_mocked_client, create_group, monkeypatch):
+    monkeypatch.setattr("stockade_client.connections.MAX_DESCENDANT_COUNT", 1)
+    group, payloads = create_group(), [b"%d" % number for number in range(4)]
+    group.start_replicas()
+    with Client(group.group_file) as client:
+        receipts = [client.submit_message(payload) for payload in payloads]
+    for replica in (3, 2, 1):
+        rotate_key(group, replica)
+    # Without an intact copy, no repair is possible, as if the others had pruned the block.
+    for replica in range(4):
+        damage_summary(group, replica, receipts[-1]._block.summary)
+    handlers = dict.fromkeys(("Read", "GetBlock", "GetBlockRange"), refuse_as_pruned)
+    client = create_mocked_client(handlers, (1, 2, 3), group)
+    assert [client.read_messages(index, 1)[0].payload for index in range(3)] == payloads[:3]
+
+
 @pytest.fixture
 def look_up_after_one_rotation(create_group, create_mocked_client):
     """Return a function that looks a message up while `pruned_replicas` serve a receipt that needs a retired key.

@@ -205,8 +205,12 @@ impl GrpcService {
         descendant_count: u32,
     ) -> GrpcResult<proto::BlockResponse> {
         let (header, proof) = self.0.read_block(&caller.client, height, descendant_count).await?;
+        let header = match header {
+            Err(_) if descendant_count > 0 => Vec::new(),
+            header => encode(&header?),
+        };
         Ok(Response::new(proto::BlockResponse {
-            header: encode(&header).into(),
+            header: header.into(),
             block_proof: encode(&proof).into(),
         }))
     }

@@ -366,6 +366,7 @@ async fn handle_route(
         Route::Block(height) => {
             let height: u64 = parse_value("height", height)?;
             let (header, proof) = api.read_block(client, height, 0).await?;
+            let header = header?;
             json!({
                 "height": height,
                 "digest": proof.summaries[0].block,

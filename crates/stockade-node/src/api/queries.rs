@@ -201,13 +201,14 @@ impl Api {
         self.read_history(client, read).await
     }
 
-    /// The proof includes the summaries of up to `descendant_count` further blocks.
+    /// The proof includes the summaries of up to `descendant_count` further blocks. A damaged block can have a
+    /// proof, but has no header.
     pub async fn read_block(
         &self,
         client: &Arc<ClientQuota>,
         height: u64,
         descendant_count: u32,
-    ) -> Result<(BlockHeader, BlockProof), ApiError> {
+    ) -> Result<(Result<BlockHeader, ApiError>, BlockProof), ApiError> {
         if height == 0 {
             return Err(ApiError::new(
                 ErrorCode::NotFound,
@@ -226,13 +227,9 @@ impl Api {
             }
             let last_height =
                 newest_height.min(height + u64::from(descendant_count.min(MAX_DESCENDANT_COUNT)));
-            let mut proof = history.reader.read_block_proof(last_height)?;
-            proof.summaries.reverse();
-            while let Some(child) = proof.summaries.last().filter(|child| child.height > height) {
-                proof.summaries.push(history.reader.read_parent_summary(child)?);
-            }
-            proof.summaries.reverse();
-            Ok((history.reader.read_block(height)?.header.clone(), proof))
+            let proof = history.reader.read_range_proof(height..=last_height)?;
+            let header = history.reader.read_block(height).map(|block| block.header.clone());
+            Ok((header.map_err(ApiError::from), proof))
         };
         self.read_large(client, read).await
     }

@@ -13,7 +13,7 @@ use crate::{
     block_store::{BlockStore, MAX_DAMAGED_HEIGHTS},
     commit::{COMMIT_AREA_BYTES, COMPLETION_MARKER},
     disk::{Disk, PAGE_BYTES, SECTOR_BYTES},
-    maintenance::Scrub,
+    maintenance::{SCRUB_PAUSE, Scrub},
     recovery::recover_log,
 };
 
@@ -283,6 +283,25 @@ fn scrub_lists_the_damage_beyond_a_full_list_once_that_is_repaired() {
 }
 
 #[test]
+fn scrub_lists_recent_damage_although_a_full_list_is_never_repaired() {
+    let history = History::generate(2, MAX_DAMAGED_HEIGHTS as u64 + 60);
+    let directory = create_directory();
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let record_height = MAX_DAMAGED_HEIGHTS as u64 + 1;
+    let batch_height = (record_height + 1..).find(|&height| !history.get_block(height).batches.is_empty()).unwrap();
+    damage_pattern(directory.path(), &encode(&history.get_block(record_height).block.summary));
+    damage_pattern(directory.path(), &history.get_block(batch_height).batches[0].encoding);
+    let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+    recover_log(&blocks, &config).unwrap();
+    let mut scrub = Scrub::new(&blocks);
+    (1..record_height).for_each(|height| _ = blocks.report_damage(height));
+    scrub.last_read_time -= 2 * SCRUB_PAUSE;
+    scrub.verify_next_blocks(&blocks, 1 << 30, &|| false);
+    assert_eq!(blocks.get_damaged_heights(), (3..=record_height).chain([batch_height]).collect::<Vec<_>>());
+}
+
+#[test]
 fn keeps_running_if_the_segment_of_the_first_retained_block_is_deleted() {
     let (history, directory) = (History::generate(1, 120), create_directory());
     let config = create_config(directory.path(), &history);
@@ -398,12 +417,64 @@ fn reads_the_intact_summary_of_a_damaged_block() {
     assert!(reads_summary_of_damaged_block(|block| encode(&block.messages[0].id)));
 }
 
-/// The record has the only copy, and the clients need it to prove an archive's earlier blocks.
+/// The clients need it to prove an archive's earlier blocks.
 #[test]
-#[should_panic(expected = "the chain of summaries is broken")]
 fn reads_the_summary_of_a_block_whose_damage_covers_it() {
     assert!(
         reads_summary_of_damaged_block(|block| encode(&block.summary)),
         "the chain of summaries is broken"
     );
+}
+
+#[test]
+fn proves_every_range_across_adjacent_damaged_summaries_also_in_a_copy() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = create_config(&directory.path().join("source"), &history);
+    drop(Fixture::create_filled(&config, &history));
+    let get_summary = |height| history.get_block(height).block.summary;
+    (5..10).for_each(|height| damage_pattern(&config.directory, &encode(&get_summary(height))));
+    let copy_config = create_config(&directory.path().join("copy"), &history);
+    crate::copy_log(&config.directory, &copy_config).unwrap();
+
+    for config in [config, copy_config] {
+        let reader = Fixture::open(&config).unwrap().reader;
+        for heights in [1..=12, 1..=7, 7..=12, 6..=8] {
+            let proof = reader.read_range_proof(heights.clone()).unwrap();
+            assert_eq!(proof.verify_summary_chain(), Ok(&get_summary(*heights.start())));
+            assert!(proof.certificate.block.height >= *heights.end(), "heights={heights:?}");
+        }
+        assert_eq!(reader.read_block_proof(7), Err(ReadError::Damaged { height: 7 }));
+    }
+}
+
+#[test]
+fn refuses_a_damaged_summary_copy_until_the_scrub_has_rewritten_it() {
+    for is_scrubbed in [false, true] {
+        let (history, directory) = (History::generate(2, 43), create_directory());
+        let config = create_config(directory.path(), &history);
+        drop(Fixture::create_filled(&config, &history));
+        let [summary, child] = [5, 6].map(|height| history.get_block(height).block.summary);
+        mutate_file(&directory.path().join("summaries"), |content| content[5 * encode(&summary).len()] ^= 2);
+        if is_scrubbed {
+            let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());
+            recover_log(&blocks, &config).unwrap();
+            Scrub::new(&blocks).verify_next_blocks(&blocks, u64::MAX, &|| false);
+        }
+        damage_pattern(directory.path(), &encode(&summary));
+        let expected = if is_scrubbed { Ok(summary) } else { Err(ReadError::Damaged { height: 5 }) };
+        assert_eq!(Fixture::open(&config).unwrap().reader.read_parent_summary(&child), expected);
+    }
+}
+
+#[test]
+fn reads_the_summary_from_a_damaged_record_of_a_directory_without_summary_copies() {
+    let (history, directory) = (History::generate(2, 43), create_directory());
+    let config = create_config(directory.path(), &history);
+    drop(Fixture::create_filled(&config, &history));
+    fs::remove_file(directory.path().join("summaries")).unwrap();
+    let [block, child] = [5, 6].map(|height| &history.get_block(height).block);
+    damage_pattern(directory.path(), &encode(&(&block.header, block.summary)));
+    let reader = Fixture::open(&config).unwrap().reader;
+    assert_eq!(reader.read_block(5), Err(ReadError::Damaged { height: 5 }));
+    assert_eq!(reader.read_parent_summary(&child.summary), Ok(block.summary));
 }

@@ -1,0 +1,58 @@
+//! A second copy of each block's summary: one sparse file with the encoding at offset `124 * height`.
+//!
+//! Rationale: the proof of a block can need every later summary of its epoch, and no peer can repair a block that only
+//! an archive still has. One damaged record must not make the earlier blocks unprovable.
+//! Invariant: a copy is used only if it has the digest that the next summary states. The file therefore needs no
+//! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again.
+//! Memory: none.
+
+use std::{fs::File, os::unix::fs::FileExt};
+
+use stockade_types::{DeliverySummary, encode};
+
+use crate::disk::{self, Disk};
+
+pub const ENTRY_BYTES: u64 = 124;
+
+pub struct SummaryCopies {
+    /// `None` if the file cannot be opened.
+    file: Option<File>,
+}
+
+impl SummaryCopies {
+    pub fn open(disk: &Disk) -> Self {
+        let path = disk.directory.join("summaries");
+        let file = if disk.is_read_only {
+            File::open(path).ok()
+        } else {
+            let result = disk::open_or_create(&path);
+            result.inspect_err(|error| tracing::warn!(%error, "block summaries get no second copy")).ok()
+        };
+        Self { file }
+    }
+
+    pub fn read_unverified_summary(&self, height: u64) -> Option<DeliverySummary> {
+        let mut entry = [0; ENTRY_BYTES as usize];
+        self.file.as_ref()?.read_exact_at(&mut entry, height.checked_mul(ENTRY_BYTES)?).ok()?;
+        borsh::from_slice(&entry).ok().filter(|summary: &DeliverySummary| summary.height == height)
+    }
+
+    pub fn write_summary(&self, summary: &DeliverySummary) {
+        if let Some(file) = &self.file
+            && let Err(error) = file.write_all_at(&encode(summary), summary.height.saturating_mul(ENTRY_BYTES))
+        {
+            tracing::debug!(%error, height = summary.height, "cannot write the copy of a block summary");
+        }
+    }
+
+    /// Writes `summary` unless its copy is intact.
+    pub fn restore_summary(&self, summary: &DeliverySummary) {
+        if self.read_unverified_summary(summary.height).as_ref() != Some(summary) {
+            self.write_summary(summary);
+        }
+    }
+
+    pub fn discard_summaries_below(&self, height: u64) {
+        self.file.iter().for_each(|file| disk::discard_prefix(file, height * ENTRY_BYTES));
+    }
+}
