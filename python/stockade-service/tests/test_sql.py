@@ -521,9 +521,7 @@ def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_pat
     check_copies(tmp_path, ScriptRunner(), state, 1)
 
 
-@pytest.mark.parametrize(
-    "name", ["by_value", pytest.param("by_pair", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
-)
+@pytest.mark.parametrize("name", ["by_value", "by_pair"])
 def test_rebuilt_index_keeps_the_digests_equal_if_the_schema_has_other_whitespace(tmp_path, name):
     statements = {
         "by_value": "CREATE INDEX by_value ON items (value)",
@@ -538,7 +536,6 @@ def test_rebuilt_index_keeps_the_digests_equal_if_the_schema_has_other_whitespac
     assert apply_statements(upgraded, 2, rebuild) == apply_statements(restored, 2, rebuild)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released_database(tmp_path):
     script = "DROP TRIGGER copy; CREATE TRIGGER copy AFTER INSERT ON items BEGIN SELECT 1; END"
     upgraded = State(ScriptRunner(), create_released_database(tmp_path, script))
@@ -546,6 +543,68 @@ def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released
     restored.restore_snapshot(1, io.BytesIO(encode_snapshot(upgraded)))
     insert = "INSERT INTO items VALUES ('new', 0)"
     assert apply_statements(upgraded, 2, insert) == apply_statements(restored, 2, insert)
+
+
+TRIGGER_SCHEMA = ORDER_SCHEMA.replace("PRAGMA foreign_keys = ON;", "") + "".join(
+    f"CREATE {definition};" for definition in ORDERED_OBJECTS["TRIGGER"].values()
+)
+RECREATE_MAIL, RECREATE_PHONE = (
+    f"DROP TRIGGER {name}; CREATE {sql};" for name, sql in ORDERED_OBJECTS["TRIGGER"].items()
+)
+
+
+def upgrade_trigger_database(path, script, service):
+    """Open a database that 66b9789 created from `TRIGGER_SCHEMA`, and in which it then ran `script`."""
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        progress_table = "CREATE TABLE stockade_progress AS SELECT 0 AS height, x'' AS group_id;"
+        database.executescript(TRIGGER_SCHEMA + progress_table + script)
+    return State(service, path)
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        RECREATE_MAIL,
+        RECREATE_PHONE,
+        RECREATE_PHONE.replace("'phone'", "'PHONE'"),
+        RECREATE_MAIL.replace("'mail'", "'mail -- 2'") + RECREATE_PHONE,
+        "ALTER TABLE events RENAME TO history",
+    ],
+)
+def test_upgraded_restored_and_replayed_databases_fire_the_same_triggers(tmp_path, script, was_restored):
+    service, restore_script = ScriptRunner(TRIGGER_SCHEMA), RECREATE_MAIL + RECREATE_PHONE if was_restored else ""
+    upgraded = upgrade_trigger_database(tmp_path / "state", restore_script + script, service)
+    restored, replayed = State(service, tmp_path / "restored"), State(service, tmp_path / "replayed")
+    restored.restore_snapshot(0, io.BytesIO(encode_snapshot(upgraded)))
+    apply_statements(replayed, 1, script)
+    deletion = "INSERT INTO users VALUES (1, 1, 1, 1); DELETE FROM users"
+    expected = apply_statements(replayed, 2, deletion)
+    assert apply_statements(upgraded, 1, deletion) == apply_statements(restored, 1, deletion) == expected
+
+
+@pytest.mark.parametrize(
+    ("script", "replacement"), [(RECREATE_MAIL + RECREATE_PHONE, "begin -- it's\n /* ' */"), ("", "BEGIN SELECT 1;")]
+)
+def test_trigger_that_was_edited_in_the_schema_does_not_change_the_digest(tmp_path, script, replacement):
+    service = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", replacement))
+    assert apply_statements(upgrade_trigger_database(tmp_path / "state", script, service), 1).state_digest == bytes(32)
+
+
+@pytest.mark.parametrize("step", ["restore", "boolean_default", "rejected_rebuild"])
+def test_recreated_trigger_keeps_the_digests_equal_if_the_schema_was_edited(tmp_path, step):
+    State(ScriptRunner(TRIGGER_SCHEMA), tmp_path / "earlier")
+    service, outcomes = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", "BEGIN SELECT 1;")), []
+    scripts = {
+        "boolean_default": BOOLEAN_DEFAULT_SCRIPT,
+        "rejected_rebuild": RECREATE_PHONE + "INSERT INTO events VALUES (1, 1), (1, 1)",
+    }
+    for name in ("earlier", "later"):
+        state = State(service, tmp_path / name)
+        if step == "restore":
+            state.restore_snapshot(0, io.BytesIO(encode_snapshot(state)))
+        outcomes.append([apply_statements(state, 1, scripts.get(step, "")), apply_statements(state, 2, RECREATE_PHONE)])
+    assert outcomes[0] == outcomes[1]
 
 
 @pytest.mark.xfail(strict=True, raises=ValueError)

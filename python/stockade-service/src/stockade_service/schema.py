@@ -4,14 +4,25 @@
 cover those changes like other rows. The other objects may differ between replicas, if the text of `schema` was edited.
 """
 
+import collections
 import contextlib
+import itertools
 import re
 import sqlite3
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
-from .connection import PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, READ_PRAGMAS, SCHEMA_TABLE, Connection, quote_name
+from .connection import (
+    PARTIAL_BLOCK_TABLE,
+    PROGRESS_TABLE,
+    READ_PRAGMAS,
+    SCHEMA_TABLE,
+    SENTINEL_VIEW,
+    Connection,
+    quote_name,
+)
 from .rows import read_columns
 from .service import Service
+from .tokens import normalize_statement
 
 # The order in which objects can be created.
 OBJECT_TYPES = ["table", "index", "view", "trigger"]
@@ -19,6 +30,8 @@ OBJECT_TYPES = ["table", "index", "view", "trigger"]
 STORED_PRAGMAS = {"application_id", "auto_vacuum", "default_cache_size", "user_version"}
 # The statement of each object by its type and name, in the order of creation. That of a dropped one is empty.
 Objects = dict[tuple[str, str], str]
+# The row id in `sqlite_schema` and the statement of each object by its type and name.
+SchemaRows = dict[tuple[str, str], tuple[int, str]]
 
 
 def read_pragmas(service: Service) -> dict[str, str]:
@@ -65,13 +78,17 @@ def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connec
     return database
 
 
-def list_objects(database: Connection) -> Objects:
+def read_schema_rows(database: Connection) -> SchemaRows:
     query = """
-        SELECT name, type, sql FROM main.sqlite_schema WHERE name NOT IN (?, ?, ?) AND name NOT GLOB 'sqlite_*'
-        ORDER BY rowid
+        SELECT rowid, name, type, sql FROM main.sqlite_schema
+        WHERE name NOT IN (?, ?, ?, ?) AND name NOT GLOB 'sqlite_*' ORDER BY rowid
     """
-    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE)
-    return sort_objects({(kind, name): statement for name, kind, statement in rows})
+    rows = database.run_statement(query, PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE, SENTINEL_VIEW)
+    return {(kind, name): (row_id, statement) for row_id, name, kind, statement in rows}
+
+
+def list_objects(database: Connection) -> Objects:
+    return sort_objects({key: statement for key, (_, statement) in read_schema_rows(database).items()})
 
 
 def sort_objects(objects: Objects) -> Objects:
@@ -83,17 +100,15 @@ def list_ordered_types(database: Connection) -> list[str]:
     return ["table", "index", "trigger"] if database.read_pragma("foreign_keys") else ["index", "trigger"]
 
 
-def list_differences(database: Connection, first: Objects, second: Objects) -> set[tuple[str, str]]:
-    """Return the objects that differ in their statement, or in an order that affects results."""
-    ordered_types = list_ordered_types(database)
-    positions = {key: position for position, key in enumerate(first) if key[0] in ordered_types}
-    # Only an object that now follows a former successor has moved. The text of that successor may be replica-local.
-    moved_keys, max_position = set(), -1
-    for key in filter(positions.__contains__, second):
-        if positions[key] < max_position:
-            moved_keys.add(key)
-        max_position = max(max_position, positions[key])
-    return moved_keys | {key for key, _ in first.items() ^ second.items()}
+def recreate_sentinel(database: Connection) -> None:
+    """Give `SENTINEL_VIEW` the highest row id, so that no object that the next block recreates keeps its row id."""
+    database.run_statement(f"DROP VIEW IF EXISTS main.{SENTINEL_VIEW}")
+    database.run_statement(f"CREATE VIEW main.{SENTINEL_VIEW} AS SELECT 1")
+
+
+def list_changed_keys(database: Connection, earlier_rows: SchemaRows) -> set[tuple[str, str]]:
+    """Return the objects that were created, altered or dropped, whatever their replica-local text was before."""
+    return {key for key, _ in earlier_rows.items() ^ read_schema_rows(database).items()}
 
 
 def list_recorded_suffix(
@@ -134,14 +149,15 @@ def record_changes(database: Connection, initial: Objects, changed_keys: Iterabl
 def list_released_changes(database: Connection, initial: Connection) -> set[tuple[str, str]]:
     """Return the objects that messages have changed in the database of a release that recorded no changes.
 
-    An edit of `schema` better explains another text, a missing view, or the indexes of an initial table. Those also
+    An edit of `schema` better explains a view's other text or absence, or the indexes of an initial table. Those also
     differ between replicas that agreed, because the snapshots of such a release omitted them.
     """
     columns, initial_columns = read_columns(database), read_columns(initial)
     keys = {("table", table) for table in initial_columns if columns.get(table) != initial_columns[table]}
     indexes = database.run_statement("SELECT name, tbl_name FROM main.sqlite_schema WHERE type = 'index'")
     ambiguous_keys = {("index", name) for name, table in indexes if table in initial_columns}
-    keys |= list_dropped_triggers(database, initial)
+    has_rename = any(columns.get(table, [])[: len(names)] != names for table, names in initial_columns.items())
+    keys |= list_dropped_triggers(database, initial) | list_rewritten_triggers(database, initial, has_rename)
     return keys | (list_objects(database).keys() - list_objects(initial).keys() - ambiguous_keys)
 
 
@@ -157,6 +173,29 @@ def list_dropped_triggers(database: Connection, initial: Connection) -> set[tupl
     is_unedited = progress_row in rows and all(row in expected for row in rows if row < progress_row)
     # An unknown trigger may be one that `schema` has renamed.
     return expected_triggers - triggers if is_unedited and triggers <= expected_triggers else set()
+
+
+def list_rewritten_triggers(database: Connection, initial: Connection, has_rename: bool) -> set[tuple[str, str]]:
+    """Return the initial triggers that such a release wrote again, if one has other tokens or another firing order.
+
+    A recreated trigger follows `PROGRESS_TABLE`, and renaming a table or a column rewrites one in place. A restore
+    also recreated the triggers, but on only some replicas, so the row id alone must not change the record.
+    """
+    query = "SELECT name, lower(tbl_name), sql FROM main.sqlite_schema WHERE type = 'trigger' ORDER BY rowid"
+    rows, initial_rows = (own.run_statement(query).fetchall() for own in (database, initial))
+    shared_names = {row[0] for row in rows} & {row[0] for row in initial_rows}
+
+    def describe_triggers(trigger_rows: list[tuple[str, str, str]]) -> dict[str, tuple[int, list[str]]]:
+        positions: dict[str, Iterator[int]] = collections.defaultdict(itertools.count)
+        shared_rows = (row for row in trigger_rows if row[0] in shared_names)
+        return {name: (next(positions[table]), normalize_statement(sql)) for name, table, sql in shared_rows}
+
+    query = "SELECT name FROM main.sqlite_schema WHERE type = 'trigger' OR name = ? ORDER BY rowid"
+    names = [name for (name,) in database.run_statement(query, PROGRESS_TABLE)]
+    rewritten_names = shared_names.intersection(names if has_rename else names[names.index(PROGRESS_TABLE) :])
+    actual, expected = describe_triggers(rows), describe_triggers(initial_rows)
+    has_difference = any(actual[name] != expected[name] for name in rewritten_names)
+    return {("trigger", name) for name in rewritten_names} if has_difference else set()
 
 
 def apply_changes(initial: Objects, changes: Objects) -> Objects:

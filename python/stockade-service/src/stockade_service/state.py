@@ -53,7 +53,7 @@ class State:
         self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
         self._lock = threading.Lock()
         # The objects at a committed `PRAGMA schema_version`.
-        self._listed_objects: tuple[object, schema.Objects] = None, {}
+        self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
         self._database = database = self._open_connection(is_read_only=False)
         install_digest(database)
         with database:
@@ -62,6 +62,7 @@ class State:
             columns = "position INTEGER PRIMARY KEY, message_id, result, is_reported"
             database.run_statement(f"CREATE TABLE IF NOT EXISTS {PARTIAL_BLOCK_TABLE} ({columns})")
             schema.check_schema(database, self._pragmas)
+            schema.recreate_sentinel(database)
             refresh_digest(database)
             self._data_version = database.read_pragma("data_version")
         self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
@@ -161,7 +162,7 @@ class State:
                 raise ValueError(f"height {height} does not follow the applied height")
             schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
             if schema_version != self._listed_objects[0]:
-                self._listed_objects = schema_version, schema.list_objects(database)
+                self._listed_objects = schema_version, schema.read_schema_rows(database)
             outcomes = []
             for position in positions:
                 result = rejections.get(position) or self._apply_message(messages[position])
@@ -174,9 +175,10 @@ class State:
                 outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
+                changed_keys = schema.list_changed_keys(database, self._listed_objects[1])
                 schema.store_boolean_defaults(database, refresh_digest(database))
-                changed_keys = schema.list_differences(database, self._listed_objects[1], schema.list_objects(database))
                 schema.record_changes(database, self._initial_objects, changed_keys)
+                schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
             if not is_last:
@@ -284,4 +286,5 @@ class State:
         for kind, statement in objects:
             if kind == "trigger":
                 database.run_statement(statement)
+        schema.recreate_sentinel(database)
         refresh_digest(database)
