@@ -7,5 +7,11 @@ Upgraded services with such rows exited at every start, and a message that creat
 
 **Fix.** `UPDATE OR IGNORE` leaves such a row unchanged. Test: `test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block`.
 
-**Open.** A snapshot with both rows cannot be restored, because no `INSERT` stores an integer in a text column. Changing or deleting one row would be a guess, so it was not attempted.
-Expected failure: `test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index`.
+A snapshot with both rows could not be restored, because no `INSERT` stores an integer in a text column. A restore that meets one now removes the column's text affinity with `PRAGMA writable_schema`, inserts the rows, and puts the statement and the indexes back.
+A last row marks a snapshot whose integers are kept. Without it they are converted, as in an upgraded database. One `UPDATE` converts all columns of a table, since SQLite also converts the unassigned ones, but does not check them.
+Tests: `test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index` and `test_restore_keeps_the_integers_and_the_constraints_of_a_text_column`. Two real services that were reset stayed `failing` before, and now become `current`.
+
+**Cost.** A snapshot scans each table with such a column once more.
+
+**Open.** When a message updates another column of the earlier row, SQLite 3.40 converts the integer without checking or updating the index. The table then violates its UNIQUE index, and no restore can create it.
+Expected failure: `test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column`.

@@ -515,10 +515,49 @@ def test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block
     assert apply_statements(State(ScriptRunner(), path), 3).state_digest == outcome.state_digest
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
 def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_path):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     check_copies(tmp_path, ScriptRunner(), state, 1)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DELETE FROM flags WHERE key = 2",
+        "CREATE UNIQUE INDEX unset ON flags (0 * key) WHERE is_set != 1; INSERT INTO flags VALUES (3, 0)",
+        """
+            ALTER TABLE flags ADD COLUMN "text,(" AS (max(key, 1));
+            ALTER TABLE flags ADD COLUMN text /* text, */ VARCHAR(1, 2) DEFAULT FALSE CHECK (text = 0);
+            CREATE UNIQUE INDEX by_text ON flags (text) WHERE key > 1;
+            INSERT INTO flags VALUES (3, 0, 0)
+        """,
+    ],
+)
+def test_restore_keeps_the_integers_and_the_constraints_of_a_text_column(tmp_path, script):
+    state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
+    assert apply_statements(state, 2, script).results == [b"done"]
+    copy = check_copies(tmp_path, ScriptRunner(), state, 2)
+    with pytest.raises(ValueError):
+        copy.restore_snapshot(9, io.BytesIO(encode_snapshot(state) + b"malformed"))
+    block = [f"INSERT INTO flags (key, is_set) VALUES ({key}, {value})" for key, value in [(7, 1), (8, 5), (9, 5)]]
+    assert apply_statements(copy, 4, *block) == apply_statements(state, 5, *block)
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
+def test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column(tmp_path):
+    state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
+    apply_statements(state, 2, "ALTER TABLE flags ADD COLUMN other; UPDATE flags SET other = 1")
+    check_copies(tmp_path, ScriptRunner(), state, 2)
+
+
+def test_released_snapshot_with_boolean_defaults_gives_the_state_of_an_upgraded_database(tmp_path):
+    initial_rows = COLLIDING_DEFAULT_SCRIPT.replace("(1);", "(0), (1);").replace("(is_set)", "(is_set) WHERE key > 0")
+    service = ScriptRunner(f"{StatementRunner.schema}{initial_rows};")
+    upgraded = State(service, create_released_database(tmp_path, initial_rows))
+    restored, rows = State(service, tmp_path / "restored"), b'["flags", 0, 1]\n["flags", 1, 1]\n["flags", 2, "1"]\n'
+    restored.restore_snapshot(1, io.BytesIO((RELEASED_DIRECTORY / "snapshot").read_bytes() + rows))
+    assert restored.answer_query(b"SELECT * FROM flags ORDER BY key") == b"[(0, '1'), (1, 1), (2, '1')]"
+    assert encode_snapshot(restored) == encode_snapshot(upgraded)
 
 
 @pytest.mark.parametrize("name", ["by_value", "by_pair"])

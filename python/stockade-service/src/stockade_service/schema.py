@@ -210,25 +210,6 @@ def replace_schema(database: Connection, statements: Sequence[str]) -> None:
         database.run_statement(statement)
 
 
-def store_boolean_defaults(database: Connection, tables: Iterable[str]) -> None:
-    """Rows from before `ADD COLUMN name TEXT DEFAULT TRUE` read an integer, which a restore would convert to text."""
-    # A row whose text value would violate a constraint keeps its integer, so that no start or block fails.
-    statements = [
-        f"UPDATE OR IGNORE main.{quote_name(table)} SET {quote_name(name)} = {quote_name(name)} "
-        f"WHERE typeof({quote_name(name)}) = 'integer'"
-        for table in tables
-        for name, kind, default in database.run_statement(
-            "SELECT name, type, dflt_value FROM pragma_table_info(?, 'main')", table
-        )
-        if re.search("CHAR|CLOB|TEXT", kind, re.IGNORECASE) and re.search("TRUE|FALSE", default or "", re.IGNORECASE)
-    ]
-    # The service's triggers must not fire. They are created again in the same order.
-    triggers = {key: sql for key, sql in list_objects(database).items() if key[0] == "trigger"} if statements else {}
-    drops = [f"DROP TRIGGER main.{quote_name(name)}" for _, name in triggers]
-    for statement in [*drops, *statements, *triggers.values()]:
-        database.run_statement(statement)
-
-
 def check_schema(database: Connection, pragmas: dict[str, str]) -> None:
     """Refuse a schema with which a valid message could fail its block."""
     objects = list_objects(database)

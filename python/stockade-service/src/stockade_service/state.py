@@ -16,9 +16,10 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from . import schema
+from .boolean_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
-from .rows import decode_row, encode_table, insert_row, read_columns
+from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
@@ -95,7 +96,7 @@ class State:
             with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
                 changed_keys = schema.list_released_changes(database, initial)
                 schema.record_changes(database, schema.list_objects(initial), changed_keys)
-        schema.store_boolean_defaults(database, read_columns(database))
+        store_boolean_defaults(database, read_columns(database))
 
     @functools.cached_property
     def _initial_objects(self) -> schema.Objects:
@@ -176,7 +177,7 @@ class State:
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
                 changed_keys = schema.list_changed_keys(database, self._listed_objects[1])
-                schema.store_boolean_defaults(database, refresh_digest(database))
+                store_boolean_defaults(database, refresh_digest(database))
                 schema.record_changes(database, self._initial_objects, changed_keys)
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
@@ -250,6 +251,8 @@ class State:
             yield SNAPSHOT_HEADER
             for table in columns:
                 yield from (row + b"\n" for row in encode_table(database, table, columns[table]))
+            if has_kept_integers(database, columns):
+                yield KEPT_INTEGERS_ROW
 
     def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
@@ -281,8 +284,7 @@ class State:
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
         schema.replace_schema(database, [statement for kind, statement in objects if kind != "trigger"])
-        for table, values in itertools.chain(leading_rows, rows):
-            insert_row(database, table, values)
+        insert_snapshot_rows(database, itertools.chain(leading_rows, rows))
         for kind, statement in objects:
             if kind == "trigger":
                 database.run_statement(statement)

@@ -1,0 +1,119 @@
+"""Integers in text columns. Rows from before `ADD COLUMN name TEXT DEFAULT TRUE` read one, and no INSERT stores one.
+
+They are converted to text unless that violates a constraint. A restore keeps the remaining ones.
+"""
+
+import re
+from collections.abc import Iterable
+
+from .connection import Connection, quote_name
+from .rows import Value, insert_row, read_columns
+from .schema import list_objects
+from .tokens import find_column_type
+
+TEXT_TYPE_PATTERN = re.compile("CHAR|CLOB|TEXT", re.IGNORECASE)
+# A row without values, which ends a snapshot with remaining integers. Those of an earlier release are converted.
+KEPT_INTEGERS_ROW = b'["stockade_kept_integers"]\n'
+
+
+def list_boolean_columns(database: Connection, table: str) -> dict[int, str]:
+    """Return the names of the text columns with a boolean default, by their index in a row."""
+    columns = database.run_statement("SELECT name, type, dflt_value FROM pragma_table_info(?, 'main')", table)
+    return {
+        index: name
+        for index, (name, kind, default) in enumerate(columns)
+        if TEXT_TYPE_PATTERN.search(kind)
+        and "INT" not in kind.upper()
+        and re.search("TRUE|FALSE", default or "", re.IGNORECASE)
+    }
+
+
+def list_quoted_columns(database: Connection, tables: Iterable[str]) -> list[tuple[str, list[str]]]:
+    """Return each table that has text columns with a boolean default, and their names."""
+    return [
+        (f"main.{quote_name(table)}", list(map(quote_name, columns.values())))
+        for table in tables
+        if (columns := list_boolean_columns(database, table))
+    ]
+
+
+def format_integer_condition(names: list[str]) -> str:
+    return " OR ".join(f"typeof({name}) = 'integer'" for name in names)
+
+
+def store_boolean_defaults(database: Connection, tables: Iterable[str]) -> None:
+    # A row whose text value would violate a constraint keeps its integer, so that no start or block fails.
+    # SQLite converts every column of an updated row, but checks and indexes only the assigned ones.
+    statements = [
+        f"UPDATE OR IGNORE {table} SET {', '.join(f'{name} = {name}' for name in names)} "
+        f"WHERE {format_integer_condition(names)}"
+        for table, names in list_quoted_columns(database, tables)
+    ]
+    # The service's triggers must not fire. They are created again in the same order.
+    triggers = drop_objects(database, "trigger") if statements else []
+    for statement in statements + triggers:
+        database.run_statement(statement)
+
+
+def drop_objects(database: Connection, kind: str) -> list[str]:
+    """Drop the objects of type `kind`, and return their statements in the order of creation."""
+    objects = {name: statement for (own_kind, name), statement in list_objects(database).items() if own_kind == kind}
+    for name in objects:
+        database.run_statement(f"DROP {kind} main.{quote_name(name)}")
+    return list(objects.values())
+
+
+def has_kept_integers(database: Connection, tables: Iterable[str]) -> bool:
+    return any(
+        database.run_statement(f"SELECT 1 FROM {table} WHERE {format_integer_condition(names)} LIMIT 1").fetchall()
+        for table, names in list_quoted_columns(database, tables)
+    )
+
+
+def replace_table_statement(database: Connection, table: str, statement: str) -> None:
+    """Stored rows stay unchanged, so `statement` must have the same columns and constraints."""
+    database.run_statement("PRAGMA writable_schema = ON")
+    try:
+        update = "UPDATE main.sqlite_schema SET sql = ? WHERE type = 'table' AND name = ?"
+        database.run_statement(update, statement, table)
+    finally:
+        database.run_statement("PRAGMA writable_schema = RESET")
+
+
+def remove_text_affinity(database: Connection, table: str, name: str) -> None:
+    query = "SELECT cid, type FROM pragma_table_xinfo(?, 'main') WHERE name = ?"
+    ((column_index, kind),) = database.run_statement(query, table, name)
+    statement = list_objects(database)["table", table]
+    offset = find_column_type(statement, column_index)
+    suffix = TEXT_TYPE_PATTERN.sub("BLOB", statement[offset:], len(TEXT_TYPE_PATTERN.findall(kind)))
+    replace_table_statement(database, table, statement[:offset] + suffix)
+
+
+def insert_snapshot_rows(database: Connection, rows: Iterable[tuple[str, list[Value]]]) -> None:
+    """`database` has no triggers, and the caller rolls its transaction back after an error."""
+    objects, ignores_checks = list_objects(database), database.read_pragma("ignore_check_constraints")
+    text_columns = {table: list_boolean_columns(database, table) for table in read_columns(database)}
+    changed_tables: dict[str, str] = {}
+    indexes: list[str] = []
+    keeps_integers = False
+    try:
+        for table, values in rows:
+            if not values:
+                keeps_integers = True
+                continue
+            columns = text_columns.get(table, {})
+            for index in [index for index in columns if index < len(values) and isinstance(values[index], int)]:
+                # The expressions of indexes and constraints depend on the affinity.
+                indexes += drop_objects(database, "index")
+                database.run_statement("PRAGMA ignore_check_constraints = ON")
+                remove_text_affinity(database, table, columns.pop(index))
+                changed_tables[table] = objects["table", table]
+            insert_row(database, table, values)
+    finally:
+        database.run_statement(f"PRAGMA ignore_check_constraints = {ignores_checks}")
+    for table, statement in changed_tables.items():
+        replace_table_statement(database, table, statement)
+    for statement in indexes:
+        database.run_statement(statement)
+    if not keeps_integers:
+        store_boolean_defaults(database, changed_tables)
