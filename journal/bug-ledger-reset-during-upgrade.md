@@ -4,6 +4,13 @@ Found by a model tester of the clients and services. In a 66b9789 group without 
 
 **Cause.** The view `created_by_version_2` describes the local file and not the group, so a reset creates it.
 
-**Open.** The replayed state equals that of a new group. Requiring `activate` in new groups too would fix it, but breaks the documented first steps, and was not attempted.
+**Fix.** The replayed state equals that of a new group, so only the other members can tell the two apart. Before the issuer's first transfer activates version 2, `create_transfer` asks every member with `Client.is_query_supported`.
+It refuses if one rejects the query of version 2, and needs the answers of all but `f`. Requiring `activate` in new groups was rejected, because it breaks the documented first steps of 66b9789.
 
-**Test.** `test_upgraded_ledger_on_a_deleted_database_refuses_the_transfer_command` is an expected failure.
+**Cost.** One more query for the first transfer of an account. That of the issuer waits up to `stall_timeout_s` for a silent member, and a hostile member can make it need `activate`. Up to `f` outdated ledgers that are unreachable then still diverge.
+
+**Test.** `test_reset_ledgers_beside_an_outdated_one_refuse_the_first_transfer` and `test_query_is_supported_unless_the_slowest_member_rejects_it`. The earlier expected failure had no outdated member, so its execution was that of a new group.
+On real processes, the transfer is refused after two and three resets, and accepted after the fourth. No service diverges.
+
+**Open.** Such a ledger still admits another account's transfer of version 2. That changes no state, but the outdated ledgers report its entry replica, whose lanes can be limited for 5 minutes.
+Expected failure: `test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2`.

@@ -6,6 +6,7 @@ import threading
 import time
 
 import pytest
+from test_lying_replicas import abort_call
 
 from stockade_client import Client, NotFoundError, UnavailableError, queries
 from stockade_client import stockade_pb2 as pb
@@ -146,3 +147,18 @@ def test_asks_quorum_for_common_height_without_waiting_for_epoch_check(create_mo
     client = create_mocked_client({"Query": handle_query, "GetEpochs": handle_epochs}, range(4), stall_timeout_s=60)
     answer = client.query_service(b"key")
     assert answer.result == b"%d" % answer.height and all(wait_results)
+
+
+@pytest.mark.parametrize(("code", "expected"), [("invalid", False), ("unavailable", True)])
+def test_query_is_supported_unless_the_slowest_member_rejects_it(create_mocked_client, code, expected):
+    def refuse_query(forward, request, context):
+        time.sleep(0.5)
+        abort_call(context, code, "refused")
+
+    services = {replica: create_service() for replica in range(3)} | {3: {"Query": refuse_query}}
+    assert create_mocked_client(services, range(4), stall_timeout_s=30).is_query_supported(b"key") is expected
+
+
+def test_support_of_a_query_needs_the_answers_of_all_but_f_members(create_mocked_client):
+    with pytest.raises(UnavailableError):
+        create_mocked_client(create_service(), range(2), timeout_s=3).is_query_supported(b"key")

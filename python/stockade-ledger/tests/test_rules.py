@@ -29,6 +29,10 @@ class LocalGroup:
     def __init__(self, directory):
         self.state = State(Ledger(bytes(ISSUER.verify_key)), directory / "ledger.db")
         self.group, self.log, self.results = SimpleNamespace(group_id=GROUP_ID), [], []
+        self.has_outdated_member = False
+
+    def is_query_supported(self, query):
+        return len(query) == 32 or not self.has_outdated_member
 
     def create_message(self, payload):
         return stockade_client.Message(payload, os.urandom(16), 1000)
@@ -171,9 +175,21 @@ def test_upgraded_ledger_admits_version_2_only_after_the_activation(tmp_path, ha
     ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_upgraded_ledger_on_a_deleted_database_refuses_the_transfer_command(group, tmp_path):
+def test_reset_ledgers_beside_an_outdated_one_refuse_the_first_transfer(group, monkeypatch, capsys):
+    monkeypatch.setattr(cli, "read_key", lambda _: ISSUER)
+    group.has_outdated_member = True
+    assert (run_transfer(), group.log) == (2, [])
+    assert "nothing was submitted" in capsys.readouterr().err
+    with pytest.raises(ValueError, match="not active"):
+        create_transfer(group, ISSUER, RECIPIENT, 1, 0)
+    group.submit_message(create_transfer(group, ISSUER, ACTIVATION_RECIPIENT, 0, 0))
+    assert (run_transfer(), group.get_balance(RECIPIENT)) == (0, 500)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
+def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, tmp_path):
     create_released_database(path := tmp_path / "released.db")
     path.unlink()
-    group.state = State(Ledger(bytes(ISSUER.verify_key)), path)
-    assert (run_transfer(), group.log) == (2, [])
+    group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
+    with pytest.raises(RejectionError):
+        ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)

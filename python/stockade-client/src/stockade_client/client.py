@@ -25,7 +25,7 @@ from .options import ClientOptions, FilePath
 from .queries import Query, QueryRun
 from .reads import MAX_INDEX, LogEndQuery, LookupQuery, PageQuery, confirm_block
 from .receipts import Receipt
-from .services import MessageResultQuery, QueryResult, StateQuery
+from .services import MessageResultQuery, QueryResult, StateQuery, SupportQuery
 from .submission import ChunkSubmission
 from .subscription import Subscription
 from .workers import start_job
@@ -37,6 +37,11 @@ Claim = TypeVar("Claim")
 def check_range(name: str, value: int, minimum: int, maximum: int) -> None:
     if not (isinstance(value, int) and minimum <= value <= maximum):
         raise ConfigurationError(f"{name} {value!r} is not an integer from {minimum} to {maximum}")
+
+
+def check_query(query: bytes) -> None:
+    if not isinstance(query, bytes):
+        raise InvalidQueryError(f"query must be bytes, not {type(query).__name__}")
 
 
 class Client:
@@ -196,14 +201,21 @@ class Client:
 
         The default is the highest block that this client has verified, so the answer reflects its own messages.
         """
-        if not isinstance(query, bytes):
-            raise InvalidQueryError(f"query must be bytes, not {type(query).__name__}")
+        check_query(query)
         is_default_height = min_height is None
         if min_height is None:
             summary = self._connections.newest_summary
             min_height = summary.height if summary else 0
         check_range("min_height", min_height, 0, 2**63)
         return self._run_query(StateQuery(query, min_height, is_default_height))
+
+    def is_query_supported(self, query: bytes) -> bool:
+        """Return whether no member's service rejects `query`, as one of an earlier release would during an upgrade.
+
+        It waits for every member, and needs the answers of all but f. One hostile member can make it false.
+        """
+        check_query(query)
+        return self._run_query(SupportQuery(query))
 
     def refresh_epochs(self) -> int:
         """Fetch the epochs that the reachable members know, and return the newest number."""

@@ -8,7 +8,7 @@ from . import stockade_pb2 as pb
 from .codec import Epoch
 from .connections import Connections
 from .errors import InvalidQueryError, NotFoundError, PrunedError, StockadeError
-from .failures import ReplicaError
+from .failures import REPLICA_ERRORS, ReplicaError, convert_error
 from .queries import Established, Query
 
 # How far ahead of the members a repeated query asks. It then asks for twice the blocks that the last round took,
@@ -106,3 +106,38 @@ class StateQuery(ServiceQuery):
             self._height_margin = min(2 * round_block_count, MAX_HEIGHT_MARGIN)
         self._requested_height = reached_height + self._height_margin
         return 0
+
+
+class SupportQuery(Query[bool, bool]):
+    """Whether no member's service rejects a query. All are asked, and at most f may give no answer."""
+
+    HAS_PROOFS = False
+    REFUSAL_ERRORS = ServiceQuery.REFUSAL_ERRORS
+
+    def __init__(self, query: bytes) -> None:
+        self.description, self._request = "service query of every member", pb.QueryRequest(query=query)
+        self._has_enough_answers = False
+
+    def ask_replica(self, connections: Connections, replica: int, timeout_s: float) -> bool:
+        try:
+            connections.call_method(replica, "Query", self._request, pb.QueryResponse, timeout_s)
+        except REPLICA_ERRORS as error:
+            if convert_error(error).code != "invalid":
+                raise
+            return False
+        return True
+
+    def evaluate_claims(self, claims: list[bool], epoch: Epoch) -> Established[bool] | None:
+        required_count = len(epoch.members) - (epoch.get_max_faulty() if self._has_enough_answers else 0)
+        return Established(all(claims)) if len(claims) >= required_count or not all(claims) else None
+
+    def get_claim_target(self, claim_count: int, epoch: Epoch) -> int:
+        return len(epoch.members)
+
+    def get_max_claim_count(self, epoch: Epoch) -> int:
+        return len(epoch.members)
+
+    def prepare_retry(self, claims: list[bool], epoch: Epoch) -> float:
+        """The round has waited for every member."""
+        self._has_enough_answers = len(claims) >= len(epoch.members) - epoch.get_max_faulty()
+        return super().prepare_retry(claims, epoch)

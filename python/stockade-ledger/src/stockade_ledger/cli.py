@@ -83,8 +83,9 @@ def submit_transfer(arguments: argparse.Namespace) -> None:
             raise ValueError(f"nothing was submitted: {INACTIVE_VERSION}") from None
         if sequence is None:
             sequence = account["next_sequence"]
+        message = create_transfer(client, key, arguments.to, arguments.amount, sequence)
         try:
-            receipt = client.submit_message(create_transfer(client, key, arguments.to, arguments.amount, sequence))
+            receipt = client.submit_message(message)
             # Upgraded ledgers execute such a transfer when they replay the log.
             if (result := client.wait_for_result(receipt)) == VERSION_1_LEDGER_RESULT:
                 raise StockadeError(OUTDATED_LEDGERS)

@@ -66,9 +66,25 @@ def sign_transfer(
     return body + key.sign(get_signed_bytes(group_id, body)).signature
 
 
+def check_implicit_activation(client: stockade_client.Client, sender: bytes) -> None:
+    """The issuer's first transfer activates version 2. A reset ledger cannot tell whether its group is new."""
+    query = sender + VERSION_2_QUERY_SUFFIX
+    is_first_transfer = json.loads(client.query_service(sender).result) == {"balance": SUPPLY, "next_sequence": 0}
+    if not is_first_transfer:
+        return
+    with contextlib.suppress(stockade_client.InvalidQueryError):
+        # After `activate`, no hostile member can refuse the transfer.
+        if json.loads(client.query_service(query).result)["is_activated"] or client.is_query_supported(query):
+            return
+    raise ValueError(f"nothing was submitted: {INACTIVE_VERSION}")
+
+
 def create_transfer(
     client: stockade_client.Client, key: SigningKey, recipient: bytes, amount: int, sequence: int
 ) -> stockade_client.Message:
+    """Raises `ValueError` for the issuer's first transfer while a member's ledger may know only version 1."""
+    if sequence == 0 and recipient != ACTIVATION_RECIPIENT:
+        check_implicit_activation(client, bytes(key.verify_key))
     empty = client.create_message(b"")
     binding = compute_binding(empty.nonce, empty.expires_at_ms)
     payload = sign_transfer(client.group.group_id, key, recipient, amount, sequence, binding)
@@ -165,10 +181,11 @@ class Ledger(Service):
         return b"accepted"
 
     def answer_query(self, database: sqlite3.Connection, query: bytes) -> bytes:
+        version_2_fields = {}
         if query[ACCOUNT_BYTES:] == VERSION_2_QUERY_SUFFIX:
-            self._check_version_2_request(database)
+            version_2_fields["is_activated"] = self._check_version_2_request(database)
             query = query[:ACCOUNT_BYTES]
         if len(query) != ACCOUNT_BYTES:
             raise RejectionError(f"an account has {ACCOUNT_BYTES} bytes, but the query has {len(query)}")
         balance, next_sequence = read_account(database, query)
-        return json.dumps({"balance": balance, "next_sequence": next_sequence}).encode()
+        return json.dumps({"balance": balance, "next_sequence": next_sequence, **version_2_fields}).encode()
