@@ -584,6 +584,54 @@ def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released
     assert apply_statements(upgraded, 2, insert) == apply_statements(restored, 2, insert)
 
 
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DROP INDEX by_value; CREATE INDEX by_value ON items (value)",
+        "DROP INDEX by_value; CREATE INDEX by_value ON items (value DESC)",
+        pytest.param(
+            "CREATE INDEX IF NOT EXISTS by_pair ON items (value,key)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
+        ),
+    ],
+)
+def test_created_index_keeps_the_digests_equal_if_the_schema_gained_one(tmp_path, script):
+    text = f"{StatementRunner.schema}; CREATE INDEX by_value ON items (value);"
+    State(ScriptRunner(text), tmp_path / "earlier")
+    service = ScriptRunner(text + "CREATE INDEX by_pair ON items (value, key);")
+    earlier, later = State(service, tmp_path / "earlier"), State(service, tmp_path / "later")
+    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
+
+
+@pytest.mark.parametrize("options", ["", ", STRICT"])
+@pytest.mark.parametrize("kind", ["BLOB", "TEXT", "INT", "REAL", "ANY"])
+def test_restore_keeps_the_default_of_an_added_column_whatever_its_type(tmp_path, kind, options):
+    defaults = [
+        "''",
+        "'5'",
+        "'5.0'",
+        "5",
+        "-5",
+        "5.0",
+        "-0.0",
+        "1.5",
+        "1e18",
+        "0x10",
+        "x'00'",
+        "TRUE",
+        "word",
+        "9" * 19,
+    ]
+    script = f"CREATE TABLE new (key INT PRIMARY KEY) WITHOUT ROWID{options}; INSERT INTO new VALUES (1);" + "".join(
+        f"ALTER TABLE new ADD COLUMN c{index} {kind} NOT NULL DEFAULT {value};" for index, value in enumerate(defaults)
+    )
+    state = State(ScriptRunner(), tmp_path / "state")
+    assert apply_statements(state, 1, script).results == [b"done"]
+    copy = check_copies(tmp_path, ScriptRunner(), state, 1)
+    for query in (b"SELECT * FROM new", b"SELECT type FROM pragma_table_info('new')"):
+        assert copy.answer_query(query) == state.answer_query(query)
+
+
 TRIGGER_SCHEMA = ORDER_SCHEMA.replace("PRAGMA foreign_keys = ON;", "") + "".join(
     f"CREATE {definition};" for definition in ORDERED_OBJECTS["TRIGGER"].values()
 )

@@ -106,9 +106,23 @@ def recreate_sentinel(database: Connection) -> None:
     database.run_statement(f"CREATE VIEW main.{SENTINEL_VIEW} AS SELECT 1")
 
 
-def list_changed_keys(database: Connection, earlier_rows: SchemaRows) -> set[tuple[str, str]]:
-    """Return the objects that were created, altered or dropped, whatever their replica-local text was before."""
-    return {key for key, _ in earlier_rows.items() ^ read_schema_rows(database).items()}
+def record_block_changes(database: Connection, initial: Objects, earlier_rows: SchemaRows) -> None:
+    """Record the objects that were created, altered or dropped since `earlier_rows`.
+
+    The other objects are taken from `initial` and the record, because their presence and text can be replica-local.
+    """
+    rows = read_schema_rows(database)
+    changed_keys = {key for key, _ in earlier_rows.items() ^ rows.items()}
+    keys_by_row_id = {row_id: key for key, (row_id, _) in rows.items()}
+    record = database.run_statement(f"SELECT type, name, sql FROM {SCHEMA_TABLE} ORDER BY id")
+    objects = {}
+    for key, statement in apply_changes(initial, {(kind, name): sql for kind, name, sql in record}).items():
+        if key not in changed_keys:
+            objects[key] = statement
+        elif key in earlier_rows and (altered_key := keys_by_row_id.get(earlier_rows[key][0])):
+            objects[altered_key] = rows[altered_key][1]
+    objects |= {key: statement for key, (_, statement) in rows.items() if key in changed_keys}
+    record_changes(database, initial, objects, changed_keys)
 
 
 def list_recorded_suffix(
@@ -129,13 +143,14 @@ def list_recorded_suffix(
     return []
 
 
-def record_changes(database: Connection, initial: Objects, changed_keys: Iterable[tuple[str, str]]) -> None:
+def record_changes(
+    database: Connection, initial: Objects, objects: Objects, changed_keys: Iterable[tuple[str, str]]
+) -> None:
     """Update `SCHEMA_TABLE` after the objects in `changed_keys` have changed.
 
-    Invariant: `apply_changes` of `initial` and the record gives the current objects, in their order where it affects
+    Invariant: `apply_changes` of `initial` and the record gives `objects`, in their order where it affects
     results. A restore creates the recorded objects last, so their successors are recorded too.
     """
-    objects = list_objects(database)
     keys = set(database.run_statement(f"SELECT type, name FROM {SCHEMA_TABLE}")).union(changed_keys)
     ordered_keys: list[tuple[str, str]] = []
     for kind in list_ordered_types(database):

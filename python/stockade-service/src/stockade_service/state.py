@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from . import schema
-from .boolean_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
+from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
 from .rows import decode_row, encode_table, read_columns
@@ -95,7 +95,9 @@ class State:
         if not is_new:
             with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
                 changed_keys = schema.list_released_changes(database, initial)
-                schema.record_changes(database, schema.list_objects(initial), changed_keys)
+                schema.record_changes(
+                    database, schema.list_objects(initial), schema.list_objects(database), changed_keys
+                )
         store_boolean_defaults(database, read_columns(database))
 
     @functools.cached_property
@@ -176,9 +178,9 @@ class State:
                 outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
-                changed_keys = schema.list_changed_keys(database, self._listed_objects[1])
-                store_boolean_defaults(database, refresh_digest(database))
-                schema.record_changes(database, self._initial_objects, changed_keys)
+                changed_tables = refresh_digest(database)
+                schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
+                store_boolean_defaults(database, changed_tables)
                 schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)

@@ -21,11 +21,11 @@ def normalize_statement(statement: str) -> list[str]:
     return [token["quoted"] or token[0].lower() for token in list_tokens(statement)]
 
 
-def find_column_type(statement: str, column_index: int) -> int:
-    """Return the offset of the token after the column's name in the CREATE TABLE `statement`."""
+def find_column_type(statement: str, column_index: int) -> tuple[int, int]:
+    """Return the span of the token after the column's name in the CREATE TABLE `statement`."""
     tokens, depth, separator_indexes = list_tokens(statement), 0, []
     for index, token in enumerate(tokens):
         depth += (token[0] == "(") - (token[0] == ")")
         if depth == 1 and token[0] in ("(", ","):
             separator_indexes.append(index)
-    return tokens[separator_indexes[column_index] + 2].start()
+    return tokens[separator_indexes[column_index] + 2].span()
