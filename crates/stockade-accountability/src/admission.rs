@@ -37,6 +37,10 @@ pub enum RecordError {
         "proposal has created_at_ms {created_at_ms}, but replacing the open proposal needs at least {minimum}"
     )]
     EarlyProposal { created_at_ms: u64, minimum: u64 },
+    #[error(
+        "the open proposal of replica {proposer} lacks a quorum of approvals, or needs no confirmation of replica {replica}"
+    )]
+    UnexpectedConfirmation { replica: ReplicaId, proposer: ReplicaId },
     #[error("the signature is not that of learner {0}")]
     LearnerSignature(ReplicaId),
     #[error(transparent)]
@@ -104,6 +108,15 @@ impl Governance {
                     check_proposal_is_current(&approval.statement.proposal, (epochs, membership), newest)?;
                 }
                 Ok(())
+            }
+            Record::Confirmation(_) if !self.has_current_rules() => {
+                Err(RecordError::RulesVersion(self.rules_version))
+            }
+            Record::Confirmation(confirmation) => {
+                time_ms.map_or(Ok(()), |time_ms| confirmation.statement.check_time(time_ms))?;
+                self.schedule
+                    .check_confirmation(&confirmation.statement, membership.thresholds.quorum)
+                    .map(drop)
             }
             &Record::RemovalRequest { epoch } => (epoch == self.epoch
                 && self.schedule.is_removal_delayed(membership, &self.sanctions))
@@ -178,6 +191,22 @@ impl Governance {
                         key.verify_statement(membership.signing_id, &signed.statement, &signed.signature)
                     })
                     .ok_or(EvidenceError::InvalidSignature(replica))?;
+            }
+            Record::Confirmation(signed) => {
+                let statement = &signed.statement;
+                let proposal = self.schedule.check_confirmation(statement, membership.thresholds.quorum)?;
+                if proposal.compute_digest() != statement.proposal_id {
+                    return Err(RecordError::UnknownProposal(statement.proposer));
+                }
+                (apply_changes(epochs, membership, &proposal.changes)?.get_member(statement.replica))
+                    .filter(|member| {
+                        member.public_key.verify_statement(
+                            membership.signing_id,
+                            statement,
+                            &signed.signature,
+                        )
+                    })
+                    .ok_or(EvidenceError::InvalidSignature(statement.replica))?;
             }
             Record::Approval(signed) => {
                 let (approver, proposal) = (signed.statement.approver, &signed.statement.proposal);

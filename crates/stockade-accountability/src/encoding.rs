@@ -33,6 +33,7 @@ impl BorshSerialize for Governance {
         (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)?;
         if self.has_current_rules() {
             (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs).serialize(writer)?;
+            schedule.proposals.values().try_for_each(|open| open.confirmations.serialize(writer))?;
         }
         Ok(())
     }
@@ -62,6 +63,9 @@ impl BorshDeserialize for Governance {
         if state.has_current_rules() {
             (state.schedule.joins, state.schedule.newest_learner_proposal, state.liable_epochs) =
                 BorshDeserialize::deserialize_reader(reader)?;
+            for open in state.schedule.proposals.values_mut() {
+                open.confirmations = BorshDeserialize::deserialize_reader(reader)?;
+            }
         }
         state.update_limited_members();
         Ok(state)

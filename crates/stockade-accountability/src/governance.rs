@@ -170,6 +170,7 @@ impl Governance {
                 }
             }
             Record::Approval(approval) => state.schedule.insert_approval(approval.statement),
+            Record::Confirmation(confirmation) => state.schedule.insert_confirmation(confirmation.statement),
             Record::RemovalRequest { .. } => state.schedule.lift_rate_limit(),
         }
         true

@@ -113,6 +113,9 @@ pub struct PendingProposal {
     /// The learners that must catch up before the adoption.
     #[serde(default)]
     pub awaited_learners: Vec<ReplicaId>,
+    /// The incoming members that must confirm the proposal. Empty until a quorum has approved it.
+    #[serde(default)]
+    pub awaited_confirmations: Vec<ReplicaId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -238,15 +241,20 @@ impl Governance {
     }
 
     pub fn build_proposal_report(&self) -> ProposalReport {
+        let quorum = Thresholds::from_member_count(self.members.len()).quorum;
         let proposals = self.schedule.proposals.values().map(|open| PendingProposal {
             id: open.proposal.compute_digest(),
             proposal: ChangeProposal::clone(&open.proposal),
             approvers: (open.approvers - open.get_learners()).iter().collect(),
             awaited_learners: (open.get_learners() - open.approvers).iter().collect(),
+            awaited_confirmations: match self.has_current_rules() {
+                true => self.schedule.get_awaited_confirmations(open, quorum).iter().collect(),
+                false => Vec::new(),
+            },
         });
         ProposalReport {
             epoch: self.epoch,
-            quorum: Thresholds::from_member_count(self.members.len()).quorum,
+            quorum,
             proposals: proposals.collect(),
             rejoining: (self.schedule.rejoin_requests.keys().copied())
                 .chain((self.schedule.joins.get_requesters() & self.members).iter())

@@ -83,6 +83,10 @@ fn has_same_subject(first: &Record, second: &Record) -> bool {
             let [first, second] = [&first.statement, &second.statement];
             (first.approver, first.proposal.proposer) == (second.approver, second.proposal.proposer)
         }
+        (Record::Confirmation(first), Record::Confirmation(second)) => {
+            let [first, second] = [first.statement, second.statement];
+            (first.replica, first.proposer) == (second.replica, second.proposer)
+        }
         _ => false,
     }
 }

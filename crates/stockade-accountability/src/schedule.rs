@@ -6,15 +6,17 @@
 //! without a quorum are coalesced and rate-limited.
 //! Under the current rules, an epoch rests only on approvals that were given for the current member set, and on confirmed
 //! requests of the processes that it gives an incarnation ([`crate::join_requests`]).
-//! Memory: one proposal, one rejoin request and one backoff per member.
+//! An incoming member is a fault until its operator starts it, and a hostile member can choose the time of the last approval.
+//! A proposal older than [`CONFIRMATION_LIFETIME_MS`] therefore also needs a recent confirmation of each incoming member.
+//! Memory: one proposal, one rejoin request and one backoff per member, and one timestamp per incoming member of a proposal.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use stockade_types::{
-    ApprovalStatement, Change, ChangeProposal, Digest, Epoch, EpochChain, EvidenceError, JoinStatement,
-    KeptBlock, MIN_MEMBERS, MemberSet, Membership, PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement,
-    ReplicaId,
+    ApprovalStatement, CONFIRMATION_LIFETIME_MS, Change, ChangeProposal, ConfirmationStatement, Digest,
+    Epoch, EpochChain, EvidenceError, JoinStatement, KeptBlock, MIN_MEMBERS, MemberSet, Membership,
+    PublicKey, RECOVERED_EPOCH_VERSION, RejoinStatement, ReplicaId,
 };
 
 use crate::{
@@ -49,11 +51,27 @@ pub(crate) struct OpenProposal {
     pub proposal: Arc<ChangeProposal>,
     /// Members, and the proposal's learners that have caught up.
     pub approvers: MemberSet,
+    /// By incoming member, the `created_at_ms` of its unexpired confirmation, or of the proposal while that needs none.
+    /// Empty under rules version 1; [`crate::encoding`] stores it.
+    #[borsh(skip)]
+    pub confirmations: BTreeMap<ReplicaId, u64>,
 }
 
 impl OpenProposal {
     pub fn get_learners(&self) -> MemberSet {
         self.proposal.list_learners().map(|learner| learner.replica).collect()
+    }
+
+    fn get_unconfirmed_members(&self) -> MemberSet {
+        self.proposal.get_incoming_members() - self.confirmations.keys().copied().collect()
+    }
+
+    fn update_confirmations(&mut self, time_ms: u64) {
+        for replica in self.get_unconfirmed_members().iter() {
+            self.confirmations.insert(replica, self.proposal.created_at_ms);
+        }
+        self.confirmations
+            .retain(|_, created_at_ms| time_ms < created_at_ms.saturating_add(CONFIRMATION_LIFETIME_MS));
     }
 
     fn has_quorum(&self, quorum: usize) -> bool {
@@ -280,6 +298,7 @@ impl Schedule {
         self.joins
             .erase_outdated(time_ms, |replica| Some(candidates.iter().find(|entry| entry.0 == replica)?.1));
         for open in self.proposals.values_mut() {
+            open.update_confirmations(time_ms);
             let is_served = served.as_ref().is_some_and(|served| served.changes == open.proposal.changes);
             let present = if is_served { self.joins.get_requesters() } else { MemberSet::EMPTY };
             open.approvers = (open.approvers - open.get_learners()) | (present & open.get_learners());
@@ -321,11 +340,46 @@ impl Schedule {
 
     pub fn insert_approval(&mut self, ApprovalStatement { approver, proposal }: ApprovalStatement) {
         if approver == proposal.proposer {
-            let open =
-                OpenProposal { proposal: Arc::new(proposal), approvers: MemberSet::EMPTY.with(approver) };
+            let open = OpenProposal {
+                proposal: Arc::new(proposal),
+                approvers: MemberSet::EMPTY.with(approver),
+                confirmations: BTreeMap::new(),
+            };
             self.proposals.insert(approver, open);
         } else if let Some(open) = self.proposals.get_mut(&proposal.proposer) {
             open.approvers.insert(approver);
+        }
+    }
+
+    /// Returns the incoming members for whose confirmations the adoption of `open` waits under the current rules. It waits
+    /// only after a quorum has approved, so `f` members cannot create valid confirmations.
+    pub fn get_awaited_confirmations(&self, open: &OpenProposal, quorum: usize) -> MemberSet {
+        if self.pending.is_none() && open.has_quorum(quorum) {
+            open.get_unconfirmed_members()
+        } else {
+            MemberSet::EMPTY
+        }
+    }
+
+    /// Returns the open proposal of the statement's proposer, if `statement` would add or renew one of its confirmations.
+    pub fn check_confirmation(
+        &self,
+        statement: &ConfirmationStatement,
+        quorum: usize,
+    ) -> Result<&ChangeProposal, RecordError> {
+        let &ConfirmationStatement { replica, proposer, created_at_ms, .. } = statement;
+        let open = self.proposals.get(&proposer).ok_or(RecordError::UnknownProposal(proposer))?;
+        if !open.has_quorum(quorum) || !open.proposal.get_incoming_members().contains(replica) {
+            return Err(RecordError::UnexpectedConfirmation { replica, proposer });
+        }
+        let is_newer = (open.confirmations.get(&replica))
+            .is_none_or(|last_ms| created_at_ms >= last_ms.saturating_add(PROPOSAL_INTERVAL_MS));
+        is_newer.then_some(open.proposal.as_ref()).ok_or(RecordError::Redundant)
+    }
+
+    pub fn insert_confirmation(&mut self, statement: ConfirmationStatement) {
+        if let Some(open) = self.proposals.get_mut(&statement.proposer) {
+            open.confirmations.insert(statement.replica, statement.created_at_ms);
         }
     }
 
@@ -335,7 +389,9 @@ impl Schedule {
 
     pub fn get_next_expiry_ms(&self) -> u64 {
         let expiries = self.proposals.values().map(|open| open.proposal.get_expiry_ms());
-        expiries.fold(self.joins.get_next_expiry_ms(), u64::min)
+        let confirmation_expiries = (self.proposals.values().flat_map(|open| open.confirmations.values()))
+            .map(|created_at_ms| created_at_ms.saturating_add(CONFIRMATION_LIFETIME_MS));
+        expiries.chain(confirmation_expiries).fold(self.joins.get_next_expiry_ms(), u64::min)
     }
 
     pub fn enter_epoch(
@@ -401,6 +457,7 @@ impl Schedule {
             let mut learners = open.get_learners().iter();
             open.has_quorum(membership.thresholds.quorum)
                 && (open.get_learners() - open.approvers).is_empty()
+                && (!has_current_rules || open.get_unconfirmed_members().is_empty())
                 && (!has_current_rules || learners.all(|learner| confirmed_learners.contains_key(&learner)))
         });
         let operator_change = approved.find_map(|open| {

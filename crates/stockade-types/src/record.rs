@@ -8,14 +8,16 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Class, Complaint, Digest, EpochError, EvidenceError, Member, Membership, Parameters, Proof, PublicKey,
-    ReplicaId, SecretKey, Signature, Statement, complaint::check_record_time,
+    Class, Complaint, Digest, EpochError, EvidenceError, Member, MemberSet, Membership, Parameters, Proof,
+    PublicKey, ReplicaId, SecretKey, Signature, Statement, complaint::check_record_time,
 };
 
 /// Upper bound on an encoded record.
 pub const MAX_RECORD_BYTES: usize = 8 << 10;
 /// Time from the creation of a change proposal to its expiry: seven days.
 pub const PROPOSAL_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
+/// Time for which a [`Confirmation`] counts, and for which a new proposal needs none: 15 minutes.
+pub const CONFIRMATION_LIFETIME_MS: u64 = 15 * 60_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -33,6 +35,8 @@ pub enum Record {
     },
     /// Counts only from [`crate::RULES_VERSION`] on.
     Join(Join),
+    /// Counts only from [`crate::RULES_VERSION`] on.
+    Confirmation(Confirmation),
 }
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -55,7 +59,7 @@ impl Record {
     fn is_extension(&self) -> bool {
         match self {
             Self::Proof(Proof::Batch { first, second }) => first.0.start_id != 0 || second.0.start_id != 0,
-            Self::Proof(_) | Self::Rejoin(_) | Self::Join(_) => false,
+            Self::Proof(_) | Self::Rejoin(_) | Self::Join(_) | Self::Confirmation(_) => false,
             Self::Complaint(complaint) => complaint.statement.class == Class::Service,
             Self::Approval(approval) => approval.statement.proposal.list_learners().next().is_some(),
             Self::RemovalRequest { .. } => true,
@@ -96,6 +100,14 @@ impl Record {
 
     pub fn create_join(key: &SecretKey, signing_id: Digest, statement: JoinStatement) -> Self {
         Self::Join(Join { signature: key.sign_statement(signing_id, &statement), statement })
+    }
+
+    pub fn create_confirmation(
+        key: &SecretKey,
+        signing_id: Digest,
+        statement: ConfirmationStatement,
+    ) -> Self {
+        Self::Confirmation(Confirmation { signature: key.sign_statement(signing_id, &statement), statement })
     }
 
     /// Creates an approval. The proposer's own approval opens the proposal.
@@ -241,6 +253,22 @@ impl ChangeProposal {
         })
     }
 
+    /// Returns the replicas other than learners that get a new incarnation. They count toward the next epoch's quorum before
+    /// they can vote in it.
+    pub fn get_incoming_members(&self) -> MemberSet {
+        self.changes.iter().fold(MemberSet::EMPTY, |incoming, change| match *change {
+            Change::Add { replica, .. }
+            | Change::Replace { replica, .. }
+            | Change::Reinstate { replica }
+            | Change::Rekey { replica, .. } => incoming.with(replica),
+            Change::Remove { replica } => incoming - MemberSet::EMPTY.with(replica),
+            Change::SetAddresses { .. }
+            | Change::SetParameters { .. }
+            | Change::SetLeaderOrder { .. }
+            | Change::AddLearner { .. } => incoming,
+        })
+    }
+
     /// Returns the id by which operators refer to the proposal.
     pub fn compute_digest(&self) -> Digest {
         Digest::of_value("stockade/proposal", self)
@@ -269,5 +297,33 @@ impl Statement for ApprovalStatement {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Approval {
     pub statement: ApprovalStatement,
+    pub signature: Signature,
+}
+
+/// States that the operator of an [incoming member](ChangeProposal::get_incoming_members) is about to start it. The signer is
+/// the key that the proposal gives `replica`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ConfirmationStatement {
+    pub replica: ReplicaId,
+    pub proposer: ReplicaId,
+    pub proposal_id: Digest,
+    pub created_at_ms: u64,
+}
+
+impl ConfirmationStatement {
+    /// Checks that the confirmation counts at block time `time_ms`.
+    pub fn check_time(&self, time_ms: u64) -> Result<(), EvidenceError> {
+        let expires_at_ms = self.created_at_ms.saturating_add(CONFIRMATION_LIFETIME_MS);
+        check_record_time(self.created_at_ms, expires_at_ms, time_ms)
+    }
+}
+
+impl Statement for ConfirmationStatement {
+    const DOMAIN: &'static str = "stockade/confirmation";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Confirmation {
+    pub statement: ConfirmationStatement,
     pub signature: Signature,
 }

@@ -157,7 +157,8 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
         }
         None => bail!(
             "--key-file {key_file} has public key {public_key}, which is no member's key in epoch {} of --group {}; \
-             if the group has since added it, run `stockade group update`, and for a learner pass --learner",
+             if the group has since added it, run `stockade group update`, and for a learner pass --learner. \
+             `stockade member pending` shows whether a proposal waits for `stockade member confirm`",
             epoch.number,
             group_file.display()
         ),

@@ -15,7 +15,7 @@ pub struct Log {
     pub closing_times_ms: Vec<u64>,
     height: u64,
     rules_version: u16,
-    keys: BTreeMap<PublicKey, SecretKey>,
+    pub keys: BTreeMap<PublicKey, SecretKey>,
 }
 
 pub fn to_replica(index: usize) -> ReplicaId {

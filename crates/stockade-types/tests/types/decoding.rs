@@ -137,11 +137,14 @@ fn records_round_trip_and_changed_proofs_do_not_verify() {
     let changes =
         vec![Change::SetAddresses { replica, peer_address: "a:1".into(), api_address: "a:2".into() }];
     let proposal = ChangeProposal { base_epoch: 0, proposer: replica, created_at_ms: 1000, changes };
+    let proposal_id = proposal.compute_digest();
+    let confirmation = ConfirmationStatement { replica, proposer: replica, proposal_id, created_at_ms: 1000 };
     for record in [
         Record::Proof(proof),
         Record::Complaint(complaint.sign_with(key, &group.membership)),
         Record::create_rejoin(key, &group.membership, replica, Digest([4; 32])),
         Record::create_approval(key, group_id, replica, proposal),
+        Record::create_confirmation(key, group_id, confirmation),
     ] {
         assert_eq!(Record::decode(&encode(&record)).as_ref(), Ok(&record));
         check_mutations(encode(&record), |bytes| {

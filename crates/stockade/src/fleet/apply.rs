@@ -14,11 +14,12 @@ use anyhow::{Context, ensure};
 use serde_json::{Value, json};
 use stockade_client::Client;
 use stockade_node::{ApiConfig, NodeConfig, TlsConfig, initialize_data_directory, read_key_file};
-use stockade_types::{EpochChain, GroupFile, PublicKey};
+use stockade_types::{EpochChain, GroupFile, PublicKey, SecretKey};
 
 use super::{
     HostOptions,
     certificates::{ROLES, get_authority_path, get_certificate_path, get_denied_keys_path, read_pem},
+    changes::list_changes,
     manifest::{Instance, Manifest, TlsMode},
     state_directory::{
         DENIED_KEYS_FILE, StateDirectory, TLS_DIRECTORY, TLS_KEY_FILE, UNUSED_KEY_MARKER, create_tls_options,
@@ -28,7 +29,7 @@ use super::{
 use crate::{
     client::TlsOptions,
     files::update_file,
-    member::find_learner,
+    member::{confirm_changes, find_learner},
     output::OutputFormat,
     profile::Profile,
     replica_init::{is_ipv6_only, parse_port},
@@ -38,7 +39,7 @@ use crate::{
 
 /// Write this host's configurations, data directories, certificates and systemd units
 ///
-/// It never restarts a replica; it names those whose files changed.
+/// It never restarts a replica; it names those whose files changed. A new key confirms an approved change that waits for it.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade fleet apply --manifest fleet/fleet.toml --host host0 --start")]
 pub struct ApplyArguments {
@@ -103,13 +104,13 @@ impl Installer<'_> {
         self.state.update_file(&self.state.path.join("profile.toml"), &toml::to_string(&profile)?).map(drop)
     }
 
-    /// Returns the longer chain of the fleet's and the instance's group files. If it lacks `public_key`, the members
-    /// are asked for newer epochs.
+    /// Returns the longer chain of the fleet's and the instance's group files. If it lacks `key`, the members
+    /// are asked for newer epochs, and `key` confirms the manifest's changes if their adoption waits for that.
     async fn load_epochs(
         &self,
         instance: &Instance<'_>,
         own_path: &Path,
-        public_key: PublicKey,
+        key: &SecretKey,
     ) -> anyhow::Result<EpochChain> {
         let fleet_path = self.manifest.get_group_path(instance.group_name);
         let mut epochs = GroupFile::read_from(&fleet_path)?.epochs;
@@ -123,14 +124,29 @@ impl Installer<'_> {
             );
             own_epochs.get_proofs().iter().try_for_each(|proof| epochs.append_proof(proof.clone()))?;
         }
-        if epochs.get_newest().epoch.members.iter().any(|member| member.public_key == public_key) {
+        let has_key = |epochs: &EpochChain| {
+            epochs.get_newest().epoch.members.iter().any(|member| member.public_key == key.get_public_key())
+        };
+        if has_key(&epochs) {
             return Ok(epochs);
         }
         let client = Client::new(epochs, self.tls.to_client_config()?);
-        client
+        let epochs = client
             .refresh_epochs()
             .await
-            .context("the group file lacks this replica's key, and no newer epoch is available")
+            .context("the group file lacks this replica's key, and no newer epoch is available")?;
+        // `fleet approve` reports a manifest that yields no proposal.
+        if !has_key(&epochs)
+            && let Ok(changes) = list_changes(self.manifest, instance.group_name, &epochs)
+            && let Some(outcome) = confirm_changes(&client, key, &changes).await?
+        {
+            ensure!(
+                has_key(&client.get_epochs()),
+                "{}\nThen repeat `stockade fleet apply` here",
+                outcome.text
+            );
+        }
+        Ok(client.get_epochs())
     }
 
     /// Returns the configuration with resolved paths, and what has happened to the instance.
@@ -140,7 +156,7 @@ impl Installer<'_> {
             ["config.toml", "group.toml", UNUSED_KEY_MARKER].map(|name| directory.join(name));
         let key = read_key_file(&directory.join("replica.key"))
             .context("`stockade fleet keygen` generates the keys")?;
-        let epochs = self.load_epochs(instance, &group_path, key.get_public_key()).await?;
+        let epochs = self.load_epochs(instance, &group_path, &key).await?;
         let membership = epochs.get_newest().clone();
         let listed = membership.epoch.members.iter().find(|member| member.public_key == key.get_public_key());
         let member = match listed {

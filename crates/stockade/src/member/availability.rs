@@ -3,25 +3,50 @@
 //! Invariant: a member is counted only if it votes now, holds the retained history, is not draining, and keeps its
 //! incarnation and peer address. A group without a quorum cannot adopt the change that would undo the mistake.
 
-use anyhow::ensure;
+use std::time::Instant;
+
+use anyhow::{Context, ensure};
+use stockade_client::Client;
 use stockade_node::DrainReport;
 use stockade_replica::{ReplicaStatus, Role};
-use stockade_types::{Epoch, Member, MemberSet, Membership};
+use stockade_types::{Epoch, Member, MemberSet, Membership, ReplicaId};
 
+use super::{POLL_INTERVAL, PROPAGATION_TIMEOUT};
 use crate::diagnosis::format_ids;
 
 /// The status document of one replica, normally the signer's own.
 #[derive(serde::Deserialize)]
-pub struct Observation {
+struct Observation {
     #[serde(flatten)]
-    pub status: ReplicaStatus,
+    status: ReplicaStatus,
     /// A replica of release 0.1.0 does not report it.
     is_caught_up: Option<bool>,
 }
 
+/// Repeats [`check_next_quorum`] with the status of `replica`, for up to [`PROPAGATION_TIMEOUT`].
+pub async fn wait_for_next_quorum(
+    client: &Client,
+    replica: ReplicaId,
+    current: &Epoch,
+    next: &Membership,
+    learners: MemberSet,
+) -> anyhow::Result<()> {
+    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+    let mut first_height = None;
+    loop {
+        let observation: Observation = serde_json::from_value(client.get_status(replica).await?)
+            .with_context(|| format!("replica {} sent a malformed status", replica))?;
+        let min_height = *first_height.get_or_insert(observation.status.height);
+        match check_next_quorum(current, next, learners, &observation, min_height) {
+            Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
 /// A peer must have voted for and reached `min_height`, the observer's height when the check began. `learners` count, since the
 /// adoption waits for them.
-pub fn check_next_quorum(
+fn check_next_quorum(
     current: &Epoch,
     next: &Membership,
     learners: MemberSet,

@@ -144,6 +144,11 @@ pub struct Preview {
 }
 
 impl Preview {
+    pub fn mark_dry_run(&mut self) {
+        self.json["state"] = "not_signed".into();
+        self.text += "\nNothing was signed (--dry-run)";
+    }
+
     pub fn add_warning(&mut self, warning: String) {
         self.text += &format!("\nWarning: {warning}");
         if let Some(warnings) = self.json["warnings"].as_array_mut() {

@@ -1,22 +1,29 @@
-//! `member propose`, `approve` and `pending`: operator changes of the membership.
+//! `member propose`, `approve`, `confirm` and `pending`: operator changes of the membership.
 //!
 //! Invariant: a proposal is signed only if its own digest is the id that the operator gave, and every preview is
 //! computed from verified epochs. Lists of proposals and approvers are one replica's claim.
 
 mod availability;
 mod changes;
+mod confirmation;
 mod signer;
 
-use std::path::PathBuf;
+use std::{
+    path::PathBuf,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, bail};
 use changes::build_preview;
 pub use changes::{ChangeOptions, Preview, describe_change, format_replicas};
+pub use confirmation::confirm_changes;
+use confirmation::confirm_proposal;
 use serde_json::json;
 pub use signer::{ApprovalOptions, Signer};
 use stockade_accountability::{AdoptedProposal, PendingProposal, ProposalReport};
 use stockade_client::Client;
-use stockade_types::{Digest, Member, PublicKey, ReplicaId};
+use stockade_node::read_key_file;
+use stockade_types::{CONFIRMATION_LIFETIME_MS, Digest, Member, PublicKey, ReplicaId};
 
 use crate::{
     client::{ClientOptions, TlsOptions, check_member},
@@ -24,6 +31,10 @@ use crate::{
     options::parse_replica_id,
     output::OutputFormat,
 };
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a replica may take to show what another member has already confirmed.
+const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Change the members, their keys or addresses, or the group's parameters
 #[derive(clap::Args)]
@@ -54,6 +65,28 @@ enum MemberCommand {
         proposal_id: Digest,
         #[command(flatten)]
         signer: SignerOptions,
+    },
+    /// Let an approved proposal that is older than 15 minutes take effect, just before starting the member that it adds,
+    /// replaces, rekeys or reinstates
+    #[command(
+        after_help = "Example:\n  stockade member confirm --group group.toml --key-file new.key $PROPOSAL_ID"
+    )]
+    Confirm {
+        /// The id that `member propose` printed
+        #[arg(value_parser = parse_proposal_id)]
+        proposal_id: Digest,
+        /// The key that the member has after the change
+        #[arg(long, value_name = "FILE")]
+        key_file: PathBuf,
+        #[command(flatten)]
+        approval: ApprovalOptions,
+        /// The member to submit through [default: the first that is ready]
+        #[arg(long, value_name = "ID", value_parser = parse_replica_id)]
+        replica: Option<ReplicaId>,
+        #[command(flatten)]
+        format: OutputFormat,
+        #[command(flatten)]
+        client: ClientOptions,
     },
     /// List the open proposals and their approvals
     #[command(after_help = "Example:\n  stockade member pending --group group.toml")]
@@ -111,6 +144,13 @@ pub async fn run_member(arguments: MemberArguments) -> anyhow::Result<()> {
         MemberCommand::Approve { proposal_id, signer: options } => {
             options.print_outcome(options.connect_signer().await?.approve_proposal(proposal_id).await?)
         }
+        MemberCommand::Confirm { proposal_id, key_file, approval, replica, format, client } => {
+            let (key, client) = (read_key_file(&key_file)?, client.create_client(|_| {})?);
+            let entry_replica = connect_entry_replica(&client, replica, None).await?;
+            let Preview { json, text } =
+                confirm_proposal(&client, entry_replica, &key, proposal_id, approval).await?;
+            format.print_result(&json, text)
+        }
         MemberCommand::Pending { replica, format, client } => {
             list_proposals(&client.create_client(|_| {})?, replica, format).await
         }
@@ -154,6 +194,40 @@ async fn choose_replica(
     Ok(replica)
 }
 
+/// Returns the result of [`choose_replica`], once `client` has verified that replica's epoch or [`PROPAGATION_TIMEOUT`] has passed.
+async fn connect_entry_replica(
+    client: &Client,
+    required: Option<ReplicaId>,
+    preferred: Option<ReplicaId>,
+) -> anyhow::Result<ReplicaId> {
+    client.refresh_epochs().await?;
+    let entry_replica = choose_replica(client, required, preferred).await?;
+    // The members that answer first may not have entered the entry replica's epoch yet.
+    let entry_epoch = fetch_report(client, entry_replica).await?.epoch;
+    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+    while client.get_epochs().get_membership(entry_epoch).is_none() && Instant::now() < deadline {
+        tokio::time::sleep(POLL_INTERVAL).await;
+        client.refresh_epochs().await?;
+    }
+    Ok(entry_replica)
+}
+
+/// Returns the first report that satisfies `is_current`, or the last one within [`PROPAGATION_TIMEOUT`].
+async fn wait_for_report(
+    client: &Client,
+    replica: ReplicaId,
+    is_current: impl Fn(&ProposalReport) -> bool,
+) -> anyhow::Result<ProposalReport> {
+    let deadline = Instant::now() + PROPAGATION_TIMEOUT;
+    loop {
+        let report = fetch_report(client, replica).await?;
+        if is_current(&report) || Instant::now() >= deadline {
+            return Ok(report);
+        }
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}
+
 async fn fetch_report(client: &Client, replica: ReplicaId) -> anyhow::Result<ProposalReport> {
     serde_json::from_value(client.get_proposals(replica).await?)
         .with_context(|| format!("replica {replica} sent a malformed list of proposals"))
@@ -172,12 +246,32 @@ fn find_proposal(report: &ProposalReport, id: Digest) -> Option<&PendingProposal
     report.proposals.iter().find(|pending| pending.proposal.compute_digest() == id)
 }
 
+fn require_proposal(
+    report: &ProposalReport,
+    id: Digest,
+    replica: ReplicaId,
+) -> anyhow::Result<&PendingProposal> {
+    find_proposal(report, id).with_context(|| {
+        format!("proposal {id} is not open at replica {replica}; see `stockade member pending`")
+    })
+}
+
 fn find_adoption(report: &ProposalReport, id: Digest) -> Option<AdoptedProposal> {
     report.last_adopted.filter(|adopted| adopted.id == id)
 }
 
+fn describe_adoption(AdoptedProposal { id, epoch }: AdoptedProposal) -> Preview {
+    let json = json!({"id": id, "state": "adopted", "epoch": epoch});
+    Preview { json, text: format!("Proposal {id} was adopted in epoch {epoch}") }
+}
+
+fn append_adoption(preview: &mut Preview, epoch: u64) {
+    (preview.json["state"], preview.json["epoch"]) = ("adopted".into(), epoch.into());
+    preview.text += &format!("\nAdopted in epoch {epoch}; run `stockade group update` to store it");
+}
+
 fn append_approvers(preview: &mut Preview, pending: &PendingProposal, quorum: usize) {
-    let PendingProposal { approvers, awaited_learners, .. } = pending;
+    let PendingProposal { approvers, awaited_learners, awaited_confirmations, .. } = pending;
     let is_learning = approvers.len() >= quorum && !awaited_learners.is_empty();
     preview.json["state"] = if is_learning { "learning" } else { "pending" }.into();
     (preview.json["approvers"], preview.json["awaited_learners"]) =
@@ -189,6 +283,18 @@ fn append_approvers(preview: &mut Preview, pending: &PendingProposal, quorum: us
             "\nThe proposal is adopted once learners {} have caught up. Set each one up with `stockade replica init \
              --learner`, and start it",
             format_replicas(awaited_learners)
+        );
+    }
+    preview.json["awaited_confirmations"] = json!(awaited_confirmations);
+    if !awaited_confirmations.is_empty() {
+        preview.json["state"] = "confirming".into();
+        preview.text += &format!(
+            "\nThe proposal is older than {} minutes, so it is adopted once replicas {} have confirmed it. Just before starting \
+             each one, run `stockade fleet apply` on its host, or with the key that it has after the change:\n  \
+             stockade member confirm --group FILE --key-file FILE {}",
+            CONFIRMATION_LIFETIME_MS / 60_000,
+            format_replicas(awaited_confirmations),
+            pending.proposal.compute_digest()
         );
     }
 }

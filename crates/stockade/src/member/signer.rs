@@ -19,20 +19,17 @@ use stockade_types::{
 };
 
 use super::{
-    append_approvers,
-    availability::{Observation, check_next_quorum},
+    POLL_INTERVAL, PROPAGATION_TIMEOUT, append_adoption, append_approvers,
+    availability::wait_for_next_quorum,
     changes::{Preview, build_preview},
-    choose_replica, fetch_report, find_adoption, find_proposal,
+    connect_entry_replica, describe_adoption, fetch_report, find_adoption, find_proposal, require_proposal,
+    wait_for_report,
 };
 use crate::{
     client::{TlsOptions, parse_seconds},
     output::print_progress,
     resources::check_epoch_limits,
 };
-
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long a replica may take to show what another member has already confirmed.
-const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy, clap::Args)]
 pub struct ApprovalOptions {
@@ -41,10 +38,16 @@ pub struct ApprovalOptions {
     pub dry_run: bool,
     /// Sign even if the new epoch lacks a running quorum or exceeds this replica's limits
     #[arg(long)]
-    force: bool,
+    pub force: bool,
     /// Time to wait for the log to contain the approval
     #[arg(long = "timeout-s", value_name = "S", default_value = "30", value_parser = parse_seconds)]
-    timeout: Duration,
+    pub timeout: Duration,
+}
+
+impl Default for ApprovalOptions {
+    fn default() -> Self {
+        Self { dry_run: false, force: false, timeout: Duration::from_secs(30) }
+    }
 }
 
 /// A current member's key, and the replica through which its approvals enter the log.
@@ -56,11 +59,6 @@ pub struct Signer {
     pub epochs: EpochChain,
     client: Client,
     entry_replica: ReplicaId,
-}
-
-fn append_adoption(preview: &mut Preview, epoch: u64) {
-    (preview.json["state"], preview.json["epoch"]) = ("adopted".into(), epoch.into());
-    preview.text += &format!("\nAdopted in epoch {epoch}; run `stockade group update` to store it");
 }
 
 impl Signer {
@@ -78,15 +76,7 @@ impl Signer {
             client_config.api_addresses.insert(replica, config.api_listen_address.to_string());
         }
         let client = Client::new(stored_epochs, client_config);
-        client.refresh_epochs().await?;
-        let entry_replica = choose_replica(&client, entry_replica, Some(replica)).await?;
-        // The members that answer first may not have entered the entry replica's epoch yet.
-        let entry_epoch = fetch_report(&client, entry_replica).await?.epoch;
-        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
-        while client.get_epochs().get_membership(entry_epoch).is_none() && Instant::now() < deadline {
-            tokio::time::sleep(POLL_INTERVAL).await;
-            client.refresh_epochs().await?;
-        }
+        let entry_replica = connect_entry_replica(&client, entry_replica, Some(replica)).await?;
         let epochs = client.get_epochs();
         let epoch = &epochs.get_newest().epoch;
         ensure!(
@@ -98,21 +88,6 @@ impl Signer {
         Ok(Self { options, config, replica, key, epochs, client, entry_replica })
     }
 
-    /// Returns the first report that satisfies `is_current`, or the last one within [`PROPAGATION_TIMEOUT`].
-    async fn wait_for_report(
-        &self,
-        is_current: impl Fn(&ProposalReport) -> bool,
-    ) -> anyhow::Result<ProposalReport> {
-        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
-        loop {
-            let report = fetch_report(&self.client, self.entry_replica).await?;
-            if is_current(&report) || Instant::now() >= deadline {
-                return Ok(report);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    }
-
     pub async fn propose_changes(&self, changes: Vec<Change>) -> anyhow::Result<Preview> {
         let epoch = &self.epochs.get_newest().epoch;
         let mut proposal = ChangeProposal {
@@ -121,7 +96,8 @@ impl Signer {
             created_at_ms: self.client.fetch_block_time_ms().await,
             changes,
         };
-        let report = self.wait_for_report(|report| report.epoch >= epoch.number).await?;
+        let report =
+            wait_for_report(&self.client, self.entry_replica, |report| report.epoch >= epoch.number).await?;
         if let Some(open) = report.proposals.iter().find(|open| open.proposal.proposer == self.replica) {
             if open.proposal.changes == proposal.changes {
                 // A repeated command keeps the approvals that the proposal has collected.
@@ -143,7 +119,10 @@ impl Signer {
         let mut outcome: Option<Preview> = None;
         let mut approved_ids = Vec::new();
         let result = loop {
-            let report = self.wait_for_report(|report| report.epoch >= current.epoch.number).await?;
+            let report = wait_for_report(&self.client, self.entry_replica, |report| {
+                report.epoch >= current.epoch.number
+            })
+            .await?;
             let next_id = (report.proposals.iter())
                 .filter(|open| open.proposal.changes == changes)
                 .map(|open| open.proposal.compute_digest())
@@ -186,24 +165,14 @@ impl Signer {
     }
 
     pub async fn approve_proposal(&self, id: Digest) -> anyhow::Result<Preview> {
-        let report = self
-            .wait_for_report(|report| {
-                find_proposal(report, id).is_some() || find_adoption(report, id).is_some()
-            })
-            .await?;
+        let report = wait_for_report(&self.client, self.entry_replica, |report| {
+            find_proposal(report, id).is_some() || find_adoption(report, id).is_some()
+        })
+        .await?;
         if let Some(adopted) = find_adoption(&report, id) {
-            let json = json!({"id": id, "state": "adopted", "epoch": adopted.epoch});
-            return Ok(Preview {
-                json,
-                text: format!("Proposal {id} was adopted in epoch {}", adopted.epoch),
-            });
+            return Ok(describe_adoption(adopted));
         }
-        let pending = find_proposal(&report, id).with_context(|| {
-            format!(
-                "proposal {id} is not open at replica {}; see `stockade member pending`",
-                self.entry_replica
-            )
-        })?;
+        let pending = require_proposal(&report, id, self.entry_replica)?;
         self.submit_approval(pending.proposal.clone(), report).await
     }
 
@@ -211,18 +180,7 @@ impl Signer {
     async fn check_next_epoch(&self, next: Epoch, learners: MemberSet) -> anyhow::Result<()> {
         let (current, next) = (self.epochs.get_newest(), Membership::new(self.epochs.get_group_id(), next)?);
         check_epoch_limits(&self.config, current, &next)?;
-        let deadline = Instant::now() + PROPAGATION_TIMEOUT;
-        let mut first_height = None;
-        loop {
-            let observation: Observation =
-                serde_json::from_value(self.client.get_status(self.entry_replica).await?)
-                    .with_context(|| format!("replica {} sent a malformed status", self.entry_replica))?;
-            let min_height = *first_height.get_or_insert(observation.status.height);
-            match check_next_quorum(&current.epoch, &next, learners, &observation, min_height) {
-                Err(_) if Instant::now() < deadline => tokio::time::sleep(POLL_INTERVAL).await,
-                result => return result,
-            }
-        }
+        wait_for_next_quorum(&self.client, self.entry_replica, &current.epoch, &next, learners).await
     }
 
     async fn submit_approval(
@@ -232,6 +190,9 @@ impl Signer {
     ) -> anyhow::Result<Preview> {
         let (id, (mut preview, next)) = (proposal.compute_digest(), build_preview(&proposal, &self.epochs)?);
         proposal.check_new_keys()?;
+        // A hostile entry replica could show a postdated proposal, and have its approvals ordered later without a confirmation.
+        (proposal.check_time(self.client.fetch_block_time_ms().await))
+            .with_context(|| format!("proposal {id} cannot be approved now; check this host's clock"))?;
         let learners = proposal.list_learners().map(|learner| learner.replica).collect();
         if let Err(error) = self.check_next_epoch(next.clone(), learners).await {
             // The other members' approvals may have completed the quorum meanwhile.
@@ -241,8 +202,7 @@ impl Signer {
             preview.add_warning(format!("{error:#}"));
         }
         if self.options.dry_run {
-            preview.json["state"] = "not_signed".into();
-            preview.text += "\nNothing was signed (--dry-run)";
+            preview.mark_dry_run();
             return Ok(preview);
         }
         if !find_proposal(&report, id).is_some_and(|pending| pending.approvers.contains(&self.replica)) {
@@ -256,7 +216,10 @@ impl Signer {
             // The other members' approvals may have completed the quorum meanwhile.
             if submission.is_err()
                 && find_adoption(
-                    &self.wait_for_report(|report| find_adoption(report, id).is_some()).await?,
+                    &wait_for_report(&self.client, self.entry_replica, |report| {
+                        find_adoption(report, id).is_some()
+                    })
+                    .await?,
                     id,
                 )
                 .is_none()

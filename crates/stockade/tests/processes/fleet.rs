@@ -12,10 +12,13 @@ use nix::{
     unistd::{Pid, User, geteuid},
 };
 use serde_json::{Value, json};
+use stockade_client::{Client, ClientConfig, ClientTlsConfig, TlsCertificate, TlsIdentity};
+use stockade_types::{Change, GroupFile, ReplicaId, encode};
 
 use crate::harness::{
     Group, assert_command_fails, create_command, get_binary_path, run_command, run_json_command, wait_until,
 };
+use crate::membership::create_old_proposal;
 
 const GROUP_NAMES: [&str; 3] = ["orders", "payments", "votes"];
 const MANIFEST: &str = "--manifest fleet/fleet.toml";
@@ -230,6 +233,56 @@ fn an_added_host_syncs_before_it_becomes_a_member() {
     fleet.start_host(4);
     fleet.wait_until_healthy(1);
     assert_eq!(fleet.apply_manifest(4), ["unchanged"; 3]);
+}
+
+#[test]
+fn late_replacement_waits_until_the_new_host_applies_the_manifest() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";
+    run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    fleet.edit_manifest("\"host3\"]", "\"host4\"]");
+    let instances = &fleet.run_on_host("keygen", 4)["instances"];
+    run_command(path, CREATE);
+
+    let [authority, certificate, key] = ["server-ca.pem", "client.pem", "host.key"]
+        .map(|name| fleet.read_file(&format!("state/host0/tls.d/{name}")));
+    let tls = ClientTlsConfig::new()
+        .ca_certificate(TlsCertificate::from_pem(authority))
+        .identity(TlsIdentity::from_pem(certificate, key));
+    for name in GROUP_NAMES {
+        let epochs = GroupFile::read_from(&path.join(format!("fleet/groups/{name}.toml"))).unwrap().epochs;
+        let address = format!("127.0.0.5:{}", instances[name]["port"]);
+        let change = Change::Replace {
+            replica: ReplicaId::from_index(3),
+            public_key: instances[name]["public_key"].as_str().unwrap().parse().unwrap(),
+            peer_address: address.clone(),
+            api_address: address,
+        };
+        let (_, record) = create_old_proposal(
+            &path.join(format!("state/host0/{name}/replica.key")),
+            epochs.get_group_id(),
+            change,
+        );
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let client =
+                Client::new(epochs, ClientConfig { tls: Some(tls.clone()), ..ClientConfig::default() });
+            client.submit_record(ReplicaId::from_index(0), encode(&record).into()).await.unwrap();
+        });
+        let arguments =
+            format!("member pending --group fleet/groups/{name}.toml --profile state/host0/profile.toml");
+        wait_until("the proposal is open", || run_json_command(path, &arguments)["proposals"] != json!([]));
+    }
+    for (host, expected) in [(1, "pending"), (2, "confirming"), (0, "confirming")] {
+        assert_eq!(list_states(&fleet.run_on_host("approve", host)), [expected; 3]);
+    }
+    fleet.wait_until_healthy(0);
+    fleet.stop_host(3);
+    assert_eq!(fleet.apply_manifest(4), ["created"; 3]);
+    fleet.start_host(4);
+    fleet.wait_until_healthy(1);
 }
 
 #[test]

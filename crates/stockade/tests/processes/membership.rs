@@ -3,13 +3,17 @@
 use std::{
     fs,
     net::{TcpListener, UdpSocket},
+    path::Path,
+    time::UNIX_EPOCH,
 };
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use nix::sys::signal::Signal;
 use serde_json::json;
 use stockade_node::read_key_file;
-use stockade_types::{BlockRef, Digest, PrepareStatement, Proof, Record, ReplicaId, encode};
+use stockade_types::{
+    BlockRef, Change, ChangeProposal, Digest, PrepareStatement, Proof, Record, ReplicaId, encode,
+};
 
 use crate::harness::{
     Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
@@ -80,6 +84,55 @@ fn operators_reinstate_rekey_add_and_remove_members() {
     wait_for_state(&group, 4, "removed");
     assert_eq!(run_json_command(&path, "member pending --group group.toml")["proposals"], json!([]));
     group.read_common_log(3);
+}
+
+/// Returns the id of a proposal that replica 0 made six days ago, and its approval.
+pub fn create_old_proposal(key_path: &Path, group_id: Digest, change: Change) -> (Digest, Record) {
+    let (proposer, created_at_ms) =
+        (ReplicaId::from_index(0), UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 - 6 * 86_400_000);
+    let proposal = ChangeProposal { base_epoch: 0, proposer, created_at_ms, changes: vec![change] };
+    (
+        proposal.compute_digest(),
+        Record::create_approval(&read_key_file(key_path).unwrap(), group_id, proposer, proposal),
+    )
+}
+
+#[test]
+fn late_key_rotation_waits_for_the_confirmation_of_the_new_key() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    let public_key = run_command(&path, "keygen --output-file new.key").trim().parse().unwrap();
+    let change = Change::Rekey { replica: ReplicaId::from_index(3), public_key };
+    let (id, record) =
+        create_old_proposal(&path.join("replica-0/replica.key"), group.read_epochs().get_group_id(), change);
+    let body = json!({"record": BASE64_STANDARD.encode(encode(&record))}).to_string();
+    assert_eq!(group.send_request(0, "/v1/records", Some(body.as_bytes())).0, 200);
+    wait_until("the proposal is open", || {
+        run_json_command(&path, "member pending --group group.toml")["proposals"] != json!([])
+    });
+    let confirm = format!("member confirm --group group.toml {id} --key-file");
+    assert_command_fails(&path, &format!("{confirm} new.key"), "has 1 of 3 approvals");
+    let states = [1, 2].map(|replica| {
+        run_json_command(&path, &format!("member approve --config replica-{replica}/config.toml {id}"))["state"].clone()
+    });
+    assert_eq!(states, ["pending", "confirming"]);
+    assert_command_fails(&path, &format!("{confirm} replica-3/replica.key"), "no member with public key");
+
+    // The old key still votes, so the group tolerates a fault.
+    group.stop_replica(2, Signal::SIGKILL);
+    group.save_message(3, &create_request(b"epoch 0"));
+    assert_command_fails(&path, &format!("{confirm} new.key"), "needs a quorum of 3");
+    group.start_replica(2);
+    group.wait_until_ready();
+
+    assert_eq!(run_json_command(&path, &format!("{confirm} new.key"))["epoch"], 1);
+    run_command(&path, "group update --group group.toml");
+    group.stop_replica(3, Signal::SIGINT);
+    fs::rename(path.join("new.key"), path.join("replica-3/replica.key")).unwrap();
+    run_command(&path, "replica adopt-key --config replica-3/config.toml");
+    group.start_replica(3);
+    group.wait_until_ready();
+    group.save_message(3, &create_request(b"epoch 1"));
 }
 
 /// Returns a running group in which the last `COUNT` members advertise the returned sockets.
