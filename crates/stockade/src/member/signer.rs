@@ -264,7 +264,8 @@ impl Signer {
         }
     }
 
-    /// Waits until the log contains the approval and, if a quorum has approved and no learner is awaited, until the new epoch has begun.
+    /// Waits until the log contains the approval and, if a quorum has approved and no learner or confirmation is awaited,
+    /// until the new epoch has begun.
     async fn wait_for_approval(
         &self,
         proposal: &ChangeProposal,
@@ -285,7 +286,9 @@ impl Signer {
                 }
             } else if let Some(pending) = find_proposal(&report, id)
                 && pending.approvers.contains(&self.replica)
-                && (pending.approvers.len() < report.quorum || !pending.awaited_learners.is_empty())
+                && (pending.approvers.len() < report.quorum
+                    || !pending.awaited_learners.is_empty()
+                    || !pending.awaited_confirmations.is_empty())
             {
                 append_approvers(preview, pending, report.quorum);
                 return Ok(());
