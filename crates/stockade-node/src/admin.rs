@@ -75,6 +75,9 @@ pub struct DrainReport {
     /// The other members that are draining.
     #[serde(default)]
     pub draining_members: Vec<ReplicaId>,
+    /// Whether this replica has no `retention_s`, and no linked member claims to store its oldest block.
+    #[serde(default)]
+    pub is_only_archive: bool,
 }
 
 impl DrainReport {
@@ -119,6 +122,7 @@ impl DrainReport {
             spare_vote_count: counted.len() as i64 - quorum as i64,
             uncounted_members: uncounted.iter().map(|peer| peer.replica).collect(),
             height: status.height,
+            is_only_archive: snapshot.service.is_only_archive,
             counted_heights: counted.iter().map(|peer| (peer.replica, get_height(peer))).collect(),
             unavailable_count: counted
                 .iter()

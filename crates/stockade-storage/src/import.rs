@@ -6,6 +6,7 @@
 
 use std::{
     fs, io,
+    ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -13,7 +14,7 @@ use std::{
 use stockade_types::{EpochProof, LogRecord};
 
 use crate::{
-    StorageConfig, StorageError,
+    Reader, StorageConfig, StorageError,
     appender::Appender,
     block_store::BlockStore,
     disk::{self, AttachedFile, BALLAST_FILE, Disk, LOG_DIRECTORY},
@@ -22,6 +23,7 @@ use crate::{
     id_index::IdIndex,
     manifest::Manifest,
     recovery::recover_log,
+    summary_copies::SummaryCopies,
 };
 
 const STAGING_DIRECTORY: &str = "importing";
@@ -123,6 +125,12 @@ impl LogImport {
         appender.sync_records(None)?;
         blocks.heights.sync_entries()?;
         IdIndex::open(blocks.clone()).map(drop)
+    }
+
+    /// Takes from `source` the summary copies of the damaged blocks among `heights`, after [`Self::write_log`].
+    pub fn copy_summaries(&self, source: &Reader, heights: RangeInclusive<u64>) -> Result<(), StorageError> {
+        SummaryCopies::open(&Disk::open(&self.staging)?).copy_missing_summaries(source.get_summary_copies(), heights);
+        Ok(())
     }
 
     /// Replaces each file of the data directory by the staged one of its name. If the present log has a block, the

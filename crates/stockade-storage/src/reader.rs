@@ -11,7 +11,7 @@ use stockade_types::{
     read_message_prefix,
 };
 
-use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock}};
+use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock}, summary_copies::SummaryCopies};
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]
@@ -29,6 +29,10 @@ struct BatchCursor {
 impl Reader {
     pub(crate) fn new(shared: Arc<Shared>) -> Self {
         Self { shared }
+    }
+
+    pub(crate) fn get_summary_copies(&self) -> &SummaryCopies {
+        &self.shared.blocks.summaries
     }
 
     /// Returns the height of the newest readable block that the replica has replayed or appended; 0 if none.

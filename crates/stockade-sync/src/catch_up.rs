@@ -428,6 +428,8 @@ impl CatchUp {
         SyncStatus {
             blocker: self.state_sync.get_blocker().or(first_height.map(SyncBlocker::Backfill)),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
+            is_only_archive: !self.state_sync.has_retention()
+                && self.certifier.get_availability(self.backfill.get_first_height()).holders.is_empty(),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),

@@ -32,6 +32,10 @@ impl StateSync {
         self.has_retention = has_retention;
     }
 
+    pub fn has_retention(&self) -> bool {
+        self.has_retention
+    }
+
     pub fn set_service_height(&mut self, height: Option<u64>) {
         self.service_height = height;
     }

@@ -59,6 +59,9 @@ enum BackupCommand {
         /// The backup's directory
         #[arg(long, value_name = "DIR")]
         backup: PathBuf,
+        /// Accept a pruned backup although the replica has no snapshots.retention_s
+        #[arg(long)]
+        allow_pruned: bool,
         #[command(flatten)]
         format: OutputFormat,
     },
@@ -185,10 +188,19 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
         BackupCommand::Verify { group, backup, format } => {
             verify_backup(&backup, &group.read_epochs()?, format)
         }
-        BackupCommand::Restore { config, backup, format } => {
+        BackupCommand::Restore { config, backup, allow_pruned, format } => {
             let (_, member) = load_member(&config)?;
             let backup = open_backup(&backup, &member.known_epochs)?;
-            let height = backup.verify()?.certified_height;
+            let report = backup.verify()?;
+            let (first_height, height) = (report.first_height, report.certified_height);
+            // An empty replica fetches the history from one holder, but blocks below a stored log need `f + 1`.
+            ensure!(
+                first_height == 1 || member.has_retention || allow_pruned,
+                "the backup starts at height {first_height}, but the replica has no snapshots.retention_s and must keep \
+                 every block; it could fetch the earlier ones only from f + 1 members. Restore a complete backup, or \
+                 start the replica on an empty directory while a member with the complete history runs. \
+                 --allow-pruned accepts the gap"
+            );
             restore_backup(&backup, &member.storage)?;
             let directory = &member.storage.directory;
             format.print_result(

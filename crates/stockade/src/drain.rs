@@ -117,12 +117,17 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         (report.is_draining, advice) = (false, "The drain was undone");
     }
     let DrainReport { replica, leader, spare_vote_count, is_draining, .. } = report;
+    let archive_warning = if report.is_only_archive {
+        "\nDo not discard its disk without a backup of it: no linked member stores its oldest blocks"
+    } else {
+        ""
+    };
     let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
     let outcome = match (undo, is_draining) {
         (true, false) => Ok(format!("replica {replica} is no longer draining")),
         (true, true) => Err(format!("replica {replica} is still draining")),
         (false, _) if obstacles.is_empty() => Ok(format!(
-            "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}"
+            "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}{archive_warning}"
         )),
         (false, _) => {
             Err(format!("replica {replica} is not safe to stop: {}. {advice}", obstacles.join("; ")))

@@ -13,7 +13,7 @@ use std::{
 use stockade_client::proto::ErrorCode;
 use stockade_storage::{IdLookup, ReadError, Reader};
 use stockade_types::{
-    BlockProof, Digest, FORMAT_VERSION, FinalBlock, Inclusion, MerkleTree, Message, Receipt,
+    BlockProof, Digest, EpochChain, FORMAT_VERSION, FinalBlock, Inclusion, MerkleTree, Message, Receipt,
 };
 
 use super::{error::ApiError, lock, quota::ClientQuota, waiters::EncodedProof};
@@ -73,6 +73,17 @@ pub(super) fn choose_page_bytes(client: &ClientQuota) -> usize {
 
 fn clamp_limit(limit: usize, maximum: usize) -> usize {
     if limit == 0 { maximum } else { limit.min(maximum) }
+}
+
+/// Returns the latest expiry that a block up to `timestamp_ms` can have delivered. No block of a closed epoch is later
+/// than its closing block.
+fn compute_max_expiry_ms(epochs: &EpochChain, timestamp_ms: u64) -> u64 {
+    let proofs = epochs.get_proofs();
+    let all_epochs = [&epochs.get_genesis().epoch].into_iter().chain(proofs.iter().map(|proof| &proof.epoch));
+    let end_times_ms = proofs.iter().map(|proof| proof.closing_header.timestamp_ms).chain([timestamp_ms]);
+    (all_epochs.zip(end_times_ms))
+        .map(|(epoch, end_ms)| end_ms.min(timestamp_ms).saturating_add(epoch.parameters.max_lifetime_ms))
+        .fold(0, u64::max)
 }
 
 impl History {
@@ -154,7 +165,7 @@ impl History {
         let snapshot = self.node.get_snapshot();
         let is_live = expiry_ms >= final_timestamp_ms.max(snapshot.status.block_timestamp_ms);
         (!is_live || snapshot.status.has_restored_messages)
-            && first_timestamp_ms.saturating_add(self.get_max_lifetime_ms()) >= expiry_ms
+            && compute_max_expiry_ms(&snapshot.epochs, first_timestamp_ms) >= expiry_ms
     }
 
     /// `expires_at_ms` must be the one that `message_id` commits to, not a caller's claim.
@@ -162,14 +173,6 @@ impl History {
         let mut expiries = lock(&self.expiries);
         expiries.truncate(MAX_REMEMBERED_EXPIRIES - 1);
         expiries.push_front((message_id, expires_at_ms));
-    }
-
-    /// Returns the longest lifetime that any epoch has allowed.
-    fn get_max_lifetime_ms(&self) -> u64 {
-        let epochs = &self.node.get_snapshot().epochs;
-        let all_epochs =
-            epochs.get_proofs().iter().map(|proof| &proof.epoch).chain([&epochs.get_genesis().epoch]);
-        all_epochs.map(|epoch| epoch.parameters.max_lifetime_ms).fold(0, u64::max)
     }
 
     /// Returns the height that delivers `index`, unless that block is absent or above `max_height`.

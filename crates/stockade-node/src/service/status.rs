@@ -85,6 +85,9 @@ pub struct ServiceStatus {
     pub missing_retained_block_count: u64,
     /// Set while a snapshot or retained blocks are missing, which keeps the replica from being ready.
     pub sync_error: Option<String>,
+    /// See [`crate::DrainReport::is_only_archive`].
+    #[serde(skip)]
+    pub(crate) is_only_archive: bool,
     #[serde(skip)]
     pub(crate) gateway: Option<ServiceGateway>,
 }

@@ -16,5 +16,6 @@ mod membership;
 mod messages;
 mod operations;
 mod recovery;
+mod retention;
 mod safe_operations;
 mod setup;

@@ -1,0 +1,83 @@
+//! Groups that prune their logs, and archives within them.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::harness::{Group, assert_command_fails, create_request, run_command, run_json_command, wait_until};
+
+const SNAPSHOT_OPTIONS: &str = "--set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576";
+
+/// Fills a tenth of a segment with a message that expires soon.
+fn post_large_message(group: &Group) {
+    let mut request = create_request(&[0; 100_000]);
+    request["expires_at_ms"] = (std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 1_500).into();
+    group.post_message(0, &request);
+}
+
+fn fetch_status_number(group: &Group, replica: usize, name: &str) -> u64 {
+    group.get(replica, "/v1/status").1[name].as_u64().unwrap()
+}
+
+#[test]
+fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
+    let mut group = Group::initialize(&format!("--set snapshots.retention_s=0 {SNAPSHOT_OPTIONS}"));
+    let path = group.get_path().to_owned();
+    for replica in [2, 3] {
+        let config_path = path.join(format!("replica-{replica}/config.toml"));
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", "")).unwrap();
+    }
+    group.start_all();
+    wait_until("the members with retention have pruned", || {
+        post_large_message(&group);
+        (0..2).all(|replica| fetch_status_number(&group, replica, "first_index") > 0)
+    });
+    run_command(&path, "backup create --config replica-0/config.toml --output-directory pruned");
+    let is_only_archive = |replica| {
+        let report = run_json_command(&path, &format!("drain --undo --config replica-{replica}/config.toml"));
+        report["is_only_archive"].as_bool().unwrap()
+    };
+    wait_until("each archive knows the other", || !(0..4).any(is_only_archive));
+
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    fs::remove_dir_all(path.join("replica-3/data")).unwrap();
+    let restore = "backup restore --config replica-3/config.toml --backup pruned";
+    assert_command_fails(&path, restore, "has no snapshots.retention_s");
+    run_command(&path, &format!("{restore} --allow-pruned"));
+    group.start_replica(3);
+    group.wait_until_ready();
+    let output = run_command(&path, "drain --config replica-2/config.toml");
+    assert!(output.contains("Do not discard its disk"), "{output}");
+    assert!(!is_only_archive(0));
+}
+
+#[test]
+fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
+    let group = Group::start(&format!(
+        "--parameter max_lifetime_ms=12000 --set snapshots.retention_s=12 {SNAPSHOT_OPTIONS}"
+    ));
+    let fetch_timestamp_ms =
+        |height: u64| group.get(0, &format!("/v1/blocks/{height}")).1["header"]["timestamp_ms"].as_u64();
+    group.adopt_changes("--parameter max_lifetime_ms=10000", 3);
+    wait_until("epoch 0 is closed", || fetch_status_number(&group, 0, "epoch") > 0);
+    let closed_at_ms = fetch_status_number(&group, 0, "block_timestamp_ms");
+
+    let mut states = Vec::new();
+    wait_until("two lookups are answered without a pruning between them", || {
+        post_large_message(&group);
+        let first_height = fetch_status_number(&group, 0, "first_height");
+        let final_ms = fetch_status_number(&group, 0, "block_timestamp_ms");
+        let Some(first_ms) = fetch_timestamp_ms(first_height)
+            .filter(|&first_ms| first_ms > closed_at_ms + 2_000 && first_ms + 10_001 < final_ms)
+        else {
+            return false;
+        };
+        let replies = [10_000, 10_001].map(|lifetime_ms| {
+            group.get(0, &format!("/v1/messages/{}?expires_at_ms={}", "0".repeat(64), first_ms + lifetime_ms)).1
+        });
+        let get_state = |reply: serde_json::Value| reply.get("state").unwrap_or(&reply["error"]["code"]).clone();
+        states = replies.map(get_state).to_vec();
+        fetch_timestamp_ms(first_height).is_some() && states.iter().all(|state| state != "unavailable")
+    });
+    assert_eq!(states, ["pruned", "expired"]);
+}
