@@ -7,10 +7,12 @@ use std::{
     io::{self, Read},
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::Arc,
 };
 
 use stockade_types::{
-    Digest, EpochChain, GroupFile, GroupFileError, PublicKey, ReplicaId, SECRET_KEY_PREFIX, SecretKey,
+    Digest, EpochChain, GroupFile, GroupFileError, Membership, PublicKey, ReplicaId, SECRET_KEY_PREFIX,
+    SecretKey,
 };
 
 use crate::NodeConfig;
@@ -96,4 +98,16 @@ pub(crate) fn check_member_key(
         return Ok(());
     }
     Err(IdentityError::WrongKey { path: config.key_file.clone(), public_key, replica })
+}
+
+/// Returns the newest successor of `known` in the data directory, which is not changed and may be in use. Returns `known`
+/// if there is none, or if the directory is missing or unreadable.
+pub fn read_stored_membership(config: &NodeConfig, known: &Arc<Membership>) -> Arc<Membership> {
+    let proofs =
+        stockade_storage::read_epoch_proofs(&config.data_directory, known.group_id).unwrap_or_default();
+    proofs.iter().fold(known.clone(), |membership, proof| {
+        let is_next = proof.epoch.previous == membership.epoch_digest;
+        let successor = is_next.then(|| Membership::new(known.group_id, proof.epoch.clone()));
+        successor.and_then(Result::ok).map_or(membership, Arc::new)
+    })
 }

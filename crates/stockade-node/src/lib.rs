@@ -81,7 +81,7 @@ pub use config::{ConfigError, NodeConfig, TransportOverrides, merge_tables};
 pub use event_loop_load::EventLoopLoad;
 pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Submission, SubmitError};
 pub use health::{Cause, Problem};
-pub use identity::{IdentityError, generate_seed, load_identity, read_key_file};
+pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
 pub use node::{NodeError, run_node, run_service, run_wrapped_service};
 pub use service::*;

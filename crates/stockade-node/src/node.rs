@@ -29,7 +29,7 @@ use crate::{
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     history_server::HistoryServer,
-    identity::{check_member_key, read_key_and_group},
+    identity::{check_member_key, read_key_and_group, read_stored_membership},
     latency::StageLatencies,
     memory::get_max_event_bytes,
     service::{
@@ -137,7 +137,7 @@ pub fn run_wrapped_service<P: Protocol>(
     let has_service = service.is_some() || config.service.socket_path.is_some();
     // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
     if stockade_storage::needs_conversion(&storage_config) {
-        MemoryBudget::from_parts(config, epochs.get_newest(), has_service)
+        MemoryBudget::from_parts(config, &read_stored_membership(config, epochs.get_newest()), has_service)
             .check_limit(config.max_memory_bytes)?;
     }
     let read_snapshot = |heights| {

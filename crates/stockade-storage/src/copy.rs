@@ -168,7 +168,7 @@ fn clear_empty_log(config: &StorageConfig) -> Result<(), StorageError> {
     fs::remove_file(&path).add_context("delete", &path)
 }
 
-fn list_segments(directory: &Path) -> Result<Vec<Segment>, StorageError> {
+pub fn list_segments(directory: &Path) -> Result<Vec<Segment>, StorageError> {
     let entries = match fs::read_dir(directory) {
         // Release 171778e has no earlier log.
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),

@@ -44,6 +44,7 @@ mod record;
 mod recovery;
 mod segments;
 mod space;
+mod stored_epochs;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -64,6 +65,7 @@ pub use reader::Reader;
 pub use recovery::Replay;
 pub use space::DiskUsage;
 use stockade_types::{Checkpoint, PublicKey, RecoveredState, SigningState};
+pub use stored_epochs::read_epoch_proofs;
 pub use writer::{BACK_PRESSURE_BYTES, MAX_QUEUED_BYTES, Writer};
 
 use crate::{

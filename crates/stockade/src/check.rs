@@ -28,7 +28,7 @@ pub struct GroupCheckArguments {
 
 /// Check a replica's configuration, key, group file and TLS files, and print its use of memory, bandwidth and disk
 ///
-/// It checks the newest epoch of the group file and of the running replica. For a stopped one, run `group update` first.
+/// It checks the newest epoch of the group file and of the replica, which may be running or stopped.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  stockade config check --config local/replica-0/config.toml")]
 pub struct ConfigCheckArguments {
@@ -118,7 +118,7 @@ pub fn run_group_check(arguments: GroupCheckArguments) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Returns the newest membership of the group file or the running replica, if a replica with `config` can be a member of it.
+/// Returns the newest membership of the group file or the replica, if a replica with `config` can be a member of it.
 pub fn check_config(config: &NodeConfig) -> anyhow::Result<Arc<Membership>> {
     let (key, epochs) = load_identity(config)?;
     let (membership, replica, public_key) =

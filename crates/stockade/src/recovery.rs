@@ -1,6 +1,7 @@
 //! `recovery plan`, `sign`, `merge`, `show` and `apply`: restarts a group that has lost more than `f` disks.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -9,13 +10,13 @@ use std::{
 
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
-use stockade_client::Client;
+use stockade_client::{Client, ClientConfig};
 use stockade_node::generate_seed;
 use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
     create_plan, merge_backups, select_backup, sign_plan,
 };
-use stockade_types::{Change, Digest, EpochChain, GroupFile, Member, Membership};
+use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
 use tokio::{net::TcpStream, task::JoinSet};
 
 use crate::{
@@ -338,44 +339,67 @@ fn run_plan(arguments: PlanArguments) -> anyhow::Result<()> {
 /// Fails if a reachable member proves a recovery that the planner did not know, or cannot be asked. A signer that has lost
 /// its disk and its updated group file has no other record of the plan that it signed.
 async fn check_running_members(
-    backup: &Backup,
+    epochs: &EpochChain,
+    addresses: &[String],
     plan: &Plan,
     tls: &TlsOptions,
     has_api_tls: bool,
 ) -> anyhow::Result<()> {
     let client_config = tls.to_client_config()?;
-    let (membership, timeout) = (backup.get_epochs().get_newest(), client_config.request_timeout);
+    let (members, timeout) = (epochs.get_newest().members, client_config.request_timeout);
     if has_api_tls && client_config.tls.is_none() {
-        let listener = find_listener(membership.epoch.members.iter(), timeout).await;
-        return listener.map_or(Ok(()), |Member { api_address, .. }| {
-            bail!("a member is listening at api_address {api_address}; stop every replica, or pass --tls-ca-file and any client certificate so that it can be asked for a later recovery")
+        return find_listener(addresses.iter(), timeout).await.map_or(Ok(()), |address| {
+            bail!("a member is listening at api_address {address}; stop every replica, or pass --tls-ca-file and any client certificate so that it can be asked for a later recovery")
         });
     }
-    let (chains, failures) =
-        Client::new(backup.get_epochs().clone(), client_config).fetch_recovered_chains().await;
-    for epochs in chains {
-        plan.check_known_recovery(&epochs)
-            .context("a running member has other epochs, which its group file lists")?;
+    // A client has one address per member. A chain is verified from the genesis, so the id of its sender is irrelevant.
+    let start_fetch = |addresses: &[String]| {
+        let api_addresses: BTreeMap<_, _> = members.iter().zip(addresses.iter().cloned().cycle()).collect();
+        let config = ClientConfig { api_addresses: api_addresses.clone(), ..client_config.clone() };
+        let client = Client::new(epochs.clone(), config);
+        async move { (api_addresses, client.fetch_recovered_chains().await) }
+    };
+    let fetches: JoinSet<_> = addresses.chunks(members.len()).map(start_fetch).collect();
+    let mut failures_by_address = BTreeMap::new();
+    for (api_addresses, (chains, failures)) in fetches.join_all().await {
+        for epochs in chains {
+            plan.check_known_recovery(&epochs)
+                .context("a running member has other epochs, which its group file lists")?;
+        }
+        failures_by_address.extend(
+            failures.iter().map(|failure| (api_addresses[&failure.replica].clone(), failure.detail.clone())),
+        );
     }
     // Normally every replica is stopped, so each call fails and no address accepts a connection.
-    let get_failure = |member: &Member| failures.iter().find(|failure| failure.replica == member.replica);
-    let failed_members = membership.epoch.members.iter().filter(|member| get_failure(member).is_some());
-    let listener = find_listener(failed_members, timeout).await;
-    listener.as_ref().and_then(|member| Some((&member.api_address, get_failure(member)?))).map_or(Ok(()), |(address, failure)| {
+    find_listener(failures_by_address.keys(), timeout).await.map_or(Ok(()), |address| {
+        let failure = &failures_by_address[&address];
         bail!("a member is listening at api_address {address}, but could not be asked for a later recovery ({failure}); stop it, or correct --tls-ca-file, --tls-certificate-file and --tls-key-file")
     })
 }
 
-/// Returns one of `members` whose API accepts a TCP connection within `timeout`.
-async fn find_listener(members: impl Iterator<Item = &Member>, timeout: Duration) -> Option<Member> {
-    let start_connection = |member: &Member| {
-        let member = member.clone();
-        tokio::time::timeout(
-            timeout,
-            async move { TcpStream::connect(&member.api_address).await.map(|_| member) },
-        )
+/// Returns each `api_address` that the plan, or the newest epoch of its backup or of `known_epochs`, gives a member.
+fn list_api_addresses(recovery: &Recovery, known_epochs: &EpochChain) -> Vec<String> {
+    let memberships =
+        [recovery.get_base_membership(), recovery.get_epochs().get_newest(), known_epochs.get_newest()];
+    let epochs =
+        memberships.into_iter().map(|membership| &membership.epoch).chain(recovery.get_proposed_epoch());
+    let addresses = epochs.flat_map(|epoch| &epoch.members).map(|member| member.api_address.clone());
+    // No epoch has the changes while the round of a pending epoch precedes their approval.
+    let changed_addresses = recovery.build_report().changes.into_iter().filter_map(|change| match change {
+        Change::Add { api_address, .. }
+        | Change::Replace { api_address, .. }
+        | Change::SetAddresses { api_address, .. } => Some(api_address),
+        _ => None,
+    });
+    addresses.chain(changed_addresses).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+/// Returns one of `addresses` that accepts a TCP connection within `timeout`.
+async fn find_listener(addresses: impl Iterator<Item = &String>, timeout: Duration) -> Option<String> {
+    let start_connection = |address: String| {
+        tokio::time::timeout(timeout, async move { TcpStream::connect(&address).await.map(|_| address) })
     };
-    let connections: JoinSet<_> = members.map(start_connection).collect();
+    let connections: JoinSet<_> = addresses.cloned().map(start_connection).collect();
     connections.join_all().await.into_iter().flatten().flatten().next()
 }
 
@@ -444,7 +468,8 @@ pub fn run_recovery(arguments: RecoveryArguments) -> anyhow::Result<()> {
             }
             if !force && recovery.get_round().is_some() {
                 block_on(check_running_members(
-                    &backup,
+                    backup.get_epochs(),
+                    &list_api_addresses(&recovery, &member.known_epochs),
                     recovery.get_plan(),
                     &tls,
                     config.api.tls.is_some(),

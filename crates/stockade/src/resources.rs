@@ -4,7 +4,7 @@ use std::{fmt, fs, path::Path, sync::Arc};
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
-use stockade_node::{MemoryBudget, NodeConfig, fetch_running_epoch};
+use stockade_node::{MemoryBudget, NodeConfig, fetch_running_epoch, read_stored_membership};
 use stockade_types::Membership;
 
 use crate::load::parse_rate;
@@ -13,7 +13,7 @@ use crate::load::parse_rate;
 const MESSAGE_OVERHEAD_BYTES: u64 = 116;
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
-/// Returns the membership with which the replica would start: `known`, or a later one if it runs and reports it.
+/// Returns the membership with which the replica would start: `known`, or a later one that it reports or has stored.
 pub fn find_start_membership(
     config: &NodeConfig,
     known: &Arc<Membership>,
@@ -22,7 +22,9 @@ pub fn find_start_membership(
         Ok(epoch) if epoch.number > known.epoch.number => {
             Ok(Arc::new(Membership::new(known.group_id, epoch)?))
         }
-        _ => Ok(known.clone()),
+        Ok(_) => Ok(known.clone()),
+        // The replica is stopped, or is of an earlier release.
+        Err(_) => Ok(read_stored_membership(config, known)),
     }
 }
 

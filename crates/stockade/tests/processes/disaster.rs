@@ -226,6 +226,33 @@ fn signs_no_second_plan_from_an_abandoned_epoch_while_a_recovered_member_is_reac
 }
 
 #[test]
+fn signs_no_second_plan_while_a_recovered_member_runs_at_the_address_of_the_plan() {
+    let mut group = Group::start("--parameter block_interval_ms=10");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"kept"));
+    stop_all(&mut group);
+    back_up_replica(&group, 0, "old");
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    let (old_group_file, config_path) =
+        (fs::read(path.join("group.toml")).unwrap(), path.join("replica-3/config.toml"));
+    let [old_address, address] = [1, 2].map(|host| format!("127.0.0.{host}:{}", group.base_port + 3));
+    fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace(&old_address, &address))
+        .unwrap();
+    let change = format!("--address 3,127.0.0.1:{},{address}", group.base_port + 7);
+    let plan_arguments = format!("recovery plan --group group.toml {change} {PLAN_OPTIONS} old");
+    run_command(&path, &plan_arguments);
+    complete_recovery(&group, "old");
+    group.start_replica(3);
+    wait_until("member 3 listens", || std::net::TcpStream::connect(&address).is_ok());
+
+    delete_data(&group, 0);
+    fs::write(path.join("group.toml"), old_group_file).unwrap();
+    fs::remove_file(path.join("recovery.plan")).unwrap();
+    run_command(&path, &plan_arguments);
+    assert_command_fails(&path, &format_step("sign", 0, "old"), "has started epoch 1");
+}
+
+#[test]
 fn restores_one_replica_and_rotates_a_key_without_a_download() {
     let mut group = Group::start("--parameter block_interval_ms=10");
     let path = group.get_path().to_owned();

@@ -233,3 +233,31 @@ fn replacement_member_cannot_silently_lack_the_service() {
     );
     assert_eq!((config.replica.to_index(), config.key_file), (3, "../3.key".into()));
 }
+
+#[test]
+fn checks_the_memory_of_the_stored_epoch_before_it_converts_a_directory() {
+    let mut group = Group::start("");
+    let (path, check) = (&group.get_path().to_owned(), "config check --config replica-0/config.toml");
+    let memory_bytes = run_json_command(path, check)["worst_case"]["memory_bytes"].as_u64().unwrap();
+    group.adopt_changes("--parameter max_live_messages=20000000", 3);
+    wait_until("the epoch starts", || group.get(0, "/v1/status").1["epoch"] == 1);
+    // The replica syncs its log before it sends this batch.
+    group.save_message(0, &create_request(b"in epoch 1"));
+    group.stop_replica(0, Signal::SIGKILL);
+
+    let config_path = path.join("replica-0/config.toml");
+    let config = NodeConfig::from_toml(&fs::read_to_string(&config_path).unwrap()).unwrap();
+    fs::write(config_path, NodeConfig { max_memory_bytes: memory_bytes, ..config }.to_toml().unwrap())
+        .unwrap();
+    // Each page of the identity starts with its checksum, a magic number and the storage version.
+    let identity_path = path.join("replica-0/data/identity");
+    let mut content = fs::read(&identity_path).unwrap()[8..4096].to_vec();
+    content[8] = 1;
+    let identity = [&xxhash_rust::xxh3::xxh3_64(&content).to_le_bytes()[..], &content].concat().repeat(2);
+    fs::write(&identity_path, &identity).unwrap();
+
+    for arguments in [check, "run --config replica-0/config.toml"] {
+        assert_command_fails(path, arguments, "max_memory_bytes");
+        assert!(fs::read(&identity_path).unwrap() == identity, "`{arguments}` converted the directory");
+    }
+}
