@@ -20,6 +20,12 @@ pub enum RecoveryError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Read(#[from] ReadError),
+    #[error(
+        "{cause}; data directory {directory} may hold blocks or votes that this command must check. If the error repeats, \
+         back the directory up with `stockade backup create`, give that backup to any `recovery plan`, and move the \
+         directory away. It then counts as a lost disk"
+    )]
+    UnreadableDisk { directory: PathBuf, cause: StorageError },
     #[error("output directory {0} is not empty")]
     OutputNotEmpty(PathBuf),
     #[error("{path} is not an intact {kind} of format version {version}")]
@@ -58,7 +64,7 @@ pub enum RecoveryError {
     #[error(
         "the blocks below height {first_height} are pruned, and no intact, certified snapshot in the backups covers \
          them, so no service could restore its state. Add a backup that has such a snapshot. If the services have stored \
-         their state after those blocks, pass --damaged-blocks keep"
+         their state after those blocks, or the group has no service, pass --damaged-blocks keep"
     )]
     MissingServiceSnapshot { first_height: u64 },
     #[error(

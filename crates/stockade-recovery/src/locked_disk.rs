@@ -2,7 +2,7 @@
 
 use std::{io, ops::RangeInclusive, path::PathBuf, sync::mpsc};
 
-use stockade_storage::{Storage, StorageConfig, StorageEvent};
+use stockade_storage::{Storage, StorageConfig, StorageError, StorageEvent};
 use stockade_types::{Digest, LogRecord, SigningState};
 
 use crate::{Backup, RecoveryError, backup::WholeBlock, snapshots::verify_snapshots};
@@ -27,12 +27,19 @@ impl LockedDisk {
                 snapshots.filter(|(height, _)| heights.contains(height)).find_map(|(_, snapshot)| snapshot);
             newest.map(|snapshot| snapshot.read_checkpoint()).transpose().map_err(io::Error::other)
         };
+        let add_remedy = |error| match error {
+            cause @ StorageError::Io { operation: "read", .. } => {
+                RecoveryError::UnreadableDisk { directory: config.directory.clone(), cause }
+            }
+            error => error.into(),
+        };
         let storage = stockade_storage::open_with_snapshots(config, read_snapshot, move |event| {
             drop(sender.send(event))
-        })?;
+        })
+        .map_err(add_remedy)?;
         storage.writer.disable_retries();
         // A replica starts beside a bad sector because its peers have the blocks, which a recovery cannot assume.
-        storage.reader.check_reads()?;
+        storage.reader.check_reads().map_err(add_remedy)?;
         Ok(Self { storage, events, directory: config.directory.clone() })
     }
 

@@ -107,6 +107,14 @@ impl IntactSnapshot {
         })
     }
 
+    /// Returns whether the file with the snapshot's signatures exists but is unusable.
+    pub fn has_damaged_standing(&self) -> bool {
+        match fs::read(self.manifest_path.with_extension("standing")) {
+            Ok(content) => SnapshotStanding::decode(&content).is_none(),
+            Err(error) => error.kind() != io::ErrorKind::NotFound,
+        }
+    }
+
     /// Returns the replica's part of the snapshot.
     pub fn read_checkpoint(&self) -> Result<Checkpoint, RecoveryError> {
         let (path, mut state) = (self.manifest_path.with_extension("data"), Vec::new());
@@ -117,12 +125,11 @@ impl IntactSnapshot {
     }
 }
 
-/// Returns whether a manifest lists a service's state, whether or not its snapshot is intact or certified.
-pub fn has_service_manifest(data_directory: &Path) -> Result<bool, RecoveryError> {
+/// Returns each manifest, whether or not its snapshot is intact or certified. A damaged manifest is `None`.
+pub fn read_manifests(data_directory: &Path) -> Result<Vec<Option<SnapshotManifest>>, RecoveryError> {
     let paths =
         list_files(data_directory)?.into_iter().map(|(_, path)| path).filter(|path| is_manifest(path));
-    let mut manifests = paths.filter_map(|path| SnapshotManifest::decode(&fs::read(path).ok()?));
-    Ok(manifests.any(|manifest| manifest.service_bytes.is_some()))
+    Ok(paths.map(|path| SnapshotManifest::decode(&fs::read(path).ok()?)).collect())
 }
 
 /// Returns the height of each snapshot, and the snapshot if it is intact.

@@ -13,7 +13,7 @@ use crate::{
     Backup, RecoveryError,
     backup::{check_output_directory, write_description},
     import::stage_blocks,
-    snapshots::{has_service_manifest, verify_snapshots},
+    snapshots::{read_manifests, verify_snapshots},
 };
 
 impl Backup {
@@ -38,14 +38,16 @@ impl Backup {
         })
     }
 
-    /// Fails if a manifest in `backups` shows that the group has a service, and no usable snapshot of this backup covers
-    /// its pruned blocks.
+    /// Fails if no usable snapshot of this backup covers its pruned blocks, and the group may have a service: a manifest in
+    /// `backups` lists one, or all manifests are damaged.
     pub fn check_service_snapshot(&self, backups: &[Self]) -> Result<(), RecoveryError> {
-        let report = self.verify()?;
+        let (report, mut manifests) = (self.verify()?, Vec::new());
         for backup in backups {
-            if report.lacks_snapshot && has_service_manifest(&backup.directory)? {
-                return Err(RecoveryError::MissingServiceSnapshot { first_height: report.first_height });
-            }
+            manifests.extend(read_manifests(&backup.directory)?);
+        }
+        let has_service = manifests.iter().flatten().map(|manifest| manifest.service_bytes.is_some()).max();
+        if report.lacks_snapshot && has_service.unwrap_or(!manifests.is_empty()) {
+            return Err(RecoveryError::MissingServiceSnapshot { first_height: report.first_height });
         }
         Ok(())
     }

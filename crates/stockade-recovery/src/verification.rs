@@ -52,7 +52,7 @@ pub struct BackupReport {
     pub is_end_unread: bool,
     /// The heights of the intact snapshots.
     pub snapshot_heights: Vec<u64>,
-    /// The heights of the snapshots that do not match their manifests.
+    /// The heights of the snapshots that do not match their manifests, or whose stored signatures are damaged.
     pub damaged_snapshot_heights: Vec<u64>,
     /// The blocks whose damaged records were rebuilt from their proposals and batches.
     pub rebuilt_heights: Vec<u64>,
@@ -230,10 +230,15 @@ impl Backup {
         {
             add_damage(certified_height + 1..=self.reader.get_stored_height());
         }
-        let (intact_snapshots, damaged_snapshots): (Vec<_>, Vec<_>) =
-            verify_snapshots(&self.directory)?.into_iter().partition(|(_, snapshot)| snapshot.is_some());
-        let snapshot_heights: Vec<_> = intact_snapshots.iter().map(|&(height, _)| height).collect();
-        let usable_snapshots = intact_snapshots.into_iter().filter_map(|(_, snapshot)| snapshot);
+        let stored_snapshots = verify_snapshots(&self.directory)?;
+        let (mut snapshot_heights, mut damaged_snapshot_heights) = (Vec::new(), Vec::new());
+        for (height, snapshot) in &stored_snapshots {
+            match snapshot.as_ref().is_none_or(IntactSnapshot::has_damaged_standing) {
+                true => damaged_snapshot_heights.push(*height),
+                false => snapshot_heights.push(*height),
+            }
+        }
+        let usable_snapshots = stored_snapshots.into_iter().filter_map(|(_, snapshot)| snapshot);
         let mut snapshots: Vec<_> =
             usable_snapshots.filter(|snapshot| self.is_snapshot_usable(snapshot)).collect();
         let usable_snapshots = snapshots
@@ -265,7 +270,7 @@ impl Backup {
             lacks_snapshot: first_height > 1 && snapshots.is_empty(),
             is_state_verified,
             usable_snapshots,
-            damaged_snapshot_heights: damaged_snapshots.into_iter().map(|(height, _)| height).collect(),
+            damaged_snapshot_heights,
         })
     }
 }

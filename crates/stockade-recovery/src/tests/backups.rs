@@ -346,3 +346,44 @@ fn reports_a_backup_without_the_signing_state_and_recovers_its_blocks() {
     assert!(!recovery.build_report().is_lossless);
     fixture.check_recovery(&recovery, backup, &chain[..3]);
 }
+
+#[test]
+fn reports_a_snapshot_whose_standing_is_damaged() {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(8);
+    let backup = fixture.write_pruned_disk(0, &chain, 6);
+    let paths = [6, 7, 8].map(|height| fixture.write_snapshot(backup.get_directory(), &chain[..height]));
+    fs::write(paths[0].with_extension("standing"), []).unwrap();
+    fixture.certify_snapshot(&paths[1], 2);
+    let report = fixture.open_backup(0).verify().unwrap();
+    assert_eq!((report.damaged_snapshot_heights, report.snapshot_heights), (vec![6], vec![7, 8]));
+}
+
+#[test]
+fn refuses_a_pruned_log_without_a_snapshot_if_every_manifest_is_damaged() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(8);
+    let directory = fixture.write_pruned_disk(0, &chain, 6).directory;
+    fs::write(fixture.write_snapshot(&directory, &chain[..6]), []).unwrap();
+    let backups = [fixture.open_backup(0)];
+    let result = backups[0].check_service_snapshot(&backups);
+    assert!(matches!(result, Err(RecoveryError::MissingServiceSnapshot { .. })), "{result:?}");
+    // This snapshot does not cover the pruned blocks, but shows that the group has no service.
+    fixture.write_snapshot(&directory, &chain[..2]);
+    backups[0].check_service_snapshot(&backups).unwrap();
+}
+
+#[test]
+fn names_the_remedy_if_the_disk_of_a_signer_is_unreadable() {
+    let fixture = Fixture::new();
+    let backups = [fixture.write_disk(0, list_records(&fixture.build_expiring_chain(2), &[]), None)];
+    let path = damage_pattern(&fixture.get_member(0).storage.directory, b"message-2");
+    fs::remove_file(&path).unwrap();
+    // A directory can be opened, but each read fails.
+    fs::create_dir(&path).unwrap();
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    let error = fixture.sign_as(&[0], &mut recovery, backup).unwrap_err();
+    assert!(error.to_string().contains("`stockade backup create`"), "{error}");
+    fixture.delete_disk(0);
+    fixture.sign_as(&[0], &mut recovery, backup).unwrap();
+}
