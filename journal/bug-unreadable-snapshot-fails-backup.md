@@ -6,6 +6,6 @@ Found by a model tester of replicas, on real processes with `EIO` on one page of
 
 **Fix.** After a failed copy it reads the source again. If that fails too, `backup create` stores an empty file, which verification treats like any other damage. `restore` and `apply` still fail, and name the source.
 
-**Cost.** As for other damage, `create` exits with status 1 if the manifest or the data is affected, but the backup is usable. A snapshot with an unreadable `standing` is uncertified, which is reported only if the log needs it.
+**Cost.** As for other damage, `create` exits with status 1, but the backup is usable.
 
 **Test.** `copies_an_unreadable_snapshot_file_as_damage`.
