@@ -56,7 +56,9 @@ pub(crate) fn stage_blocks(
     let proofs = sources[0].epochs.get_proofs();
     let proofs = &proofs[..proofs.partition_point(|proof| proof.closing_header.height <= last_height)];
     import.write_log((first_height, first_index), proofs, records)?;
-    sources.iter().try_for_each(|source| import.copy_summaries(&source.reader, first_height..=last_height))?;
+    sources
+        .iter()
+        .try_for_each(|source| import.copy_summaries(&source.reader, first_height..=last_height))?;
     // A failed read would otherwise pass for damage.
     Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
 }

@@ -26,6 +26,7 @@ use crate::{
     id_index::IdIndex,
     recovery::recover_log,
     segments::{Segment, parse_segment_names},
+    summary_copies::SummaryCopies,
 };
 
 /// A read that overlaps two syncs finds no complete commit, and is repeated.
@@ -147,6 +148,9 @@ fn copy_directory(
     let is_end_unread = main_failures.lacks_commit
         || (main_failures.end_position)
             .is_some_and(|position| !precedes_block(position, extent.stored_height, FIRST_EARLIER_POSITION));
+    blocks
+        .summaries
+        .copy_missing_summaries(&SummaryCopies::open(&source), extent.first_height..=extent.stored_height);
     blocks.heights.sync_entries()?;
     IdIndex::open(blocks.clone())?;
     blocks.disk.write_identity(target)?;

@@ -129,7 +129,8 @@ impl LogImport {
 
     /// Takes from `source` the summary copies of the damaged blocks among `heights`, after [`Self::write_log`].
     pub fn copy_summaries(&self, source: &Reader, heights: RangeInclusive<u64>) -> Result<(), StorageError> {
-        SummaryCopies::open(&Disk::open(&self.staging)?).copy_missing_summaries(source.get_summary_copies(), heights);
+        SummaryCopies::open(&Disk::open(&self.staging)?)
+            .copy_missing_summaries(source.get_summary_copies(), heights);
         Ok(())
     }
 

@@ -45,6 +45,7 @@ mod recovery;
 mod segments;
 mod space;
 mod stored_epochs;
+mod summary_copies;
 #[cfg(test)]
 mod tests;
 mod writer;

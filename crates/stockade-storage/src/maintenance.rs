@@ -150,8 +150,9 @@ impl Scrub {
             self.last_read_time = Instant::now();
             self.debt_bytes += MIN_SCRUB_CHARGE_BYTES;
             let Ok(stored) = blocks.read_uncached_block(height) else {
- blocks.replace_lowest_damage(height);
- continue; };
+                blocks.replace_lowest_damage(height);
+                continue;
+            };
             if !self.is_space_low {
                 blocks.summaries.restore_summary(&stored.block.summary);
             }
@@ -162,7 +163,7 @@ impl Scrub {
             for (batch_index, location) in stored.batch_locations.iter().enumerate() {
                 self.debt_bytes += u64::from(location.length);
                 if blocks.read_batch(&stored, batch_index).is_err() {
- blocks.replace_lowest_damage(height);
+                    blocks.replace_lowest_damage(height);
                     break;
                 }
             }

@@ -3,7 +3,11 @@
 //! Invariant: a returned message was hashed and has the id that its block lists.
 //! Memory: a call holds its result and one batch.
 
-use std::{ops::{Range, RangeInclusive}, sync::Arc, time::Duration};
+use std::{
+    ops::{Range, RangeInclusive},
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::{Buf, Bytes};
 use stockade_types::{
@@ -11,7 +15,11 @@ use stockade_types::{
     read_message_prefix,
 };
 
-use crate::{DiskUsage, IdLookup, ReadError, Shared, StorageError, block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock}, summary_copies::SummaryCopies};
+use crate::{
+    DiskUsage, IdLookup, ReadError, Shared, StorageError,
+    block_store::{MAX_DAMAGED_HEIGHTS, StoredBlock},
+    summary_copies::SummaryCopies,
+};
 
 /// Methods named `read_*`, `find_*` and `wait_*` block on the disk; those named `get_*` do not.
 #[derive(Clone)]

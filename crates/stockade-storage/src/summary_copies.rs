@@ -6,7 +6,7 @@
 //! checksum and no sync, and a failed read or write only loses a copy, which the scrub writes again.
 //! Memory: none.
 
-use std::{fs::File, os::unix::fs::FileExt};
+use std::{fs::File, ops::RangeInclusive, os::unix::fs::FileExt};
 
 use stockade_types::{DeliverySummary, encode};
 
@@ -39,7 +39,8 @@ impl SummaryCopies {
 
     pub fn write_summary(&self, summary: &DeliverySummary) {
         if let Some(file) = &self.file
-            && let Err(error) = file.write_all_at(&encode(summary), summary.height.saturating_mul(ENTRY_BYTES))
+            && let Err(error) =
+                file.write_all_at(&encode(summary), summary.height.saturating_mul(ENTRY_BYTES))
         {
             tracing::debug!(%error, height = summary.height, "cannot write the copy of a block summary");
         }
@@ -49,6 +50,17 @@ impl SummaryCopies {
     pub fn restore_summary(&self, summary: &DeliverySummary) {
         if self.read_unverified_summary(summary.height).as_ref() != Some(summary) {
             self.write_summary(summary);
+        }
+    }
+
+    /// Takes from `source` the summaries of `heights` that this file lacks.
+    pub fn copy_missing_summaries(&self, source: &Self, heights: RangeInclusive<u64>) {
+        (heights.filter(|&height| self.read_unverified_summary(height).is_none()))
+            .filter_map(|height| source.read_unverified_summary(height))
+            .for_each(|summary| self.write_summary(&summary));
+        // No scrub could write these copies again, because their records are damaged.
+        if let Some(Err(error)) = self.file.as_ref().map(File::sync_data) {
+            tracing::warn!(%error, "cannot sync the copies of the block summaries");
         }
     }
 

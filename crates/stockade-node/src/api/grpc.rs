@@ -209,10 +209,7 @@ impl GrpcService {
             Err(_) if descendant_count > 0 => Vec::new(),
             header => encode(&header?),
         };
-        Ok(Response::new(proto::BlockResponse {
-            header: header.into(),
-            block_proof: encode(&proof).into(),
-        }))
+        Ok(Response::new(proto::BlockResponse { header: header.into(), block_proof: encode(&proof).into() }))
     }
 }
 

@@ -289,7 +289,8 @@ fn scrub_lists_recent_damage_although_a_full_list_is_never_repaired() {
     let config = create_config(directory.path(), &history);
     drop(Fixture::create_filled(&config, &history));
     let record_height = MAX_DAMAGED_HEIGHTS as u64 + 1;
-    let batch_height = (record_height + 1..).find(|&height| !history.get_block(height).batches.is_empty()).unwrap();
+    let batch_height =
+        (record_height + 1..).find(|&height| !history.get_block(height).batches.is_empty()).unwrap();
     damage_pattern(directory.path(), &encode(&history.get_block(record_height).block.summary));
     damage_pattern(directory.path(), &history.get_block(batch_height).batches[0].encoding);
     let blocks = Arc::new(BlockStore::open(Disk::open(&config).unwrap()).unwrap());

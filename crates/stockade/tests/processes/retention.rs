@@ -4,7 +4,9 @@ use std::fs;
 
 use nix::sys::signal::Signal;
 
-use crate::harness::{Group, assert_command_fails, create_request, run_command, run_json_command, wait_until};
+use crate::harness::{
+    Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
+};
 
 const SNAPSHOT_OPTIONS: &str = "--set snapshots.interval_blocks=16 --set snapshots.segment_bytes=1048576";
 
@@ -25,7 +27,8 @@ fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
     let path = group.get_path().to_owned();
     for replica in [2, 3] {
         let config_path = path.join(format!("replica-{replica}/config.toml"));
-        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", "")).unwrap();
+        fs::write(&config_path, fs::read_to_string(&config_path).unwrap().replace("retention_s = 0", ""))
+            .unwrap();
     }
     group.start_all();
     wait_until("the members with retention have pruned", || {
@@ -73,9 +76,12 @@ fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
             return false;
         };
         let replies = [10_000, 10_001].map(|lifetime_ms| {
-            group.get(0, &format!("/v1/messages/{}?expires_at_ms={}", "0".repeat(64), first_ms + lifetime_ms)).1
+            group
+                .get(0, &format!("/v1/messages/{}?expires_at_ms={}", "0".repeat(64), first_ms + lifetime_ms))
+                .1
         });
-        let get_state = |reply: serde_json::Value| reply.get("state").unwrap_or(&reply["error"]["code"]).clone();
+        let get_state =
+            |reply: serde_json::Value| reply.get("state").unwrap_or(&reply["error"]["code"]).clone();
         states = replies.map(get_state).to_vec();
         fetch_timestamp_ms(first_height).is_some() && states.iter().all(|state| state != "unavailable")
     });
