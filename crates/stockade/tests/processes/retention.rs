@@ -81,7 +81,7 @@ fn calls_a_message_expired_after_the_blocks_of_a_longer_lifetime_are_pruned() {
                 .1
         });
         let get_state =
-            |reply: serde_json::Value| reply.get("state").unwrap_or(&reply["error"]["code"]).clone();
+            |reply: serde_json::Value| reply.get("status").unwrap_or(&reply["error"]["code"]).clone();
         states = replies.map(get_state).to_vec();
         fetch_timestamp_ms(first_height).is_some() && states.iter().all(|state| state != "unavailable")
     });

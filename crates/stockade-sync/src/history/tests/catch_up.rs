@@ -287,3 +287,14 @@ fn becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block() {
     fixture.run_steps(100, |_, _, body| body);
     assert!(fixture.catch_up.has_retained_history(), "the replica is not ready although a quorum runs");
 }
+
+/// Five of the six peers have pruned the block, and an archive serves it.
+#[test]
+#[should_panic(expected = "the replica lacks a block that an archive serves")]
+fn archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive() {
+    let mut history = History::new(7);
+    history.append_blocks(1, 2, 100, 1);
+    let mut fixture = Fixture::from_snapshot(history, &[2, 2, 2, 2, 2, 1]);
+    fixture.run_steps(100, |_, _, body| body);
+    assert!(fixture.prepended.len() == 1, "the replica lacks a block that an archive serves");
+}
