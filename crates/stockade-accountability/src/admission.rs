@@ -220,6 +220,9 @@ impl Governance {
                     Some(_) => return Err(RecordError::LearnerSignature(approver)),
                     None => membership.check_signature(approver, &signed.statement, &signed.signature)?,
                 }
+                if proposal.changes.is_empty() && !self.has_current_rules() {
+                    return Err(ChangeError::NoEffect.into());
+                }
                 if approver == proposal.proposer {
                     apply_changes(epochs, membership, &proposal.changes)?;
                 }

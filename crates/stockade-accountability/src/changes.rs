@@ -39,7 +39,8 @@ pub enum ChangeError {
     Epoch(#[from] EpochError),
 }
 
-/// Returns the epoch after `membership` that `changes` produce, applied in order.
+/// Returns the epoch after `membership` that `changes` produce, applied in order. Empty `changes` are valid: their
+/// adoption only cancels the other open proposals.
 pub fn apply_changes(
     epochs: &EpochChain,
     membership: &Membership,
@@ -51,7 +52,7 @@ pub fn apply_changes(
     for change in changes {
         apply_change(epochs, &mut next, change)?;
     }
-    if next == unchanged {
+    if next == unchanged && !changes.is_empty() {
         return Err(ChangeError::NoEffect);
     }
     let is_changed = |member: &&Member| unchanged.get_member(member.replica) != Some(*member);

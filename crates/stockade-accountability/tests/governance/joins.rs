@@ -234,6 +234,25 @@ fn newer_approved_learners_cancel_older_ones_for_good() {
 }
 
 #[test]
+fn proposal_without_changes_cancels_approved_learners_without_their_proposer() {
+    let mut log = Log::new(4);
+    let approvals = log.adopt_changes(vec![create_learner(4)]);
+    log.append_records(&log.create_approvals(1..4, &log.create_proposal(1, Vec::new())));
+    log.close_epoch();
+    log.append_records(&approvals);
+    run_processes(&mut log, &[(4, None)], 5_000);
+    assert_eq!((log.get_epoch().number, log.governance.list_learners()), (1, Vec::new()));
+    assert_eq!(log.get_epoch().members, log.epochs.get_genesis().epoch.members);
+}
+
+#[test]
+fn proposal_without_changes_has_no_effect_in_a_log_of_an_earlier_release() {
+    let mut log = Log::with_version_1_rules(4);
+    log.adopt_changes(Vec::new());
+    assert_eq!((log.get_epoch().number, log.governance.build_proposal_report().proposals.len()), (0, 0));
+}
+
+#[test]
 fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_group() {
     let mut log = Log::new(5);
     let changes = vec![log.create_addition(5), log.create_addition(6)];

@@ -6,7 +6,7 @@ use anyhow::ensure;
 use serde_json::json;
 use stockade_client::Client;
 use stockade_node::{NodeConfig, read_key_file};
-use stockade_types::GroupFile;
+use stockade_types::{Change, GroupFile};
 use tokio::{sync::Semaphore, task::JoinSet};
 
 use super::{HostOptions, changes::list_changes, manifest::Manifest, state_directory::StateDirectory};
@@ -18,7 +18,8 @@ use crate::{
 
 /// Approve the manifest's members, addresses, parameters and leader order in every group of this host
 ///
-/// Run it on the hosts in any order, or at once. A group changes when a quorum of its members has approved.
+/// Run it on the hosts in any order, or at once. A group changes when a quorum of its members has approved. If it
+/// already matches the manifest, they cancel open proposals that add another host.
 #[derive(clap::Args)]
 #[command(
     after_help = "Example:\n  stockade fleet approve --manifest fleet/fleet.toml --host host0 --dry-run"
@@ -51,6 +52,18 @@ fn get_group_name(instance_name: &str) -> &str {
     if suffix.parse::<u8>().is_ok() { group_name } else { instance_name }
 }
 
+/// Returns whether an open proposal could still add a host to a group that matches the manifest. Hostile members can
+/// neither make a proposal with `f + 1` approvals, nor complete the quorum of one with fewer.
+async fn has_unlisted_addition(signer: &Signer) -> anyhow::Result<bool> {
+    let one_honest = signer.epochs.get_newest().thresholds.one_honest;
+    let is_addition = |change: &Change| {
+        matches!(change, Change::Add { .. } | Change::AddLearner { .. } | Change::Replace { .. })
+    };
+    let mut proposals = signer.fetch_open_proposals().await?.into_iter();
+    Ok(proposals
+        .any(|open| open.approvers.len() >= one_honest && open.proposal.changes.iter().any(is_addition)))
+}
+
 impl Approver {
     /// Approves with a replica that the manifest no longer lists, since the quorum may need it.
     async fn approve_departure(&self, group_name: &str, config_path: &Path) -> anyhow::Result<Preview> {
@@ -77,9 +90,10 @@ impl Approver {
         }
         let signer = Signer::connect(config_path, self.options, None, &self.tls).await?;
         match list_changes(&self.manifest, group_name, &signer.epochs)? {
-            changes if changes.is_empty() => {
+            changes if changes.is_empty() && !has_unlisted_addition(&signer).await? => {
                 Ok(create_outcome("unchanged", "The group matches the manifest"))
             }
+            // A proposal without changes cancels the open ones.
             changes => signer.approve_changes(changes).await,
         }
     }

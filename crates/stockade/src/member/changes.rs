@@ -167,6 +167,9 @@ pub fn build_preview(proposal: &ChangeProposal, epochs: &EpochChain) -> anyhow::
     lines.extend(
         proposal.changes.iter().map(|change| format!("  {}", describe_change(change, &membership.epoch))),
     );
+    if proposal.changes.is_empty() {
+        lines.push("  cancel all other open proposals".into());
+    }
     lines.push(format!(
         "Members {} -> {}, tolerated faults {} -> {}, quorum {} -> {}, complaint threshold {} -> {}",
         before.member_count,

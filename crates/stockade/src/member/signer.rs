@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use stockade_accountability::{PROPOSAL_INTERVAL_MS, ProposalReport, apply_changes};
+use stockade_accountability::{PROPOSAL_INTERVAL_MS, PendingProposal, ProposalReport, apply_changes};
 use stockade_client::Client;
 use stockade_node::{NodeConfig, load_identity};
 use stockade_types::{
@@ -61,6 +61,16 @@ pub struct Signer {
     entry_replica: ReplicaId,
 }
 
+/// `expected` is the result of [`apply_changes`]. Unless `changes` set the leader order, the adoption rotates it to the current leader.
+fn is_result_of_changes(adopted: &Epoch, mut expected: Epoch, changes: &[Change]) -> bool {
+    if !changes.iter().any(|change| matches!(change, Change::SetLeaderOrder { .. })) {
+        let first_index =
+            expected.leader_order.iter().position(|leader| Some(leader) == adopted.leader_order.first());
+        expected.leader_order.rotate_left(first_index.unwrap_or(0));
+    }
+    *adopted == expected
+}
+
 impl Signer {
     pub async fn connect(
         config_path: &Path,
@@ -86,6 +96,12 @@ impl Signer {
             epoch.number
         );
         Ok(Self { options, config, replica, key, epochs, client, entry_replica })
+    }
+
+    /// Returns the entry replica's claim.
+    pub async fn fetch_open_proposals(&self) -> anyhow::Result<Vec<PendingProposal>> {
+        let is_current = |report: &ProposalReport| report.epoch >= self.epochs.get_newest().epoch.number;
+        Ok(wait_for_report(&self.client, self.entry_replica, is_current).await?.proposals)
     }
 
     pub async fn propose_changes(&self, changes: Vec<Change>) -> anyhow::Result<Preview> {
@@ -157,7 +173,8 @@ impl Signer {
             if let Some(next) = self.client.refresh_epochs().await.ok()?.get_membership(expected.number) {
                 let json = json!({"state": "adopted", "epoch": expected.number});
                 let text = format!("The changes were adopted in epoch {}", expected.number);
-                return (next.epoch == expected).then_some(Preview { json, text });
+                return is_result_of_changes(&next.epoch, expected, changes)
+                    .then_some(Preview { json, text });
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
@@ -295,5 +312,24 @@ impl Signer {
             }
             tokio::time::sleep(POLL_INTERVAL).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+
+    #[test]
+    fn rotated_leader_order_is_an_equal_adoption_unless_the_changes_set_it() {
+        let expected = TestGroup::new(4).membership.epoch.clone();
+        let mut adopted = expected.clone();
+        adopted.leader_order.rotate_left(1);
+        assert!(is_result_of_changes(&adopted, expected.clone(), &[]));
+        let change = Change::SetLeaderOrder { leader_order: expected.leader_order.clone() };
+        assert!(!is_result_of_changes(&adopted, expected.clone(), &[change]));
+        adopted.leader_order.swap(1, 2);
+        assert!(!is_result_of_changes(&adopted, expected, &[]));
     }
 }

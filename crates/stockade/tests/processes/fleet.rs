@@ -236,6 +236,34 @@ fn an_added_host_syncs_before_it_becomes_a_member() {
 }
 
 #[test]
+fn approve_cancels_a_learner_that_the_manifest_no_longer_lists() {
+    let mut fleet = Fleet::install();
+    let path = &fleet.get_path().to_owned();
+    let options = "--authority-directory private --name monitor --role monitor --output-directory monitor";
+    run_command(path, &format!("fleet issue-client {MANIFEST} {options}"));
+    (0..4).for_each(|host| fleet.start_host(host));
+    fleet.wait_until_healthy(0);
+    fleet.edit_manifest("\"host3\"]", "\"host3\", \"host4\"]");
+    fleet.run_on_host("keygen", 4);
+    run_command(path, CREATE);
+    (0..3).for_each(|host| _ = fleet.run_on_host("approve", host));
+    assert_eq!(fleet.apply_manifest(4), ["created"; 3]);
+
+    fleet.edit_manifest(", \"host4\"]", "]");
+    for (host, expected) in [(1, "pending"), (2, "pending"), (3, "adopted")] {
+        assert_eq!(list_states(&fleet.run_on_host("approve", host)), [expected; 3]);
+    }
+    fleet.wait_until_healthy(1);
+    assert_eq!(list_states(&fleet.run_on_host("approve", 3)), ["unchanged"; 3]);
+    for name in GROUP_NAMES {
+        let arguments = format!(
+            "member pending --replica 3 --group fleet/groups/{name}.toml --profile state/host0/profile.toml"
+        );
+        assert_eq!(run_json_command(path, &arguments)["proposals"], json!([]));
+    }
+}
+
+#[test]
 fn late_replacement_waits_until_the_new_host_applies_the_manifest() {
     let mut fleet = Fleet::install();
     let path = &fleet.get_path().to_owned();
