@@ -16,9 +16,10 @@ from pathlib import Path
 from typing import IO, NamedTuple
 
 from . import schema
+from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
 from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
-from .rows import decode_row, encode_table, insert_row, read_columns
+from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
 SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
@@ -53,7 +54,7 @@ class State:
         self._service, self._path, self._pragmas = service, path, schema.read_pragmas(service)
         self._lock = threading.Lock()
         # The objects at a committed `PRAGMA schema_version`.
-        self._listed_objects: tuple[object, schema.Objects] = None, {}
+        self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
         self._database = database = self._open_connection(is_read_only=False)
         install_digest(database)
         with database:
@@ -62,6 +63,7 @@ class State:
             columns = "position INTEGER PRIMARY KEY, message_id, result, is_reported"
             database.run_statement(f"CREATE TABLE IF NOT EXISTS {PARTIAL_BLOCK_TABLE} ({columns})")
             schema.check_schema(database, self._pragmas)
+            schema.recreate_sentinel(database)
             refresh_digest(database)
             self._data_version = database.read_pragma("data_version")
         self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
@@ -93,8 +95,10 @@ class State:
         if not is_new:
             with contextlib.closing(schema.create_initial_database(self._service, self._pragmas)) as initial:
                 changed_keys = schema.list_released_changes(database, initial)
-                schema.record_changes(database, schema.list_objects(initial), changed_keys)
-        schema.store_boolean_defaults(database, read_columns(database))
+                schema.record_changes(
+                    database, schema.list_objects(initial), schema.list_objects(database), changed_keys
+                )
+        store_boolean_defaults(database, read_columns(database))
 
     @functools.cached_property
     def _initial_objects(self) -> schema.Objects:
@@ -161,7 +165,7 @@ class State:
                 raise ValueError(f"height {height} does not follow the applied height")
             schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
             if schema_version != self._listed_objects[0]:
-                self._listed_objects = schema_version, schema.list_objects(database)
+                self._listed_objects = schema_version, schema.read_schema_rows(database)
             outcomes = []
             for position in positions:
                 result = rejections.get(position) or self._apply_message(messages[position])
@@ -174,9 +178,10 @@ class State:
                 outcomes.append(MessageOutcome(position, messages[position].message_id, result, is_reported))
             if database.read_pragma("schema_version") != schema_version:
                 schema.check_schema(database, self._pragmas)
-                schema.store_boolean_defaults(database, refresh_digest(database))
-                changed_keys = schema.list_differences(database, self._listed_objects[1], schema.list_objects(database))
-                schema.record_changes(database, self._initial_objects, changed_keys)
+                changed_tables = refresh_digest(database)
+                schema.record_block_changes(database, self._initial_objects, self._listed_objects[1])
+                store_boolean_defaults(database, changed_tables)
+                schema.recreate_sentinel(database)
             elif database.read_pragma("temp.schema_version") != trigger_version:
                 refresh_digest(database)
             if not is_last:
@@ -248,6 +253,8 @@ class State:
             yield SNAPSHOT_HEADER
             for table in columns:
                 yield from (row + b"\n" for row in encode_table(database, table, columns[table]))
+            if has_kept_integers(database, columns):
+                yield KEPT_INTEGERS_ROW
 
     def restore_snapshot(self, height: int, snapshot: IO[bytes]) -> None:
         if (header := snapshot.readline(len(SNAPSHOT_HEADER))) != SNAPSHOT_HEADER:
@@ -279,9 +286,9 @@ class State:
         database.run_statement(f"DELETE FROM {SCHEMA_TABLE}")
         # The snapshot already has the rows that the service's own triggers wrote.
         schema.replace_schema(database, [statement for kind, statement in objects if kind != "trigger"])
-        for table, values in itertools.chain(leading_rows, rows):
-            insert_row(database, table, values)
+        insert_snapshot_rows(database, itertools.chain(leading_rows, rows))
         for kind, statement in objects:
             if kind == "trigger":
                 database.run_statement(statement)
+        schema.recreate_sentinel(database)
         refresh_digest(database)
