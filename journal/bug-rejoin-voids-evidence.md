@@ -27,4 +27,12 @@ A third model built both, and kept neither:
 A fourth model tried to refute both, and could not for the fork. A hostile member can run the correct program twice from one copy of its disk, so any proof against it also
 convicts an honest member. The growth is open, and not impossible to bound: the promise concerns memory, so keeping old epochs on disk only would need no count.
 
-**Tests.** `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.
+A fifth model examined that design, and did not build it. It would not end the growth that matters first: the group file holds every epoch and is limited to 64 MiB, which
+13 of 40 members reach in about 15 months, or sooner if they pause to reset their backoffs. Memory is then far below its cap. Certificates, proofs and reinstatements also
+look old epochs up inside deterministic code, which can neither wait for a disk nor fail. A bound needs either a quota, with the cost above, or a rejoin that is no
+epoch, which changes the signed formats and both clients.
+
+It fixed one consequence. Past that limit, `group update` and `fleet apply` replaced a replica's group file with one that it could not read at its next start. They now refuse.
+`recovery apply` has no such check.
+
+**Tests.** `keeps_a_readable_file_if_the_epochs_exceed_the_size_limit`, `rejoin_voids_neither_a_proof_nor_the_complaints_of_running_members`, `member_that_rejoins_whenever_it_may_causes_one_epoch_per_day`.

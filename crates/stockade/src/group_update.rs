@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientError, ErrorCode, ReplicaFailure};
-use stockade_types::{EpochChain, GroupFile, RecoveryId};
+use stockade_types::{EpochChain, GroupFile, MAX_GROUP_FILE_BYTES, RecoveryId};
 
 use crate::{
     client::{TlsOptions, query_groups},
@@ -43,6 +43,18 @@ fn get_chain_rank(epochs: &EpochChain) -> (Option<RecoveryId>, u64) {
     (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number)
 }
 
+/// Fails if the text exceeds [`MAX_GROUP_FILE_BYTES`], since no replica would start with that file.
+pub fn format_group_file(epochs: EpochChain) -> anyhow::Result<String> {
+    let epoch = epochs.get_newest().epoch.number;
+    let text = GroupFile { epochs }.to_toml();
+    ensure!(
+        text.len() as u64 <= MAX_GROUP_FILE_BYTES,
+        "a group file with epoch {epoch} would have {} bytes, which exceeds the limit of {MAX_GROUP_FILE_BYTES}; the file is unchanged",
+        text.len()
+    );
+    Ok(text)
+}
+
 /// Another run may have stored later epochs since the file was read.
 fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     let path = fs::canonicalize(path)?;
@@ -51,7 +63,7 @@ fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     if get_chain_rank(&GroupFile::read_from(&path)?.epochs) >= get_chain_rank(&epochs) {
         return Ok(());
     }
-    replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())
+    replace_file(&path, fs::metadata(&path)?.permissions().mode(), &format_group_file(epochs)?)
 }
 
 /// `client` was created from the file at `path`. Returns the number of the file's previous newest epoch.
@@ -103,9 +115,47 @@ pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use stockade_types::testing::TestGroup;
+    use stockade_types::{testing::TestGroup, *};
 
     use super::*;
+
+    #[test]
+    fn keeps_a_readable_file_if_the_epochs_exceed_the_size_limit() {
+        let (file, group) = (tempfile::NamedTempFile::new().unwrap(), TestGroup::new(MAX_MEMBERS));
+        let (mut epochs, mut members) = (group.epochs.clone(), group.membership.epoch.members.clone());
+        fs::write(&file, GroupFile { epochs: epochs.clone() }.to_toml()).unwrap();
+        for member in &mut members {
+            [member.peer_address, member.api_address] = ["a", "b"].map(|text| text.repeat(MAX_NAME_BYTES));
+        }
+        for number in 1..=MAX_GROUP_FILE_BYTES.div_ceil(2 * encode(&members).len() as u64) {
+            let previous = epochs.get_newest().epoch_digest;
+            let epoch =
+                Epoch { number, previous, members: members.clone(), ..group.membership.epoch.clone() };
+            let closing_header = BlockHeader {
+                format_version: FORMAT_VERSION,
+                group_id: epochs.get_group_id(),
+                epoch: number - 1,
+                view: 0,
+                height: number,
+                parent: Digest::ZERO,
+                timestamp_ms: 0,
+                backlog_bytes: 0,
+                cut: Vec::new(),
+                next_epoch: Some(epoch.compute_digest()),
+            };
+            let block = BlockRef {
+                epoch: number - 1,
+                view: 0,
+                height: number,
+                digest: closing_header.compute_digest(),
+            };
+            let certificate = group.create_certificate(block, Digest::ZERO);
+            epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        }
+        let result = store_newer_epochs(file.path(), epochs);
+        GroupFile::read_from(file.path()).unwrap();
+        assert!(result.unwrap_err().to_string().contains("exceeds the limit"));
+    }
 
     #[test]
     fn keeps_a_file_that_another_run_has_updated() {

@@ -29,6 +29,7 @@ use super::{
 use crate::{
     client::TlsOptions,
     files::update_file,
+    group_update::format_group_file,
     member::{confirm_changes, find_learner},
     output::OutputFormat,
     profile::Profile,
@@ -190,7 +191,7 @@ impl Installer<'_> {
         check_host_limits(&resolved, &*find_start_membership(&resolved, &membership)?)?;
         resolved.api.check_tls_files()?;
 
-        self.state.update_file(&group_path, &GroupFile { epochs }.to_toml())?;
+        self.state.update_file(&group_path, &format_group_file(epochs)?)?;
         let is_new = !config_path.try_exists()?;
         if marker_path.try_exists()? {
             if is_new && is_key_unused(&marker_path, key.get_public_key())? {
