@@ -76,7 +76,11 @@ pub(crate) fn import_backup(
     }
     let (reader, first_height) = (&backup.reader, backup.reader.get_first_height());
     let last_height = backup.get_certified_height().max(first_height - 1);
+    // The source's signing state may not cover these. It would discard that state if a peer showed it their signatures.
+    let has_unfinalized_records =
+        !(backup.recovered.batches.is_empty() && backup.recovered.proposals.is_empty());
     if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
+        && !has_unfinalized_records
         && !has_records_above(&backup.recovered, last_height)
     {
         copy_log(&backup.directory, &import.staging)?;

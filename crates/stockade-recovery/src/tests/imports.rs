@@ -290,3 +290,21 @@ fn keeps_the_vote_of_a_signer_whose_import_was_killed_between_two_renames() {
 fn keeps_the_vote_of_a_signer_whose_replica_starts_after_an_interrupted_import() {
     check_interrupted_import(true);
 }
+
+/// The source may have signed them without syncing the state that covers them.
+#[test]
+fn restores_no_unordered_batch_and_no_unfinalized_proposal() {
+    for has_batch in [false, true] {
+        let fixture = Fixture::new();
+        let (chain, target) = (fixture.build_expiring_chain(4), fixture.get_member(1).storage);
+        let unfinalized_records =
+            if has_batch { chain[3].to_batch_records() } else { vec![chain[3].to_proposal_record()] };
+        let backup =
+            fixture.write_disk(0, [list_records(&chain[..3], &[]), unfinalized_records].concat(), None);
+        restore_backup(&backup, &target).unwrap();
+        let stockade_storage::Storage { recovered, reader, .. } =
+            stockade_storage::open(&target, drop).unwrap();
+        assert_eq!((recovered.batches.len(), recovered.proposals.len()), (0, 0), "has_batch={has_batch}");
+        assert_eq!(reader.read_messages(3, 0..9, usize::MAX).unwrap(), chain[2].batches[0].messages);
+    }
+}
