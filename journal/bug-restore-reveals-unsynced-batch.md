@@ -9,4 +9,4 @@ An unsent proposal was copied in the same way.
 
 **Cost.** Most backups of a loaded replica now take that slower import, which keeps only the newest checkpoint.
 
-**Test.** `restores_no_unordered_batch_and_no_unfinalized_proposal`.
+**Test.** `restores_no_unordered_batch_and_no_unfinalized_proposal`. In the tester's script, none of eight groups now halts.
