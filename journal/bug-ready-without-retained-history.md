@@ -20,3 +20,16 @@ holder suffices for what clients read. The replica could serve such a block to c
 unconfirmed record, and was not built. The case is open, and not impossible to fix.
 
 **Test.** `gives_up_on_a_retained_block_only_once_a_correct_member_lacks_it`. `becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block` is expected to fail.
+
+## What the backfill from one holder needs
+
+A third model worked the design out, and did not build it.
+
+- The mark must be durable and survive backups and recoveries. A volatile one, whose blocks a start deletes, loses history once an operator has replaced the holder of a ready replica.
+- A replica with unconfirmed blocks is neither a holder nor a member that has pruned them, so the inventory needs a second height. It must also pass them on, or replacing the members in turn loses them.
+- It must confirm or replace them when `f + 1` holders return. Otherwise the group has fewer members that vouch for a block than it has today.
+- One hostile holder can omit every certificate, send a record without end, and list a lane's whole history in each block. Each needs a bound.
+- The record cannot be verified instead. `backlog_bytes` fixes only the sum of the lanes' charges, and which copy of a message was delivered depends on the deduplication table.
+
+By the code, the wait needs unequal `retention_s`, or more than `f` other members that are down, hostile or still fetching. A correct member prunes a block only if its successor is
+older than `retention_s`, and a replica with the same setting is ready once it has that successor.
