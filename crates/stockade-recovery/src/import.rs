@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use stockade_storage::{LogImport, StorageConfig, StorageError, copy_log};
-use stockade_types::{Checkpoint, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState};
+use stockade_types::{Checkpoint, DeliverySummary, LogRecord, RECOVERY_VIEW, RecoveredState, SigningState};
 
 use crate::{
     Backup, RecoveryError,
@@ -19,7 +19,7 @@ pub fn restore_backup(backup: &Backup, target: &StorageConfig) -> Result<(), Rec
     let recovery_vote = (LockedDisk::open(target)?.storage.recovered.signing_state)
         .filter(|state| state.last_prepare.is_some_and(|block| block.view >= RECOVERY_VIEW));
     // The running members supply a certified snapshot in place of one without signatures.
-    import_backup(backup, target, recovery_vote, false, |snapshot| snapshot.is_certified)
+    import_backup(backup, target, recovery_vote, false, None, |snapshot| snapshot.is_certified)
 }
 
 /// Returns whether the log has an unreplayed checkpoint, epoch proof or block above `height`. The first two outlast a
@@ -30,16 +30,20 @@ pub(crate) fn has_records_above(recovered: &RecoveredState, height: u64) -> bool
 }
 
 /// Stages the blocks up to `last_height`, each from the first of `sources` that has it intact, or else has its record.
-/// The epochs are those of the first source.
+/// The epochs are those of the first source. With `first_summary`, the blocks below it are omitted.
 pub(crate) fn stage_blocks(
     import: &LogImport,
     sources: &[&Backup],
     checkpoint: Option<Arc<Checkpoint>>,
+    first_summary: Option<DeliverySummary>,
     last_height: u64,
 ) -> Result<(), RecoveryError> {
     let starts =
         sources.iter().map(|source| (source.reader.get_first_height(), source.reader.get_first_index()));
-    let (first_height, first_index) = starts.min().expect("the caller passes a source");
+    let (first_height, first_index) = first_summary
+        .map(|summary| (summary.height, summary.first_index))
+        .or(starts.min())
+        .expect("the caller passes a source");
     let read_block = |height| {
         let whole_block = sources.iter().find_map(|source| source.read_whole_block(height).ok());
         let block =
@@ -60,13 +64,30 @@ pub(crate) fn stage_blocks(
     Ok(sources.iter().try_for_each(|source| source.reader.check_reads())?)
 }
 
+/// Returns the summary of the newest block that is older than `retention_s`, and below which neither the snapshots nor
+/// the checkpoint need a block. `None` if no block can be omitted.
+fn find_first_retained_summary(
+    backup: &Backup,
+    retention_s: u64,
+) -> Result<Option<DeliverySummary>, RecoveryError> {
+    let report = backup.verify()?;
+    let replay_height =
+        backup.recovered.checkpoint.as_ref().map_or(1, |checkpoint| checkpoint.replay_from_height);
+    let max_height = report.find_prunable_height().min(replay_height).min(report.certified_height);
+    let oldest_ms = report.timestamp_ms.saturating_sub(retention_s.saturating_mul(1_000));
+    let blocks =
+        (report.first_height + 1..=max_height).rev().filter_map(|height| backup.read_block(height).ok());
+    Ok(blocks.map(|block| block.summary).find(|summary| summary.timestamp_ms < oldest_ms))
+}
+
 /// The new log gets `signing_state`. With `replaces_blocks`, a log that has blocks is moved to a subdirectory of the
-/// data directory.
+/// data directory. With `retention_s`, the blocks that the replica would prune at its start are omitted.
 pub(crate) fn import_backup(
     backup: &Backup,
     target: &StorageConfig,
     signing_state: Option<SigningState>,
     replaces_blocks: bool,
+    retention_s: Option<u64>,
     is_snapshot_selected: impl Fn(&UsableSnapshot) -> bool,
 ) -> Result<(), RecoveryError> {
     let import = LogImport::start(target)?;
@@ -79,13 +100,16 @@ pub(crate) fn import_backup(
     // The source's signing state may not cover these. It would discard that state if a peer showed it their signatures.
     let has_unfinalized_records =
         !(backup.recovered.batches.is_empty() && backup.recovered.proposals.is_empty());
+    let first_summary =
+        retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
     if [reader.get_final_height(), reader.get_stored_height()] == [last_height; 2]
+        && first_summary.is_none()
         && !has_unfinalized_records
         && !has_records_above(&backup.recovered, last_height)
     {
         copy_log(&backup.directory, &import.staging)?;
     } else {
-        stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), last_height)?;
+        stage_blocks(&import, &[backup], backup.recovered.checkpoint.clone(), first_summary, last_height)?;
     }
     backup.copy_usable_snapshots(&import.staging.directory, last_height, is_snapshot_selected)?;
     if signing_state.is_some() {

@@ -31,8 +31,8 @@ pub struct LocalMember {
     pub key: SecretKey,
     /// The member's data directory, which may be missing.
     pub storage: StorageConfig,
-    /// Whether the member has `retention_s`, and so permits the removal of old blocks from its log.
-    pub has_retention: bool,
+    /// The member's `snapshots.retention_s`, which permits the removal of old blocks from its log.
+    pub retention_s: Option<u64>,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
     /// The time of the member's host, in milliseconds since the Unix epoch.
@@ -224,14 +224,14 @@ pub fn apply_plan(
         || missing_heights.any(|height| backup.read_block(height).is_err());
     let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
     let omitted_heights = first_height..=stored_height.min(backup_first_height - 1);
-    if replaces_blocks && !member.has_retention && !omitted_heights.is_empty() {
+    if replaces_blocks && member.retention_s.is_none() && !omitted_heights.is_empty() {
         return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });
     }
     let report = backup.verify()?;
     let is_snapshot_kept = |snapshot: &_| report.keeps_snapshot(snapshot);
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
-        import_backup(backup, &member.storage, state, replaces_blocks, is_snapshot_kept)?;
+        import_backup(backup, &member.storage, state, replaces_blocks, member.retention_s, is_snapshot_kept)?;
     } else {
         // A log that lost its unsynced blocks can still have files that were derived from them.
         delete_snapshots_above(&disk.directory, shared_height)?;

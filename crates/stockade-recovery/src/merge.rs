@@ -89,8 +89,17 @@ pub fn merge_backups(
     let service_index =
         service_snapshots.filter(|&(_, height, _)| is_needed(height)).max().map(|(_, _, index)| index);
     let preferred_index = service_index.or(confirmed_index);
-    let gains_snapshot =
-        preferred_index.is_some() || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
+    // An archive may take no snapshots. Without any, a member that restores its log could never prune it.
+    let is_pruned_further = |&index: &usize| {
+        reports[0].first_height == 1
+            && reports[index].first_height.min(reports[index].find_prunable_height())
+                > reports[0].find_prunable_height()
+    };
+    let pruning_index = (0..reports.len())
+        .filter(is_pruned_further)
+        .max_by_key(|&index| reports[index].find_prunable_height());
+    let gains_snapshot = preferred_index.or(pruning_index).is_some()
+        || (reports[0].lacks_snapshot && reports.iter().any(has_covering_snapshot));
     if !has_omission && !gains_snapshot && state_index == 0 && last_height == longest.get_certified_height() {
         return Ok(None);
     }
@@ -99,11 +108,16 @@ pub fn merge_backups(
     let target = StorageConfig::new(output_directory, known_epochs.get_group_id(), PublicKey([0; 32]));
     let import = LogImport::start(&target)?;
     let stored_height = find_unusable_height(&sources, last_height).unwrap_or(last_height);
-    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), stored_height)?;
+    stage_blocks(&import, &sources, sources[0].recovered.checkpoint.clone(), None, stored_height)?;
     sources.swap(0, state_index);
     let snapshot_index =
         preferred_index.or_else(|| reports.iter().position(has_covering_snapshot)).unwrap_or(0);
     sources[snapshot_index].copy_usable_snapshots(&import.staging.directory, last_height, is_selected)?;
+    if let Some(index) = pruning_index {
+        sources[index].copy_usable_snapshots(&import.staging.directory, last_height, |snapshot| {
+            snapshot.allows_pruning
+        })?;
+    }
     import.install_log()?;
     let unread_ends = UnreadEnds {
         is_start_unread: first_height > 1 && sources.iter().any(|source| source.unread_ends.is_start_unread),

@@ -82,6 +82,7 @@ pub fn select_backup(backups: &[Backup]) -> Result<&Backup, RecoveryError> {
                 backup.find_unappliable_height()?.is_some(),
                 backup.keeps_unconfirmed_snapshot(backups)?,
                 Reverse(report.find_service_snapshot_height()),
+                Reverse(report.find_prunable_height()),
             ),
             backup,
         ));

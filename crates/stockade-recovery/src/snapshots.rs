@@ -94,10 +94,13 @@ pub struct IntactSnapshot {
 }
 
 impl IntactSnapshot {
+    pub fn read_standing(&self) -> Option<SnapshotStanding> {
+        SnapshotStanding::decode(&fs::read(self.manifest_path.with_extension("standing")).ok()?)
+    }
+
     /// Returns whether `f + 1` members of the snapshot's epoch or a later one have signed it.
     pub fn is_certified(&self, epochs: &EpochChain) -> bool {
-        let content = fs::read(self.manifest_path.with_extension("standing")).unwrap_or_default();
-        let Some(SnapshotStanding { offer, .. }) = SnapshotStanding::decode(&content) else { return false };
+        let Some(SnapshotStanding { offer, .. }) = self.read_standing() else { return false };
         let (id, signatures) = (self.manifest.compute_id(), offer.signatures.iter().take(MAX_MEMBERS));
         (self.manifest.epoch..=u64::MAX).map_while(|epoch| epochs.get_membership(epoch)).any(|membership| {
             let valid = signatures

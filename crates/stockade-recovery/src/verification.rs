@@ -26,6 +26,8 @@ pub(crate) struct UsableSnapshot {
     pub id: SnapshotId,
     pub manifest_path: PathBuf,
     pub is_certified: bool,
+    /// Whether it is certified, and its holder has seen it at a quorum.
+    pub allows_pruning: bool,
     pub has_service_state: bool,
 }
 
@@ -80,6 +82,14 @@ impl BackupReport {
     pub(crate) fn find_service_snapshot_height(&self) -> Option<u64> {
         let snapshots = self.usable_snapshots.iter().filter(|snapshot| snapshot.has_service_state);
         snapshots.map(|snapshot| snapshot.id.height).filter(|&height| height <= self.certified_height).max()
+    }
+
+    /// Returns the height below which a replica with these snapshots may prune. That takes two of them.
+    pub(crate) fn find_prunable_height(&self) -> u64 {
+        let snapshots = self.usable_snapshots.iter().filter(|snapshot| snapshot.allows_pruning);
+        let mut heights =
+            snapshots.map(|snapshot| snapshot.id.height).filter(|&height| height <= self.certified_height);
+        heights.nth_back(1).unwrap_or(0) + 1
     }
 
     /// Returns whether a recovery keeps `snapshot`. It keeps one without signatures only in place of a missing block that
@@ -247,6 +257,8 @@ impl Backup {
                 id: snapshot.manifest.compute_id(),
                 manifest_path: snapshot.manifest_path.clone(),
                 is_certified: self.is_snapshot_certified(snapshot),
+                allows_pruning: self.is_snapshot_certified(snapshot)
+                    && snapshot.read_standing().is_some_and(|standing| standing.is_confirmed()),
                 has_service_state: snapshot.manifest.service_bytes.is_some(),
             })
             .collect();

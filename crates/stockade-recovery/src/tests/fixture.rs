@@ -203,6 +203,15 @@ impl Fixture {
 
     /// Stores the signatures of the first `signer_count` members for the snapshot of `manifest_path`.
     pub fn certify_snapshot(&self, manifest_path: &Path, signer_count: usize) {
+        self.write_standing(manifest_path, signer_count, 1);
+    }
+
+    /// Certifies the snapshot of `manifest_path`, and records that a quorum holds it.
+    pub fn confirm_snapshot(&self, manifest_path: &Path) {
+        self.write_standing(manifest_path, 2, 3);
+    }
+
+    fn write_standing(&self, manifest_path: &Path, signer_count: usize, standing_tag: u8) {
         let id = SnapshotManifest::decode(&fs::read(manifest_path).unwrap()).unwrap().compute_id();
         let sign_snapshot = |index| {
             (
@@ -211,7 +220,7 @@ impl Fixture {
             )
         };
         let offer = SnapshotOffer { id, signatures: (0..signer_count).map(sign_snapshot).collect() };
-        let standing: SnapshotStanding = borsh::from_slice(&encode(&(offer, 1u8))).unwrap();
+        let standing: SnapshotStanding = borsh::from_slice(&encode(&(offer, standing_tag))).unwrap();
         fs::write(manifest_path.with_extension("standing"), standing.encode()).unwrap();
     }
 
@@ -243,7 +252,7 @@ impl Fixture {
             replica: ReplicaId::from_index(index),
             key,
             storage,
-            has_retention: true,
+            retention_s: Some(3_600),
             known_epochs,
             clock_ms: 20_000,
         }

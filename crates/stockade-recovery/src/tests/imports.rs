@@ -225,7 +225,7 @@ fn keeps_the_log_of_a_member_without_retention_if_the_backup_lacks_its_first_blo
     ];
     let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
     fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-    let get_member = |index| LocalMember { has_retention: false, ..fixture.get_member(index) };
+    let get_member = |index| LocalMember { retention_s: None, ..fixture.get_member(index) };
     let error = apply_plan(&recovery, backup, &get_member(1)).unwrap_err();
     assert!(
         matches!(&error, RecoveryError::OmittedHistory { heights, .. } if *heights == (1..=2)),

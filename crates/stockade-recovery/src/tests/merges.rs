@@ -210,3 +210,57 @@ fn gives_a_disk_with_a_prefix_of_the_log_the_snapshot_above_a_damaged_block() {
         assert_eq!(fixture.find_recovered_snapshots(&[fixture.open_backup(0)], &[&path]), [expected]);
     }
 }
+
+/// Recovers from the backups of an archive without snapshots and of a member that has pruned below `snapshot_heights`.
+/// Returns the first height of a member with `retention_s` that has lost its disk.
+fn recover_from_archive(snapshot_heights: &[usize], retention_s: Option<u64>) -> u64 {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(12);
+    let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..10]).into());
+    let records = [list_records(&chain[..10], &[]), vec![checkpoint], list_records(&chain[10..], &[])];
+    let mut backups = vec![fixture.write_disk(0, records.concat(), None)];
+    if !snapshot_heights.is_empty() {
+        let directory = fixture.write_pruned_disk(1, &chain, 5).directory;
+        for &height in snapshot_heights {
+            fixture.confirm_snapshot(&fixture.write_snapshot(&directory, &chain[..height]));
+        }
+        backups.push(fixture.open_backup(1));
+    }
+    backups.extend(merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(5)).unwrap());
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = LocalMember { retention_s, ..fixture.get_member(2) };
+    for _repetition in 0..2 {
+        assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    }
+    create_backup(&member.storage, &fixture.get_backup_directory(2)).unwrap();
+    let report = fixture.open_backup(2).verify().unwrap();
+    assert!(
+        report.is_state_verified && !report.lacks_snapshot && report.damaged_heights.is_empty(),
+        "{report:?}"
+    );
+    assert_eq!((report.first_index, report.end_index), (report.first_height - 1, 12));
+    report.first_height
+}
+
+#[test]
+fn gives_a_pruning_member_only_the_retained_blocks_of_an_archive() {
+    // The blocks are a second apart, and the checkpoint needs those from height 10.
+    for (snapshot_heights, retention_s, expected_height) in [
+        (&[6, 8][..], Some(0), 7),
+        (&[6, 8], Some(7), 4),
+        (&[10, 11], Some(0), 10),
+        (&[6, 8], None, 1),
+        (&[8], Some(0), 1),
+    ] {
+        let first_height = recover_from_archive(snapshot_heights, retention_s);
+        assert_eq!(first_height, expected_height, "{snapshot_heights:?}, {retention_s:?}");
+    }
+}
+
+/// Open, see `journal/bug-recovered-archive-fills-members.md`.
+#[test]
+#[should_panic(expected = "the member gets the whole archive")]
+fn gives_a_pruning_member_only_the_retained_blocks_if_no_backup_has_a_snapshot() {
+    assert!(recover_from_archive(&[], Some(0)) > 1, "the member gets the whole archive");
+}

@@ -65,6 +65,10 @@ impl SnapshotStanding {
         Digest::of_value("stockade/snapshot-standing", self)
     }
 
+    pub fn is_confirmed(&self) -> bool {
+        self.standing == Standing::Confirmed
+    }
+
     /// Returns the stored form: the Borsh encoding, and then its digest.
     pub fn encode(&self) -> Vec<u8> {
         encode(&(self, self.compute_digest()))
