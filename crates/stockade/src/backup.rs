@@ -84,8 +84,8 @@ pub fn load_member(config_path: &Path) -> anyhow::Result<(NodeConfig, LocalMembe
     let key = read_key_file(&config.key_file)?;
     let storage = config.to_storage_config(key.get_public_key());
     let clock_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    let has_retention = config.snapshots.retention_s.is_some();
-    let member = LocalMember { replica: config.replica, key, storage, has_retention, known_epochs, clock_ms };
+    let retention_s = config.snapshots.retention_s;
+    let member = LocalMember { replica: config.replica, key, storage, retention_s, known_epochs, clock_ms };
     Ok((config, member))
 }
 
@@ -195,7 +195,7 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             let (first_height, height) = (report.first_height, report.certified_height);
             // An empty replica fetches the history from one holder, but blocks below a stored log need `f + 1`.
             ensure!(
-                first_height == 1 || member.has_retention || allow_pruned,
+                first_height == 1 || member.retention_s.is_some() || allow_pruned,
                 "the backup starts at height {first_height}, but the replica has no snapshots.retention_s and must keep \
                  every block; it could fetch the earlier ones only from f + 1 members. Restore a complete backup, or \
                  start the replica on an empty directory while a member with the complete history runs. \
