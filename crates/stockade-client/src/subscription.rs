@@ -32,6 +32,10 @@ use crate::{
 const STALL_TIMEOUT: Duration = Duration::from_secs(3);
 /// The limit of the timeout on a link that is too slow for a page.
 const MAX_STALL_TIMEOUT: Duration = Duration::from_secs(24);
+/// The messages per page after each round of the longest timeouts. 0 selects full pages.
+const PAGE_LIMITS: [u32; 6] = [0, 256, 64, 16, 4, 1];
+/// A stream that delivers this many pages per timeout returns to the previous limit.
+const GROWTH_PAGE_COUNT: u32 = 16;
 /// Pause before the next round after every member has failed.
 const ROUND_DELAY: Duration = Duration::from_millis(200);
 
@@ -57,6 +61,8 @@ struct Source {
     waiting_since: Option<Instant>,
     /// When the stream was opened, or last proved a recent block.
     current_at: Instant,
+    /// Since `current_at`.
+    message_count: usize,
     has_sent_page: bool,
     progress: Arc<ReaderProgress>,
     /// Dropping it ends the stream.
@@ -66,11 +72,11 @@ struct Source {
 async fn read_pages(
     group: &Group,
     replica: ReplicaId,
-    mut from_index: u64,
+    request: proto::ReadRequest,
     progress: &ReaderProgress,
     sender: &mpsc::Sender<(Instant, PageResult)>,
 ) -> Result<(), ReplicaFailure> {
-    let request = proto::ReadRequest { from_index, limit: 0 };
+    let mut from_index = request.from_index;
     let mut pages =
         group.call_replica(replica, |mut stub| async move { stub.subscribe(request).await }).await?;
     progress.is_open.store(true, Ordering::Relaxed);
@@ -88,12 +94,13 @@ async fn read_pages(
 }
 
 impl Source {
-    fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64) -> Self {
+    fn open(group: Arc<Group>, replica: ReplicaId, from_index: u64, limit_index: usize) -> Self {
+        let request = proto::ReadRequest { from_index, limit: PAGE_LIMITS[limit_index] };
         let ((sender, pages), mut reader) = (mpsc::channel(1), JoinSet::new());
         let progress = Arc::<ReaderProgress>::default();
         let reader_progress = progress.clone();
         reader.spawn(async move {
-            if let Err(failure) = read_pages(&group, replica, from_index, &reader_progress, &sender).await {
+            if let Err(failure) = read_pages(&group, replica, request, &reader_progress, &sender).await {
                 let _ = sender.send((Instant::now(), Err(failure))).await;
             }
         });
@@ -103,6 +110,7 @@ impl Source {
             waited: Duration::ZERO,
             waiting_since: None,
             current_at: Instant::now(),
+            message_count: 0,
             has_sent_page: false,
             progress,
             _reader: reader,
@@ -163,6 +171,8 @@ pub struct Subscription {
     /// When the first replica failed since the last progress.
     failing_since: Option<Instant>,
     stall_timeout: Duration,
+    /// In `PAGE_LIMITS`.
+    limit_index: usize,
     /// The replicas in a row that have timed out without a page.
     silent_members: MemberSet,
     outage: Option<ClientError>,
@@ -188,6 +198,7 @@ impl Client {
             timestamp_ms: 0,
             failing_since: None,
             stall_timeout: STALL_TIMEOUT,
+            limit_index: 0,
             silent_members: MemberSet::EMPTY,
             outage: None,
         }
@@ -224,7 +235,8 @@ impl Subscription {
             let Some(source) = &mut self.source else {
                 match self.untried.pop() {
                     Some(replica) => {
-                        self.source = Some(Source::open(self.group.clone(), replica, self.next_index))
+                        self.source =
+                            Some(Source::open(self.group.clone(), replica, self.next_index, self.limit_index))
                     }
                     None => self.end_round().await?,
                 }
@@ -306,12 +318,28 @@ impl Subscription {
         // Verified blocks correct a local clock that is behind.
         let now_ms =
             get_unix_ms().max(self.group.get_newest_summary().map_or(0, |summary| summary.timestamp_ms));
-        if Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT {
+        let is_current = Duration::from_millis(now_ms.saturating_sub(timestamp_ms)) < STALL_TIMEOUT;
+        if is_current {
             if let Some(source) = &mut self.source {
                 source.waited = Duration::ZERO;
                 source.current_at = Instant::now();
             }
             self.stall_timeout = STALL_TIMEOUT;
+        }
+        self.raise_page_limit(message_count, is_current);
+    }
+
+    /// An outage causes the same timeouts as a slow link. The replica's timeout continues on the new stream.
+    fn raise_page_limit(&mut self, message_count: usize, is_current: bool) {
+        let Some(source) = self.source.as_mut().filter(|_| self.limit_index > 0) else { return };
+        source.message_count += message_count;
+        let Source { replica, waited, current_at, message_count, has_sent_page, .. } = *source;
+        let growth_rate =
+            f64::from(GROWTH_PAGE_COUNT * PAGE_LIMITS[self.limit_index]) / self.stall_timeout.as_secs_f64();
+        if is_current || message_count as f64 > growth_rate * current_at.elapsed().as_secs_f64() {
+            self.limit_index = if is_current { 0 } else { self.limit_index - 1 };
+            let reopened = Source::open(self.group.clone(), replica, self.next_index, self.limit_index);
+            *source = Source { waited, current_at, message_count, has_sent_page, ..reopened };
         }
     }
 
@@ -326,6 +354,9 @@ impl Subscription {
         }
         if self.silent_members.len() >= self.membership.thresholds.one_honest {
             // A correct replica has timed out too, so the link may be too slow for a page.
+            if failure.kind == FailureKind::Timeout && self.stall_timeout == MAX_STALL_TIMEOUT {
+                self.limit_index = (self.limit_index + 1).min(PAGE_LIMITS.len() - 1);
+            }
             self.stall_timeout = (2 * self.stall_timeout).min(MAX_STALL_TIMEOUT);
             self.silent_members = MemberSet::EMPTY;
         }

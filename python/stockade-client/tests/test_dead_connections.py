@@ -85,7 +85,6 @@ def test_subscription_doubles_its_timeout_once_two_members_are_silent(create_moc
     assert factors == [1, 1, 2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest_timeout(client, create_mocked_client):
     def delay_page(page):
         time.sleep(page.ByteSize() / 50_000)
@@ -97,7 +96,26 @@ def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest
         "Read": lambda forward, request, _: delay_page(forward(request)),
     }
     with create_mocked_client(handlers, range(4), stall_timeout_s=0.1).subscribe(index) as subscription:
-        deadline = time.monotonic() + 10
+        deadline = time.monotonic() + 120
         while subscription.next_index < index + 200 and time.monotonic() < deadline:
             subscription.receive_messages(1)
         assert subscription.next_index >= index + 200
+
+
+def test_subscription_returns_to_full_pages_after_an_outage(client, create_mocked_client):
+    def stall_first_streams(forward, request, context):
+        limits.append(request.limit)
+        while 1 not in limits and context.is_active():
+            time.sleep(0.02)
+        if context.is_active():
+            yield from forward(request)
+
+    limits, indexes, end_index = [], [], client.submit_message(b"last").index + 1
+    with create_mocked_client(
+        {"Subscribe": stall_first_streams}, range(4), stall_timeout_s=0.2
+    ).subscribe() as subscription:
+        deadline = time.monotonic() + 120
+        while len(indexes) < end_index or limits[-1] != 0:
+            assert time.monotonic() < deadline, limits
+            indexes += [message.index for message in subscription.receive_messages(1)]
+    assert 1 in limits and indexes == list(range(len(indexes)))

@@ -100,6 +100,7 @@ pub struct Log {
     pub blocks_per_query: u64,
     /// Whether a query whose `min_height` is above the log stays unanswered.
     pub is_query_height_limited: bool,
+    pub subscription_limits: Vec<u32>,
 }
 
 impl Log {
@@ -402,6 +403,7 @@ impl Stockade for MockReplica {
     }
 
     async fn subscribe(&self, request: Request<proto::ReadRequest>) -> Reply<Self::SubscribeStream> {
+        self.log.lock().unwrap().subscription_limits.push(request.get_ref().limit);
         self.check_refusal()?;
         if self.log.lock().unwrap().behaviors[self.index] == Behavior::Stall {
             return Ok(Response::new(Box::pin(tokio_stream::pending())));
@@ -599,6 +601,7 @@ impl MockGroup {
             service_height: 0,
             blocks_per_query: 0,
             is_query_height_limited: false,
+            subscription_limits: Vec::new(),
         };
         let log = Arc::new(Mutex::new(log));
         let downlink = Arc::new(tokio::sync::Mutex::new(()));

@@ -93,6 +93,33 @@ async fn subscription_leaves_a_replica_that_replays_old_empty_blocks() {
 }
 
 #[tokio::test]
+async fn subscription_requests_small_pages_after_timeouts_and_full_ones_on_a_fast_link() {
+    let (group, _) = start_with_history(&[Behavior::Stall; 4]);
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    let read_log = async {
+        tokio::time::pause();
+        while !group.lock_log().subscription_limits.contains(&256) {
+            tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages())
+                .await
+                .unwrap_err();
+        }
+        group.lock_log().behaviors.fill(Behavior::Honest);
+        tokio::time::advance(Duration::from_secs(24)).await;
+        tokio::time::resume();
+        let mut messages = Vec::new();
+        while !group.lock_log().subscription_limits.ends_with(&[256, 0]) {
+            group.lock_log().append_block(255, &[]);
+            let page =
+                tokio::time::timeout(Duration::from_millis(100), subscription.receive_messages()).await;
+            messages.extend(page.into_iter().flat_map(Result::unwrap).map(|entry| entry.message));
+        }
+        messages
+    };
+    let messages = tokio::time::timeout(Duration::from_secs(600), read_log).await.unwrap();
+    assert!(!messages.is_empty() && group.lock_log().list_messages().starts_with(&messages));
+}
+
+#[tokio::test]
 async fn subscription_reports_an_outage_until_a_replica_answers() {
     let (group, expected) = start_with_history(&[Behavior::Refuse(ErrorCode::Unavailable); 4]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);

@@ -304,12 +304,12 @@ class Connections:
             )
             return stub(iter(batches), timeout_s, self._metadata)
 
-    def start_subscription(self, replica: int, from_index: int) -> StreamCall:
+    def start_subscription(self, replica: int, from_index: int, limit: int) -> StreamCall:
         with self._lock:
             stub: grpc.UnaryStreamMultiCallable[bytes, pb.Page] = self._get_channel(replica).unary_stream(
                 SERVICE_PATH + "Subscribe", None, pb.Page.FromString
             )
-            return stub(pb.ReadRequest(from_index=from_index).SerializeToString(), None, self._metadata)
+            return stub(pb.ReadRequest(from_index=from_index, limit=limit).SerializeToString(), None, self._metadata)
 
     def fetch_epochs(self, replica: int, timeout_s: float, *, is_confirmation_required: bool = False) -> None:
         """Append the newer epochs that the replica proves within `timeout_s`."""

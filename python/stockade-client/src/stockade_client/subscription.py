@@ -21,6 +21,10 @@ from .queries import is_refusal_established
 from .reads import confirm_block, get_end_index, verify_page
 
 MAX_STALL_TIMEOUT_FACTOR = 8
+# The messages per page after each round of the longest timeouts. 0 selects full pages.
+PAGE_LIMITS = (0, 256, 64, 16, 4, 1)
+# A stream that delivers this many pages per timeout returns to the previous limit.
+GROWTH_PAGE_COUNT = 16
 
 
 class Subscription:
@@ -48,6 +52,10 @@ class Subscription:
         # When the consumer first asked for the next page. The wait continues between its polls.
         self._waiting_since: float | None = None
         self._timeout_factor = 1
+        # In `PAGE_LIMITS`, for the next stream and the open one.
+        self._limit_index = self._stream_limit_index = 0
+        # Since `_current_at`.
+        self._message_count = 0
         self._has_received_page = False
         # The replicas in a row that have timed out without a page.
         self._silent_replicas: set[int] = set()
@@ -154,6 +162,8 @@ class Subscription:
             self._silent_replicas.add(replica)
         if connections.includes_honest_member(self._silent_replicas):
             # An honest replica timed out as well, so the link may be too slow for a page.
+            if self._timeout_factor == MAX_STALL_TIMEOUT_FACTOR:
+                self._limit_index = min(self._limit_index + 1, len(PAGE_LIMITS) - 1)
             self._timeout_factor = min(2 * self._timeout_factor, MAX_STALL_TIMEOUT_FACTOR)
             self._silent_replicas.clear()
         if connections.is_misconfigured(self._failures):
@@ -189,13 +199,27 @@ class Subscription:
                     return replica
             self._end_round()
 
+    def _open_stream(self, replica: int) -> Stream:
+        # A new queue drops what the previous stream had sent.
+        self._events, self._waiting_since, self._stream_limit_index = SimpleQueue(), None, self._limit_index
+        call = self._connections.start_subscription(replica, self._stream_index, PAGE_LIMITS[self._limit_index])
+        return Stream(replica, call, self._events)
+
+    def _raise_page_limit(self, is_current: bool) -> None:
+        """An outage causes the same timeouts as a slow link. The replica's timeout continues on the new stream."""
+        timeout_s = self._connections.options.stall_timeout_s * self._timeout_factor
+        growth_rate = GROWTH_PAGE_COUNT * PAGE_LIMITS[self._limit_index] / timeout_s
+        if is_current or self._message_count > growth_rate * (time.monotonic() - self._current_at):
+            self._limit_index = 0 if is_current else self._limit_index - 1
+
     def _receive_page(self, replica: int, deadline: float) -> list[LogMessage]:
         if self._stream is None:
-            # A new queue drops what the previous replica had sent.
-            self._events, self._waited_s, self._waiting_since = SimpleQueue(), 0.0, None
+            self._waited_s, self._message_count = 0.0, 0
             self._current_at, self._has_received_page = time.monotonic(), False
-            call = self._connections.start_subscription(replica, self._stream_index)
-            self._stream = Stream(replica, call, self._events)
+            self._stream = self._open_stream(replica)
+        elif self._stream_limit_index != self._limit_index:
+            self._stream.cancel_call()
+            self._stream = self._open_stream(replica)
         stall_timeout_s = self._connections.options.stall_timeout_s
         remaining_s = stall_timeout_s * self._timeout_factor - self._waited_s
         stall_error = ReplicaError("stalled", f"no recent block within stall_timeout_s {stall_timeout_s}")
@@ -230,7 +254,7 @@ class Subscription:
         # Verified blocks correct a local clock that is behind.
         summary = self._connections.newest_summary
         now_ms = max(1000 * time.time(), summary.timestamp_ms if summary else 0)
-        if timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
+        if is_current := timestamp_ms > max(self._timestamp_ms, now_ms - 1000 * stall_timeout_s):
             self._waited_s, self._timeout_factor = 0.0, 1
             self._current_at = receive_time
         elif self._waited_s < stall_timeout_s * self._timeout_factor <= receive_time - self._current_at:
@@ -244,4 +268,7 @@ class Subscription:
             self._failures = {replica: error for replica, error in self._failures.items() if error.code in kept_codes}
         self._timestamp_ms = max(self._timestamp_ms, timestamp_ms)
         self._stream_index += len(messages)
+        self._message_count += len(messages)
+        if self._limit_index > 0:
+            self._raise_page_limit(is_current)
         return messages
