@@ -13,6 +13,7 @@ import pytest
 from test_state import StatementRunner, apply_statements, encode_snapshot
 
 from stockade_service import RejectionError
+from stockade_service.digest import hash_row, sum_hashes
 from stockade_service.state import State
 
 RELEASED_DIRECTORY = Path(__file__).parent / "data/66b9789"
@@ -701,3 +702,69 @@ def test_partly_committed_block_that_a_recovery_lost_is_undone(tmp_path):
         apply_statements(interrupted, 1, *CONFLICTING_INSERTS)
     expected = apply_statements(State(CountingRunner(), tmp_path / "new"), 1)
     assert apply_statements(State(CountingRunner(), tmp_path / "state"), 1) == expected
+
+
+@pytest.mark.parametrize("seed", [*range(40), 110, 118, 176, 195])
+def test_digest_equals_that_of_the_stored_rows_after_random_writes(tmp_path, monkeypatch, seed):
+    choose = random.Random(seed).choice
+    monkeypatch.setattr("stockade_service.digest.MAX_KEY_COUNT", choose([2, 1000, 1000]))
+    values = ["'1001'", "'01001'", "'1e3'", "1001", "7", "7.0", "7.5", "'a'", "'A'", "''", "x''", "x'61'", "'é'"]
+    types = ["TEXT", "TEXT", "TEXT COLLATE NOCASE", "INTEGER", "REAL", ""]
+    trigger_bodies = [
+        "UPDATE owners SET version = version + 1 WHERE key = OLD.key",
+        "DELETE FROM cards WHERE owner = OLD.key",
+        "SELECT RAISE(IGNORE) WHERE OLD.value = 7",
+    ]
+    service = ScriptRunner(f"""
+        PRAGMA encoding = '{choose(["UTF-8", "UTF-8", "UTF-16"])}';
+        PRAGMA foreign_keys = ON;
+        CREATE TABLE owners (key {choose(types)}, value, version DEFAULT 0,
+            PRIMARY KEY (key {choose(["", "DESC", "COLLATE BINARY"])}), UNIQUE (key)) WITHOUT ROWID;
+        CREATE TABLE cards (key, owner {choose(["INTEGER", "INTEGER", "TEXT"])} REFERENCES owners (key)
+            {choose(["", "ON DELETE CASCADE ON UPDATE CASCADE"])}, PRIMARY KEY (key, owner)) WITHOUT ROWID;
+        CREATE INDEX by_owner ON cards (owner);
+        CREATE TRIGGER own {choose(["BEFORE", "BEFORE", "AFTER"])} {choose(["UPDATE OF value", "DELETE"])} ON owners
+            WHEN 1 BEGIN {choose(trigger_bodies)}; END;
+    """)
+    writes = [
+        "REPLACE INTO owners (key, value) VALUES ({0}, {1}), ({1}, {0})",
+        "INSERT INTO owners (key, value) VALUES ({0}, {1}) ON CONFLICT DO UPDATE SET value = {1}",
+        "UPDATE OR REPLACE owners SET key = {0} WHERE key = {1}",
+        "UPDATE owners SET value = {0} WHERE key >= {1}",
+        "DELETE FROM owners WHERE key = {0}",
+        "INSERT OR ROLLBACK INTO cards VALUES ({0}, {1})",
+    ]
+    state = State(service, tmp_path / "state")
+    for height in range(1, 61):
+        block = [choose(writes).format(choose(values), choose(values)) for _ in range(choose([1, 4]))]
+        digest = apply_statements(state, height, *block).state_digest
+        assert digest == sum_hashes(map(hash_row, encode_snapshot(state).splitlines()[1:])), block
+    assert apply_statements(State(service, tmp_path / "state"), height + 1).state_digest == digest
+
+
+def test_temporary_table_with_autoincrement_starts_at_one_in_each_message(tmp_path):
+    state = State(ScriptRunner(), tmp_path / "state")
+    script = """
+        CREATE TEMP TABLE ranks (rank INTEGER PRIMARY KEY AUTOINCREMENT);
+        INSERT INTO ranks DEFAULT VALUES;
+        REPLACE INTO items SELECT rank, 0 FROM ranks
+    """
+    assert apply_statements(state, 1, script, script).results == [b"done"] * 2
+    assert state.answer_query(b"SELECT key FROM items") == b"[(1,)]"
+
+
+class QueryRunner(ScriptRunner):
+    def answer_query(self, database, query):
+        for statement in query.decode().split(";"):
+            rows = database.rollback() if statement == "rollback()" else database.execute(statement).fetchall()
+        return repr(rows).encode()
+
+
+def test_query_can_roll_back_its_writes_or_forbid_them(tmp_path):
+    state = State(QueryRunner(), tmp_path / "state")
+    for height in (1, 2):
+        assert apply_statements(state, height, "REPLACE INTO items VALUES (1, 2)").results == [b"done"]
+        for prefix in (b"rollback()", b"DELETE FROM items;rollback()", b"PRAGMA query_only = ON"):
+            assert state.answer_query(prefix + b";SELECT * FROM items") == b"[(1, 2)]"
+        with pytest.raises(sqlite3.OperationalError, match="readonly"):
+            state.answer_query(b"PRAGMA query_only = ON;DELETE FROM items")

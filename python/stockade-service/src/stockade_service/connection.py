@@ -15,10 +15,20 @@ SCHEMA_TABLE = "stockade_schema"
 PARTIAL_BLOCK_TABLE = "stockade_partial_block"
 SENTINEL_VIEW = "stockade_sentinel"
 DIGEST_TABLE = "stockade_digest"
+WRITTEN_KEYS_TABLE = "stockade_written_keys"
+QUERY_SAVEPOINT = "stockade_query"
 MESSAGE_SAVEPOINT = "stockade_message"
 DIGEST_TRIGGER_PREFIX = "stockade "
 
-RESERVED_NAMES = {PROGRESS_TABLE, SCHEMA_TABLE, PARTIAL_BLOCK_TABLE, SENTINEL_VIEW, DIGEST_TABLE, MESSAGE_SAVEPOINT}
+RESERVED_NAMES = {
+    PROGRESS_TABLE,
+    SCHEMA_TABLE,
+    PARTIAL_BLOCK_TABLE,
+    SENTINEL_VIEW,
+    DIGEST_TABLE,
+    WRITTEN_KEYS_TABLE,
+    MESSAGE_SAVEPOINT,
+}
 READ_ACTIONS = {
     sqlite3.SQLITE_FUNCTION,
     sqlite3.SQLITE_PRAGMA,
@@ -84,7 +94,7 @@ class Connection(sqlite3.Connection):
     def __init__(self, path: Path | str, is_read_only: bool = False) -> None:
         super().__init__(path, isolation_level=None, check_same_thread=False)
         self._is_read_only = is_read_only
-        self._is_service_running = self._ignores_pragmas = False
+        self._is_service_running = self._ignores_pragmas = self._is_query = self._has_set_query_only = False
         self._refusal: str | None = None
         self._service_cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
         self._has_temporary_objects = False
@@ -99,7 +109,9 @@ class Connection(sqlite3.Connection):
     ) -> int:
         if not self._is_service_running or (trigger or "").startswith(DIGEST_TRIGGER_PREFIX):
             return sqlite3.SQLITE_OK
-        if refusal := describe_unsupported_action(action, first or "", second):
+        if self._is_query and action == sqlite3.SQLITE_PRAGMA and (first or "").lower() == "query_only":
+            self._has_set_query_only = True
+        elif refusal := describe_unsupported_action(action, first or "", second):
             if action == sqlite3.SQLITE_PRAGMA and self._ignores_pragmas:
                 return sqlite3.SQLITE_IGNORE
             self._refusal = refusal
@@ -121,7 +133,10 @@ class Connection(sqlite3.Connection):
         return self.run_statement(f"PRAGMA {name}").fetchone()[0]
 
     @contextlib.contextmanager
-    def restrict_to_service(self, ignores_pragmas: bool = False) -> Iterator[None]:
+    def restrict_to_service(self, ignores_pragmas: bool = False, is_query: bool = False) -> Iterator[None]:
+        if is_query:
+            self.run_statement(f"SAVEPOINT {QUERY_SAVEPOINT}")
+        self._is_query, self._has_set_query_only = is_query, False
         self._is_service_running, self._ignores_pragmas = True, ignores_pragmas
         self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
         try:
@@ -138,11 +153,24 @@ class Connection(sqlite3.Connection):
         # An unfinished statement would keep the transaction from ending, or keep a reader at an old state.
         while self._service_cursors:
             self._service_cursors.pop().close()
+        if self._has_set_query_only:
+            self.run_statement("PRAGMA query_only = OFF")
         if self._has_temporary_objects and self.in_transaction:
-            query = "SELECT type, name FROM temp.sqlite_schema WHERE type != 'index' AND name != ? AND name NOT GLOB ?"
-            for kind, name in self.run_statement(query, DIGEST_TABLE, f"{DIGEST_TRIGGER_PREFIX}*").fetchall():
+            query = """
+                SELECT type, name FROM temp.sqlite_schema
+                WHERE type != 'index' AND name NOT IN (?, ?) AND name NOT GLOB ? AND name NOT GLOB 'sqlite_*'
+            """
+            rows = self.run_statement(query, DIGEST_TABLE, WRITTEN_KEYS_TABLE, f"{DIGEST_TRIGGER_PREFIX}*")
+            for kind, name in rows.fetchall():
                 self.run_statement(f"DROP {kind} IF EXISTS temp.{quote_name(name)}")
         self._has_temporary_objects = False
+
+    def rollback(self) -> None:
+        """In a query, it undoes the writes and keeps the transaction."""
+        if self._is_service_running and self._is_query and self.in_transaction:
+            self.run_statement(f"ROLLBACK TO {QUERY_SAVEPOINT}")
+        else:
+            super().rollback()
 
     def __enter__(self) -> Self:
         """In the service's code, `with` is a transaction within the library's."""

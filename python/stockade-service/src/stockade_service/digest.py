@@ -1,17 +1,29 @@
 """The state digest: the sum of the rows' hashes.
 
-Temporary triggers maintain one sum per table, so a block costs time only for the rows that it writes and the tables
-that it creates or alters. The sums and the triggers roll back with the rows.
+There is one sum per table. Temporary triggers log the primary keys that a transaction writes, and before it commits,
+their committed rows are subtracted and their current rows added. A trigger's OLD and NEW can differ from stored rows.
+So a block costs time only for the rows that it writes and the tables that it creates or alters. The sums, the keys and
+the triggers roll back with the rows.
 """
 
 import hashlib
+import marshal
 from collections.abc import Iterable
 
-from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, Connection, quote_name
-from .rows import Value, encode_row, encode_table, format_expressions, read_columns
+from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE, Connection, quote_name
+from .rows import encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
-TRIGGER_EVENTS = [("INSERT", 1, "NEW"), ("UPDATE", 1, "NEW"), ("UPDATE", -1, "OLD"), ("DELETE", -1, "OLD")]
+# Bounds the memory of `update_digest`. A table with more written keys is summed again.
+MAX_KEY_COUNT = 250_000
+TRIGGER_EVENTS = [
+    ("AFTER", "INSERT", "NEW"),
+    ("AFTER", "UPDATE", "NEW"),
+    ("BEFORE", "UPDATE", "OLD"),
+    ("BEFORE", "DELETE", "OLD"),
+]
+# The check of a foreign key can convert the key in OLD or NEW before an AFTER trigger reads it.
+FOREIGN_KEY_EVENTS = [("BEFORE", "INSERT", "NEW"), ("BEFORE", "UPDATE", "NEW")]
 
 
 def hash_row(encoded_row: bytes) -> int:
@@ -22,24 +34,50 @@ def sum_hashes(hashes: Iterable[int]) -> bytes:
     return (sum(hashes) % (1 << 8 * DIGEST_BYTES)).to_bytes(DIGEST_BYTES)
 
 
-def add_row_hash(digest: bytes, sign: int, table: str, *values: Value) -> bytes:
-    return sum_hashes([int.from_bytes(digest), sign * hash_row(encode_row(table, *values))])
+def read_key_collations(database: Connection, table: str) -> dict[str, str]:
+    """Return the collation of each column of the primary key. All names are quoted."""
+    query = """
+        SELECT info.name, coll FROM pragma_index_list(?, 'main') AS list, pragma_index_xinfo(list.name, 'main') AS info
+        WHERE origin = 'pk' AND key ORDER BY seqno
+    """
+    return {quote_name(name): quote_name(collation) for name, collation in database.run_statement(query, table)}
 
 
-def format_triggers(table: str, columns: list[str]) -> set[str]:
-    """Return the definitions that follow `CREATE TRIGGER`."""
-    literal = quote_name(table, "'")
-    return {
-        f"{quote_name(f'{DIGEST_TRIGGER_PREFIX}{table} {event} {row_name}')} AFTER {event} ON main.{quote_name(table)} "
-        f"BEGIN UPDATE {DIGEST_TABLE} SET digest = stockade_add_row(digest, {sign}, {literal}, "
-        f"{format_expressions(columns, row_name)}) WHERE name = {literal}; END"
-        for event, sign, row_name in TRIGGER_EVENTS
-    }
+def format_triggers(table: str, columns: list[str], key_columns: Iterable[str], has_foreign_keys: bool) -> set[str]:
+    """Return the definitions that follow `CREATE TRIGGER`. They name every column, to show any change of the table."""
+    literal, definitions = quote_name(table, "'"), set()
+    for timing, event, row_name in TRIGGER_EVENTS + (FOREIGN_KEY_EVENTS if has_foreign_keys else []):
+        trigger = f"{DIGEST_TRIGGER_PREFIX}{table} {event} {row_name} {timing}".removesuffix(" AFTER")
+        # `sqlite3` refuses TEXT that is not UTF-8, so it is passed as a flag and bytes.
+        key = ", ".join(
+            f"typeof({name}) = 'text', iif(typeof({name}) = 'text', CAST({name} AS BLOB), {name})"
+            for name in (f"{row_name}.{column}" for column in key_columns)
+        )
+        definitions.add(
+            f"{quote_name(trigger)} {timing} {event} "
+            f"ON main.{quote_name(table)} BEGIN SELECT {', '.join(f'{row_name}.{name}' for name in columns)} WHERE 0; "
+            f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES ({literal}, stockade_encode_key({key})); END"
+        )
+    return definitions
+
+
+def format_lookup(table: str, columns: list[str], collations: dict[str, str]) -> str:
+    """Return the query of `encode_row`'s arguments for a logged key."""
+    # `substr` gives a bound BLOB the text encoding of the database.
+    condition = " AND ".join(
+        f"source.{name} = iif(?{2 * index + 1}, CAST(ifnull(substr(?{2 * index + 2}, 1), '') AS TEXT), "
+        f"?{2 * index + 2}) COLLATE {collation}"
+        for index, (name, collation) in enumerate(collations.items())
+    )
+    literal, expressions = quote_name(table, "'"), format_expressions(columns, "source")
+    return f"SELECT {literal}, {expressions} FROM main.{quote_name(table)} AS source WHERE {condition}"
 
 
 def install_digest(database: Connection) -> None:
-    database.create_function("stockade_add_row", -1, add_row_hash, deterministic=True)
-    database.run_statement(f"CREATE TEMP TABLE {DIGEST_TABLE} (name TEXT PRIMARY KEY, digest BLOB)")
+    database.create_function("stockade_encode_key", -1, lambda *values: marshal.dumps(values), deterministic=True)
+    database.run_statement(f"CREATE TEMP TABLE {DIGEST_TABLE} (name TEXT PRIMARY KEY, digest BLOB, lookup TEXT)")
+    database.run_statement(f"CREATE TEMP TABLE {WRITTEN_KEYS_TABLE} (name TEXT, key BLOB)")
+    database.run_statement(f'CREATE INDEX temp."{DIGEST_TRIGGER_PREFIX}keys" ON {WRITTEN_KEYS_TABLE} (name)')
 
 
 def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[str]:
@@ -55,20 +93,49 @@ def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[
 
 
 def refresh_digest(database: Connection) -> list[str]:
-    """Sum each table whose triggers are absent or do not match its name and columns, and return those tables."""
+    """Discard the sum of each table whose triggers are absent or do not match it, and return those tables."""
     columns = read_columns(database)
-    triggers = {table: format_triggers(table, columns[table]) for table in columns}
+    collations = {table: read_key_collations(database, table) for table in columns}
+    has_foreign_keys = bool(database.read_pragma("foreign_keys"))
+    triggers = {table: format_triggers(table, columns[table], collations[table], has_foreign_keys) for table in columns}
     missing = drop_digest_triggers(database, (definition for own in triggers.values() for definition in own))
-    for (table,) in database.run_statement(f"SELECT name FROM {DIGEST_TABLE}").fetchall():
-        if table not in columns:
-            database.run_statement(f"DELETE FROM {DIGEST_TABLE} WHERE name = ?", table)
+    lookups = dict(database.run_statement(f"SELECT name, lookup FROM {DIGEST_TABLE}").fetchall())
+    for table in lookups.keys() - columns.keys():
+        database.run_statement(f"DELETE FROM {DIGEST_TABLE} WHERE name = ?", table)
     for table in columns:
-        if definitions := triggers[table] & missing:
-            digest = sum_hashes(map(hash_row, encode_table(database, table, columns[table])))
-            database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, ?)", table, digest)
-            for definition in sorted(definitions):
-                database.run_statement(f"CREATE TEMP TRIGGER {definition}")
+        definitions, lookup = triggers[table] & missing, format_lookup(table, columns[table], collations[table])
+        # SQLite renames a column in the triggers, but not in the lookup.
+        if definitions or lookup != lookups.get(table):
+            database.run_statement(f"REPLACE INTO {DIGEST_TABLE} VALUES (?, NULL, ?)", table, lookup)
+        for definition in sorted(definitions):
+            database.run_statement(f"CREATE TEMP TRIGGER {definition}")
     return [table for table in columns if triggers[table] & missing]
+
+
+def sum_rows(database: Connection, lookup: str, keys: Iterable[tuple[object, ...]]) -> int:
+    """Several keys can match one row, which counts once."""
+    return sum({hash_row(encode_row(*row)) for key in keys for row in database.run_statement(lookup, *key)})
+
+
+def update_digest(database: Connection, committed: Connection) -> None:
+    """Add the writes of the transaction of `database`, which commits next. `committed` reads the state before it."""
+    keys_query = f"SELECT DISTINCT key FROM {WRITTEN_KEYS_TABLE} WHERE name = ? LIMIT {MAX_KEY_COUNT + 1}"
+    tables_query = (
+        f"SELECT * FROM {DIGEST_TABLE} WHERE digest IS NULL OR name IN (SELECT name FROM {WRITTEN_KEYS_TABLE})"
+    )
+    columns: dict[str, list[str]] = {}
+    with committed:
+        committed.run_statement("BEGIN")
+        for table, digest, lookup in database.run_statement(tables_query).fetchall():
+            keys = [marshal.loads(key) for (key,) in database.run_statement(keys_query, table)]
+            if digest is None or len(keys) > MAX_KEY_COUNT:
+                columns = columns or read_columns(database)
+                digest = sum_hashes(map(hash_row, encode_table(database, table, columns[table])))
+            else:
+                difference = sum_rows(database, lookup, keys) - sum_rows(committed, lookup, keys)
+                digest = sum_hashes([int.from_bytes(digest), difference])
+            database.run_statement(f"UPDATE {DIGEST_TABLE} SET digest = ? WHERE name = ?", digest, table)
+    database.run_statement(f"DELETE FROM {WRITTEN_KEYS_TABLE}")
 
 
 def get_digest(database: Connection) -> bytes:

@@ -18,7 +18,7 @@ from typing import IO, NamedTuple
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
-from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest
+from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, update_digest
 from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -56,6 +56,7 @@ class State:
         # The objects at a committed `PRAGMA schema_version`.
         self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
         self._database = database = self._open_connection(is_read_only=False)
+        self._committed = self._open_connection(is_read_only=True)
         install_digest(database)
         with database:
             database.run_statement("BEGIN IMMEDIATE")
@@ -65,6 +66,7 @@ class State:
             schema.check_schema(database, self._pragmas)
             schema.recreate_sentinel(database)
             refresh_digest(database)
+            update_digest(database, self._committed)
             self._data_version = database.read_pragma("data_version")
         self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
         for _ in range(MAX_QUERY_COUNT):
@@ -116,7 +118,8 @@ class State:
                 drop_digest_triggers(database)
                 refresh_digest(database)
             yield database
-            is_committed = database.in_transaction
+            if is_committed := database.in_transaction:
+                update_digest(database, self._committed)
         if is_committed:
             self._data_version = data_version
 
@@ -238,7 +241,7 @@ class State:
         database.set_progress_handler(lambda: not is_active(), CANCELLATION_INTERVAL_INSTRUCTIONS)
         try:
             check_complete_block(database)
-            with database.restrict_to_service():
+            with database.restrict_to_service(is_query=True):
                 return self._service.answer_query(database, query)
         finally:
             database.set_progress_handler(None, 0)
