@@ -4,6 +4,7 @@
 //! later recovery that `f + 1` of its members state.
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -13,6 +14,8 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientError, ErrorCode, ReplicaFailure};
+use stockade_node::NodeConfig;
+use stockade_storage::read_epoch_proofs;
 use stockade_types::{EpochChain, GroupFile, MAX_GROUP_FILE_BYTES, RecoveryId};
 
 use crate::{
@@ -28,6 +31,9 @@ use crate::{
 pub struct GroupUpdateArguments {
     #[command(flatten)]
     groups: GroupsOption,
+    /// First add the epochs in this replica's data directory; use it if no member that a file lists is left
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -79,7 +85,8 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
             matches!(&error, ClientError::Unavailable(failures) if failures.iter().any(is_unready));
         ensure!(
             is_transient && Instant::now() < deadline,
-            "no quorum of epoch {previous_epoch} confirms that it is the newest: {error}"
+            "no quorum of epoch {previous_epoch} confirms that it is the newest: {error}\nIf those members have left, run this \
+             command on a current member's host with --config, and copy the file from there"
         );
         tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
     }
@@ -89,11 +96,34 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
     Ok(previous_epoch)
 }
 
+/// Adds the verified epochs in the data directory of `config`. Returns the number of the file's previous newest epoch.
+fn add_stored_epochs(path: &Path, config: &NodeConfig) -> anyhow::Result<u64> {
+    let mut epochs = GroupFile::read_from(path)?.epochs;
+    let (group_id, previous_epoch) = (epochs.get_group_id(), epochs.get_newest().epoch.number);
+    ensure!(group_id == config.group_id, "its group_id is {group_id}, but --config has {}", config.group_id);
+    for proof in read_epoch_proofs(&config.data_directory, group_id)? {
+        epochs
+            .append_proof(proof)
+            .with_context(|| format!("data directory {}", config.data_directory.display()))?;
+    }
+    store_newer_epochs(path, epochs).map(|()| previous_epoch)
+}
+
 pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result<()> {
     let format = arguments.format;
-    let update_group = |path: PathBuf, client: Client| async move {
-        let previous_epoch =
+    let mut previous_epochs = BTreeMap::new();
+    if let Some(config_path) = &arguments.config {
+        let config = NodeConfig::read_from(config_path)?;
+        for path in &arguments.groups.groups {
+            let epoch =
+                add_stored_epochs(path, &config).with_context(|| format!("--group {}", path.display()))?;
+            previous_epochs.entry(path).or_insert(epoch);
+        }
+    }
+    let update_group = |previous_epoch: Option<u64>, path: PathBuf, client: Client| async move {
+        let stored_epoch =
             update_group_file(&path, &client).await.with_context(|| format!("--group {}", path.display()))?;
+        let previous_epoch = previous_epoch.unwrap_or(stored_epoch);
         let (newest, path) = (client.get_epochs().get_newest().clone(), path.display());
         let (epoch, member_count) = (newest.epoch.number, newest.members.len());
         let result = json!({
@@ -105,8 +135,9 @@ pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result
         );
         format.print_result(&result, text)
     };
+    let start_update = |path, client| update_group(previous_epochs.get(&path).copied(), path, client);
     let results =
-        query_groups(&arguments.groups.groups, &arguments.tls.to_client_config()?, update_group).await?;
+        query_groups(&arguments.groups.groups, &arguments.tls.to_client_config()?, start_update).await?;
     let errors: Vec<_> =
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     ensure!(errors.is_empty(), "{}", errors.join("\n"));

@@ -16,7 +16,7 @@ use stockade_types::{
 };
 
 use crate::harness::{
-    Group, assert_command_fails, create_request, run_command, run_json_command, wait_until,
+    Group, assert_command_fails, create_request, reserve_base_port, run_command, run_json_command, wait_until,
 };
 
 fn create_prepare_proof(group: &Group, culprit: usize) -> Record {
@@ -167,6 +167,46 @@ fn doctor_reports_advertised_addresses_at_which_no_member_listens() {
     wait_until("replica 0 warns", || group.get(0, "/v1/status").1["warnings"].to_string().contains(expected));
     let report = run_command(group.get_path(), "doctor --group group.toml");
     assert!(report.contains("DEGRADED") && report.contains(expected), "{report}");
+}
+
+#[test]
+fn group_update_reads_the_data_directory_if_no_listed_address_answers() {
+    let mut group = Group::start("");
+    let (path, new_base_port) = (group.get_path().to_owned(), reserve_base_port());
+    let members = group.read_epochs().get_newest().epoch.members.clone();
+    let get_new_address = |replica: usize| format!("127.0.0.1:{}", new_base_port + replica as u16);
+    let changes: String = (0..4)
+        .map(|replica| {
+            format!(" --address {replica},{},{}", members[replica].peer_address, get_new_address(replica))
+        })
+        .collect();
+    let proposal =
+        run_json_command(&path, &format!("member propose --config replica-0/config.toml{changes}"));
+    for replica in 1..3 {
+        run_command(
+            &path,
+            &format!(
+                "member approve --config replica-{replica}/config.toml {}",
+                proposal["id"].as_str().unwrap()
+            ),
+        );
+    }
+    wait_until("every replica has the epoch", || {
+        (0..4).all(|replica| group.get(replica, "/v1/status").1["epoch"] == 1)
+    });
+    group.save_message(0, &create_request(b"syncs the epoch"));
+    for (replica, member) in members.iter().enumerate() {
+        group.stop_replica(replica, Signal::SIGINT);
+        let config_path = path.join(format!("replica-{replica}/config.toml"));
+        let config = fs::read_to_string(&config_path).unwrap();
+        fs::write(config_path, config.replace(&member.api_address, &get_new_address(replica))).unwrap();
+    }
+    group.base_port = new_base_port;
+    group.start_all();
+    assert_command_fails(&path, "group update --group group.toml", "with --config");
+    let result = run_json_command(&path, "group update --group group.toml --config replica-0/config.toml");
+    assert_eq!((&result["previous_epoch"], &result["epoch"]), (&json!(0), &json!(1)));
+    run_command(&path, "member pending --group group.toml");
 }
 
 #[test]
