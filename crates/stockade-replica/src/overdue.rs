@@ -8,8 +8,8 @@
 //! chain that reaches its sequence. So a hostile owner cannot get an honest leader suspected. Only the last signature
 //! of a chain is verified, so the leader orders it whole.
 //!
-//! An owner without a link to the leader also sends the fragments of its large messages this way, each to one member.
-//! That member only forwards it, and suspects nobody.
+//! An owner whose batches do not reach the leader also sends those after the chain, and the fragments of its large
+//! messages, each to one member. That member only forwards it, and suspects nobody.
 //! Memory: one chain of the main lane per member.
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
@@ -27,14 +27,20 @@ use crate::{tuning::*, wire::Gossip};
 /// The charge of a correct owner's largest batch, which fits every lane window.
 const MAX_CHAIN_BYTES: u64 = MAX_BATCH_BODY_BYTES as u64 + BATCH_CHARGE_BYTES;
 
-/// Returns the content of an overdue frame: a `Vec<Bytes>` of the first of `batches` that fit, in ascending order.
-pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>) -> Bytes {
+/// Returns the first of `batches` that fit one chain.
+pub(crate) fn select_chain<'a>(
+    batches: impl IntoIterator<Item = &'a Arc<Batch>>,
+) -> impl Iterator<Item = &'a Arc<Batch>> {
     let mut charged_bytes = 0;
-    let fitting = batches.into_iter().take_while(|batch| {
+    batches.into_iter().take_while(move |batch| {
         charged_bytes += batch.charge_bytes;
         charged_bytes <= MAX_CHAIN_BYTES
-    });
-    encode(&fitting.map(|batch| &batch.encoding).collect::<Vec<_>>()).into()
+    })
+}
+
+/// Returns the content of an overdue frame: a `Vec<Bytes>` of the first of `batches` that fit, in ascending order.
+pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>) -> Bytes {
+    encode(&select_chain(batches).map(|batch| &batch.encoding).collect::<Vec<_>>()).into()
 }
 
 /// Returns the time after a chain of `size_bytes` in which its owner shows no other. It bounds bytes and signatures.
@@ -68,18 +74,18 @@ pub(crate) struct OverdueBatches {
     chains: BTreeMap<ReplicaId, OverdueChain>,
     /// When each owner's next chain is accepted; indexed by replica id.
     next_chain_at: [Instant; MAX_MEMBERS],
-    /// The same for its next fragment.
-    next_fragment_at: [Instant; MAX_MEMBERS],
+    /// The same for the next forwarded batch of its main lane, and of its bulk lane.
+    next_forward_at: [[Instant; MAX_MEMBERS]; 2],
 }
 
 impl OverdueBatches {
     pub fn new() -> Self {
         let times = [Instant::default(); MAX_MEMBERS];
-        Self { chains: BTreeMap::new(), next_chain_at: times, next_fragment_at: times }
+        Self { chains: BTreeMap::new(), next_chain_at: times, next_forward_at: [times; 2] }
     }
 
     /// Handles a chain from its owner or, at the leader, from any member. Nothing is blamable, because the sender may
-    /// be in another view or epoch. Returns a fragment that its owner has signed, for the leader to collect.
+    /// be in another view or epoch. Returns a forwarded batch that its owner has signed, for the leader to collect.
     pub fn handle_batch(
         &mut self,
         context: &Context,
@@ -93,11 +99,11 @@ impl OverdueBatches {
         let mut encodings = is_usable.then(|| borsh::from_slice::<Vec<Bytes>>(&encoding))?.ok()?;
         let last = Batch::decode_header(encodings.last()?).ok()?;
         let (now, membership, owner) = (context.now.instant, context.membership, last.lane.get_owner());
-        if last.lane.is_bulk() {
-            return self.relay_fragment(context, orderer, gossip, (peer, owner), encodings.pop()?);
+        let proposed = orderer.get_proposed_tip(last.lane);
+        if last.lane.is_bulk() || (encodings.len() == 1 && last.sequence > proposed.sequence + 1) {
+            return self.forward_batch(context, orderer, gossip, (peer, last.lane), encodings.pop()?);
         }
         self.drop_proposed_batches(context, orderer);
-        let proposed = orderer.get_proposed_tip(last.lane);
         let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
         let is_expected = last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
             && (context.peers.members - context.limited_members).contains(owner)
@@ -146,16 +152,17 @@ impl OverdueBatches {
         None
     }
 
-    /// Forwards a fragment from its owner to the leader. The leader verifies it, since it blames the owner for a forgery.
-    fn relay_fragment(
+    /// Forwards a batch from its owner to the leader. The leader verifies it, since it blames the owner for a forgery.
+    fn forward_batch(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         gossip: &mut Gossip,
-        (peer, owner): (ReplicaId, ReplicaId),
+        (peer, lane): (ReplicaId, LaneId),
         encoding: Bytes,
     ) -> Option<Batch> {
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
+        let owner = lane.get_owner();
         (context.peers.members - context.limited_members).contains(owner).then_some(())?;
         if leader == context.id {
             gossip
@@ -164,10 +171,11 @@ impl OverdueBatches {
             let batch = Batch::decode(context.membership.group_id, encoding).ok()?;
             return batch.verify_signature(context.membership).then_some(batch);
         }
-        if peer == owner && now >= self.next_fragment_at[owner.to_index()] {
+        let next_forward_at = &mut self.next_forward_at[usize::from(lane.is_bulk())];
+        if peer == owner && now >= next_forward_at[owner.to_index()] {
             // The owners share one rate, so `f` of them cannot load the leader through every member.
-            let owner_count = 1 + self.next_fragment_at.iter().filter(|&&due_at| due_at > now).count();
-            self.next_fragment_at[owner.to_index()] =
+            let owner_count = 1 + next_forward_at.iter().filter(|&&due_at| due_at > now).count();
+            next_forward_at[owner.to_index()] =
                 now + OVERDUE_INTERVAL.mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE * owner_count as f64);
             if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN) {
                 gossip.send_batch(leader, Channel::Batch, &encode(&vec![encoding]).into(), true);

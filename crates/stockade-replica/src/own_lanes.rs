@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -24,7 +25,7 @@ use crate::{
     Admission, DropCause, Output,
     cadence::{Cadence, get_tolerance},
     durability::Synced,
-    overdue::{encode_chain, get_chain_interval},
+    overdue::{encode_chain, get_chain_interval, select_chain},
     queue_delay::QueueDelay,
     tuning::*,
     wire::Gossip,
@@ -32,6 +33,17 @@ use crate::{
 
 /// A batch is normally final within about this many block intervals.
 const COMMIT_INTERVALS: u64 = 8;
+
+/// The progress of one lane's batches through relays.
+#[derive(Debug, Default)]
+struct RelayCursor {
+    /// The last batch that was sent.
+    sequence: u64,
+    /// The number of passes over the unproposed batches.
+    pass_count: u64,
+    /// When the relays accept the next batches.
+    due_at: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnLanes {
@@ -78,11 +90,11 @@ pub(crate) struct OwnLanes {
     max_unproposed_bulk_bytes: u64,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
-    /// Without a link to the leader: the last fragment that was sent through a relay, the number of passes over the
-    /// unproposed ones, and when the relays accept the next ones.
-    relayed_sequence: u64,
-    relay_pass_count: u64,
-    next_relay_at: Instant,
+    /// The main lane's sequences from the end of an overdue chain to the last one sent to a member since. While the
+    /// proposed sequence is among them, the leader orders only what the members hand to it.
+    indirect_sequences: Range<u64>,
+    /// Of the main lane and of the bulk lane.
+    relay_cursors: [RelayCursor; 2],
     /// Admitted messages that this replica will not save, until the end of the step.
     dropped_ids: BTreeMap<DropCause, Vec<Digest>>,
 }
@@ -452,6 +464,7 @@ impl OwnLanes {
     pub fn restart_sending(&mut self, now: Instant) {
         self.resend_batches();
         self.turn = (0, now);
+        self.indirect_sequences = 0..0;
         (self.queue_delays, self.bulk_wait, self.bulk_unexcused_since) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
@@ -484,8 +497,9 @@ impl OwnLanes {
         fair_round: Option<Duration>,
     ) {
         self.update_bulk_wait(context, orderer, fair_round.is_some());
-        if !has_leader_link(context, orderer) && context.now.instant >= self.next_relay_at {
-            self.send_fragments_to_relays(context, orderer, gossip);
+        if !has_leader_link(context, orderer) && context.now.instant >= self.relay_cursors[1].due_at {
+            let tip = orderer.get_proposed_tip(LaneId::bulk_of(context.id));
+            self.send_batches_to_relays(context, orderer, gossip, tip.lane, tip.sequence);
         }
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
@@ -535,11 +549,22 @@ impl OwnLanes {
             // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
             let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
                 && self.next_overdue_at > Instant::default();
-            let chain = encode_chain(self.senders[0].get_batches_after(sequence).take(if is_repeated {
-                usize::MAX
+            let max_count = if is_repeated { usize::MAX } else { 1 };
+            let batches: Vec<_> =
+                select_chain(self.senders[0].get_batches_after(sequence)).take(max_count).collect();
+            let last_sequence = batches.last().map_or(sequence, |batch| batch.header.sequence);
+            let chain = encode_chain(batches);
+            if fair_round.is_some() {
+                // A correct leader can hold the further batches, and make them wait.
+                self.indirect_sequences = 0..0;
+            } else if sequence >= self.indirect_sequences.end {
+                self.indirect_sequences = last_sequence..last_sequence + 1;
+                self.relay_cursors[0].sequence = last_sequence;
+                self.relay_cursors[0].due_at = now + OVERDUE_INTERVAL;
             } else {
-                1
-            }));
+                self.indirect_sequences.end = self.indirect_sequences.end.max(last_sequence + 1);
+                self.relay_cursors[0].sequence = self.relay_cursors[0].sequence.max(last_sequence);
+            }
             self.next_overdue_at = now + get_chain_interval(chain.len());
             context
                 .peers
@@ -549,24 +574,48 @@ impl OwnLanes {
         }
     }
 
-    /// Sends each other member one unproposed fragment for the leader. No acknowledgement arrives, so the fragments are
-    /// repeated, in each pass through other relays.
-    fn send_fragments_to_relays(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
-        let proposed_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
-        let mut first_sequence = self.relayed_sequence.max(proposed_sequence) + 1;
-        if self.senders[1].get_batch(first_sequence).is_none() {
-            (first_sequence, self.relay_pass_count) = (proposed_sequence + 1, self.relay_pass_count + 1);
+    /// Sends the main lane's backlog through relays, while the leader orders only what the members hand to it.
+    pub fn relay_backlog(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
+        let (now, tip) = (context.now.instant, orderer.get_proposed_tip(LaneId::main_of(context.id)));
+        if self.indirect_sequences.contains(&tip.sequence)
+            && now >= self.relay_cursors[0].due_at
+            && self
+                .unproposed
+                .front()
+                .is_some_and(|&(_, published_at)| now - published_at >= OVERDUE_INTERVAL)
+        {
+            // A member takes the batch after the tip for an overdue chain, which all members must get at once.
+            self.send_batches_to_relays(context, orderer, gossip, tip.lane, tip.sequence + 1);
+            self.indirect_sequences.end = self.indirect_sequences.end.max(self.relay_cursors[0].sequence + 1);
+        }
+    }
+
+    /// Sends each other member one batch of `lane` above `base_sequence` for the leader. No acknowledgement arrives, so
+    /// the batches are repeated, in each pass through other relays.
+    fn send_batches_to_relays(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        lane: LaneId,
+        base_sequence: u64,
+    ) {
+        let index = usize::from(lane.is_bulk());
+        let (sender, cursor) = (&self.senders[index], &mut self.relay_cursors[index]);
+        let mut first_sequence = cursor.sequence.max(base_sequence) + 1;
+        if sender.get_batch(first_sequence).is_none() {
+            (first_sequence, cursor.pass_count) = (base_sequence + 1, cursor.pass_count + 1);
         }
         let relays: Vec<_> = context
             .select_responsive_members()
             .without(orderer.get_leader(context.membership))
             .iter()
             .collect();
-        for fragment in self.senders[1].get_batches_after(first_sequence - 1).take(relays.len()) {
-            self.relayed_sequence = fragment.header.sequence;
-            self.next_relay_at = context.now.instant + OVERDUE_INTERVAL;
-            let relay = relays[(self.relayed_sequence + self.relay_pass_count) as usize % relays.len()];
-            gossip.send_batch(relay, Channel::Bulk, &encode_chain([fragment]), true);
+        for batch in sender.get_batches_after(first_sequence - 1).take(relays.len()) {
+            cursor.sequence = batch.header.sequence;
+            cursor.due_at = context.now.instant + OVERDUE_INTERVAL;
+            let relay = relays[(cursor.sequence + cursor.pass_count) as usize % relays.len()];
+            gossip.send_batch(relay, Channel::Bulk, &encode_chain([batch]), true);
         }
     }
 

@@ -207,6 +207,7 @@ impl Replica {
     fn watch_leader(&mut self) {
         if self.group.is_in_newest_epoch(&self.orderer) {
             let context = self.group.to_context();
+            self.own_lanes.relay_backlog(&context, &self.orderer, &mut self.gossip);
             let (relayed_at, facts) = (
                 self.overdue.relay_batches(&context, &self.orderer, &mut self.gossip),
                 self.get_lane_facts(),

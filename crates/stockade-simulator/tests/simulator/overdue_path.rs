@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::Frame;
-use stockade_simulator::adversaries::create_overdue_frame;
+use stockade_replica::{Admission, wire::Frame};
+use stockade_simulator::{Fault, adversaries::create_overdue_frame};
 use stockade_types::Batch;
 
 use crate::script::*;
@@ -56,5 +56,27 @@ fn accepts_a_bounded_rate_of_chains_from_one_owner() -> TestResult {
         let batch_count = get_main_tip(&simulation, 3).sequence - first_sequence;
         assert!((max_batch_count / 2..=max_batch_count).contains(&batch_count), "batch_count={batch_count}");
     }
+    Ok(())
+}
+
+/// Host 1 has no link to an honest leader, and the hosts from 9 on forward nothing.
+#[test]
+fn relays_a_backlog_beside_f_silent_relays_only_until_the_link_to_the_leader_returns() -> TestResult {
+    let mut config = create_wide_area_config(13);
+    config.parameters.capacity_bytes_per_s = 32_000_000;
+    let mut simulation = start_steady_group(config)?;
+    simulation.apply_fault(Fault::BlockPaths { senders: vec![0, 1], receivers: vec![0, 1] })?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        sender < 9 || !matches!(frame, Frame::OverdueBatch(_))
+    });
+    (0..50).for_each(|_| assert_eq!(offer_payload(&mut simulation, 1, 30_000), Admission::Admitted));
+    simulation.run_for(Duration::from_secs(10))?;
+    assert_eq!(simulation.get_status(1).unwrap().message_count, 50);
+    simulation.apply_fault(Fault::UnblockPaths)?;
+    simulation.run_for(Duration::from_secs(3))?;
+    let frames = FrameLog::install(&mut simulation, |_, _, _| true);
+    run_load(&mut simulation, &[1], 1_000, 50)?;
+    assert!(!frames.has_frame(|_, frame| matches!(frame, Frame::OverdueBatch(_))));
+    assert_eq!(get_highest_view(&simulation), 0);
     Ok(())
 }

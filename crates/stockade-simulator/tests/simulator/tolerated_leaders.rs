@@ -9,7 +9,7 @@ use stockade_replica::{
     wire::{Control, Frame},
 };
 use stockade_simulator::{Config, Simulation, Violation, adversaries::*};
-use stockade_types::{Batch, Instant, MAX_PAYLOAD_BYTES, Message, Parameters};
+use stockade_types::{Batch, Channel, Instant, MAX_PAYLOAD_BYTES, Message, Parameters};
 
 use crate::script::*;
 
@@ -197,13 +197,14 @@ fn replaces_a_leader_that_holds_every_lane_at_the_overdue_rate() {
     assert!(get_highest_view(&simulation) > 0, "the leader still throttles every lane after 15 s");
 }
 
-/// Host 1 admits a burst of 50 messages of 30 kB. If `drops_batches`, the leader gets its lane only as overdue batches.
-fn check_burst_latency(drops_batches: bool) {
+/// Host 1 admits a burst of 50 messages of 30 kB. `is_dropped` gets the sender, the channel and each frame to the leader.
+fn check_burst_latency(is_dropped: fn(usize, Channel, Frame) -> bool) {
     let mut config = create_wide_area_config(4);
     config.parameters.capacity_bytes_per_s = 32_000_000;
     let mut simulation = start_steady_group(config).unwrap();
-    FrameLog::install(&mut simulation, move |sender, _, frame| {
-        !(drops_batches && sender == 1 && matches!(frame, Frame::Batch(_)))
+    simulation.set_frame_filter(move |envelope| {
+        let frame = Frame::decode(envelope.frame.clone()).unwrap();
+        envelope.receiver != LEADER || !is_dropped(envelope.sender, envelope.channel, frame)
     });
     (0..50).for_each(|_| assert_eq!(offer_payload(&mut simulation, 1, 30_000), Admission::Admitted));
     simulation.run_for(Duration::from_secs(10)).unwrap();
@@ -212,13 +213,23 @@ fn check_burst_latency(drops_batches: bool) {
 
 #[test]
 fn saves_a_burst_within_10_seconds_under_an_honest_leader() {
-    check_burst_latency(false);
+    check_burst_latency(|_, _, _| false);
 }
 
 #[test]
-#[should_panic(expected = "the burst is not saved after 10 s")]
 fn saves_a_burst_within_10_seconds_although_the_leader_drops_the_batches_of_its_lane() {
-    check_burst_latency(true);
+    check_burst_latency(|sender, _, frame| sender == 1 && matches!(frame, Frame::Batch(_)));
+}
+
+/// The leader orders only the overdue chains, for which every member is a witness.
+#[test]
+#[should_panic(expected = "the burst is not saved after 10 s")]
+fn saves_a_burst_within_10_seconds_although_the_leader_also_drops_forwarded_batches() {
+    check_burst_latency(|sender, channel, frame| match frame {
+        Frame::Batch(_) => sender == 1,
+        Frame::OverdueBatch(_) => channel != Channel::Protected,
+        _ => false,
+    });
 }
 
 /// Runs each attack for 20 s and prints the view and the latency of the last 12 s.
