@@ -43,6 +43,11 @@ pub(crate) fn encode_chain<'a>(batches: impl IntoIterator<Item = &'a Arc<Batch>>
     encode(&select_chain(batches).map(|batch| &batch.encoding).collect::<Vec<_>>()).into()
 }
 
+/// Returns the content of an overdue frame that is only forwarded. An empty element replaces the batch's ancestors.
+pub(crate) fn encode_forwarded_batch(encoding: &Bytes) -> Bytes {
+    encode(&vec![&Bytes::new(), encoding]).into()
+}
+
 /// Returns the time after a chain of `size_bytes` in which its owner shows no other. It bounds bytes and signatures.
 pub(crate) fn get_chain_interval(size_bytes: usize) -> Duration {
     (OVERDUE_INTERVAL.mul_f64(size_bytes as f64 / MAX_CHAIN_BYTES as f64))
@@ -99,11 +104,11 @@ impl OverdueBatches {
         let mut encodings = is_usable.then(|| borsh::from_slice::<Vec<Bytes>>(&encoding))?.ok()?;
         let last = Batch::decode_header(encodings.last()?).ok()?;
         let (now, membership, owner) = (context.now.instant, context.membership, last.lane.get_owner());
-        let proposed = orderer.get_proposed_tip(last.lane);
-        if last.lane.is_bulk() || (encodings.len() == 1 && last.sequence > proposed.sequence + 1) {
+        if last.lane.is_bulk() || encodings[0].is_empty() {
             return self.forward_batch(context, orderer, gossip, (peer, last.lane), encodings.pop()?);
         }
         self.drop_proposed_batches(context, orderer);
+        let proposed = orderer.get_proposed_tip(last.lane);
         let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
         let is_expected = last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
             && (context.peers.members - context.limited_members).contains(owner)
@@ -178,7 +183,7 @@ impl OverdueBatches {
             next_forward_at[owner.to_index()] =
                 now + OVERDUE_INTERVAL.mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE * owner_count as f64);
             if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN) {
-                gossip.send_batch(leader, Channel::Batch, &encode(&vec![encoding]).into(), true);
+                gossip.send_batch(leader, Channel::Batch, &encode_forwarded_batch(&encoding), true);
             }
         }
         None

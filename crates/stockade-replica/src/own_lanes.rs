@@ -25,7 +25,7 @@ use crate::{
     Admission, DropCause, Output,
     cadence::{Cadence, get_tolerance},
     durability::Synced,
-    overdue::{encode_chain, get_chain_interval, select_chain},
+    overdue::{encode_chain, encode_forwarded_batch, get_chain_interval, select_chain},
     queue_delay::QueueDelay,
     tuning::*,
     wire::Gossip,
@@ -130,6 +130,17 @@ fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
     let leader = orderer.get_leader(context.membership);
     let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
     leader == context.id || context.peers[leader].heard_at.is_some_and(is_recent)
+}
+
+/// Returns the time from the admission of a small message until its proposal is normally seen.
+fn get_normal_wait(context: &Context, orderer: &Orderer) -> Duration {
+    // A proposal that has to be requested is seen late, although its batches did not wait.
+    let request_delay = if orderer.is_starved() { 2 * context.timing.round_trip } else { Duration::ZERO };
+    // One interval for the seal, and one for the block.
+    context.get_round_trip(orderer.get_leader(context.membership))
+        + 2 * orderer.get_paced_interval(context)
+        + 2 * context.timing.processing_delay
+        + request_delay
 }
 
 impl OwnLanes {
@@ -498,19 +509,12 @@ impl OwnLanes {
     ) {
         self.update_bulk_wait(context, orderer, fair_round.is_some());
         if !has_leader_link(context, orderer) && context.now.instant >= self.relay_cursors[1].due_at {
-            let tip = orderer.get_proposed_tip(LaneId::bulk_of(context.id));
-            self.send_batches_to_relays(context, orderer, gossip, tip.lane, tip.sequence);
+            self.send_batches_to_relays(context, orderer, gossip, LaneId::bulk_of(context.id));
         }
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
-        // One interval for the seal, and one for the block.
-        let mut normal_wait =
-            context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
-        if orderer.is_starved() {
-            // A proposal that has to be requested is seen late, although its batches did not wait.
-            normal_wait += 2 * context.timing.round_trip;
-        }
+        let normal_wait = get_normal_wait(context, orderer);
         let bulk_tip = orderer.get_proposed_tip(LaneId::bulk_of(context.id));
         let lanes = [(tip, normal_wait), (bulk_tip, normal_wait + BULK_TRANSFER_ALLOWANCE)];
         for (queue_delay, (tip, normal_wait)) in self.queue_delays.iter_mut().zip(lanes) {
@@ -546,65 +550,73 @@ impl OwnLanes {
             && now >= self.next_overdue_at
             && self.unproposed.front().is_some_and(is_overdue)
         {
-            // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
-            let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
-                && self.next_overdue_at > Instant::default();
-            let max_count = if is_repeated { usize::MAX } else { 1 };
-            let batches: Vec<_> =
-                select_chain(self.senders[0].get_batches_after(sequence)).take(max_count).collect();
-            let last_sequence = batches.last().map_or(sequence, |batch| batch.header.sequence);
-            let chain = encode_chain(batches);
-            if fair_round.is_some() {
-                // A correct leader can hold the further batches, and make them wait.
-                self.indirect_sequences = 0..0;
-            } else if sequence >= self.indirect_sequences.end {
-                self.indirect_sequences = last_sequence..last_sequence + 1;
-                self.relay_cursors[0].sequence = last_sequence;
-                self.relay_cursors[0].due_at = now + OVERDUE_INTERVAL;
-            } else {
-                self.indirect_sequences.end = self.indirect_sequences.end.max(last_sequence + 1);
-                self.relay_cursors[0].sequence = self.relay_cursors[0].sequence.max(last_sequence);
-            }
-            self.next_overdue_at = now + get_chain_interval(chain.len());
-            context
-                .peers
-                .members
-                .iter()
-                .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+            self.show_overdue_chain(context, gossip, sequence);
+        }
+        if fair_round.is_some() && has_leader_link(context, orderer) {
+            // A correct leader can hold the further batches, and make them wait.
+            self.indirect_sequences = 0..0;
         }
     }
 
-    /// Sends the main lane's backlog through relays, while the leader orders only what the members hand to it.
+    /// Sends the main lane's batches after the proposed `sequence` to all members.
+    fn show_overdue_chain(&mut self, context: &Context, gossip: &mut Gossip, sequence: u64) {
+        let now = context.now.instant;
+        // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
+        let is_repeated =
+            now < self.next_overdue_at + 2 * OVERDUE_INTERVAL && self.next_overdue_at > Instant::default();
+        let max_count = if is_repeated { usize::MAX } else { 1 };
+        let batches: Vec<_> =
+            select_chain(self.senders[0].get_batches_after(sequence)).take(max_count).collect();
+        let last_sequence = batches.last().map_or(sequence, |batch| batch.header.sequence);
+        let (chain, cursor) = (encode_chain(batches), &mut self.relay_cursors[0]);
+        if sequence >= self.indirect_sequences.end {
+            self.indirect_sequences.start = last_sequence;
+            *cursor = RelayCursor { due_at: now + OVERDUE_INTERVAL, ..RelayCursor::default() };
+        }
+        self.indirect_sequences.end = self.indirect_sequences.end.max(last_sequence + 1);
+        cursor.sequence = cursor.sequence.max(last_sequence);
+        self.next_overdue_at = now + get_chain_interval(chain.len());
+        context
+            .peers
+            .members
+            .iter()
+            .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+    }
+
+    /// Sends the main lane's backlog through the members, while the leader orders only what they hand to it. Such a
+    /// leader can be idle, so this does not wait for its blocks.
     pub fn relay_backlog(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
         let (now, tip) = (context.now.instant, orderer.get_proposed_tip(LaneId::main_of(context.id)));
-        if self.indirect_sequences.contains(&tip.sequence)
-            && now >= self.relay_cursors[0].due_at
-            && self
-                .unproposed
-                .front()
-                .is_some_and(|&(_, published_at)| now - published_at >= OVERDUE_INTERVAL)
-        {
-            // A member takes the batch after the tip for an overdue chain, which all members must get at once.
-            self.send_batches_to_relays(context, orderer, gossip, tip.lane, tip.sequence + 1);
+        let is_old = |&(_, published_at): &(u64, Instant)| {
+            now - published_at >= get_normal_wait(context, orderer) + OVERDUE_INTERVAL
+        };
+        if !(self.indirect_sequences.contains(&tip.sequence) && self.unproposed.front().is_some_and(is_old)) {
+            return;
+        }
+        if now >= self.next_overdue_at {
+            self.show_overdue_chain(context, gossip, tip.sequence);
+        }
+        if now >= self.relay_cursors[0].due_at {
+            self.send_batches_to_relays(context, orderer, gossip, tip.lane);
             self.indirect_sequences.end = self.indirect_sequences.end.max(self.relay_cursors[0].sequence + 1);
         }
     }
 
-    /// Sends each other member one batch of `lane` above `base_sequence` for the leader. No acknowledgement arrives, so
-    /// the batches are repeated, in each pass through other relays.
+    /// Sends each other member one unproposed batch of `lane` for the leader. No acknowledgement arrives, so the
+    /// batches are repeated, in each pass through other relays.
     fn send_batches_to_relays(
         &mut self,
         context: &Context,
         orderer: &Orderer,
         gossip: &mut Gossip,
         lane: LaneId,
-        base_sequence: u64,
     ) {
+        let proposed_sequence = orderer.get_proposed_tip(lane).sequence;
         let index = usize::from(lane.is_bulk());
         let (sender, cursor) = (&self.senders[index], &mut self.relay_cursors[index]);
-        let mut first_sequence = cursor.sequence.max(base_sequence) + 1;
+        let mut first_sequence = cursor.sequence.max(proposed_sequence) + 1;
         if sender.get_batch(first_sequence).is_none() {
-            (first_sequence, cursor.pass_count) = (base_sequence + 1, cursor.pass_count + 1);
+            (first_sequence, cursor.pass_count) = (proposed_sequence + 1, cursor.pass_count + 1);
         }
         let relays: Vec<_> = context
             .select_responsive_members()
@@ -615,7 +627,7 @@ impl OwnLanes {
             cursor.sequence = batch.header.sequence;
             cursor.due_at = context.now.instant + OVERDUE_INTERVAL;
             let relay = relays[(cursor.sequence + cursor.pass_count) as usize % relays.len()];
-            gossip.send_batch(relay, Channel::Bulk, &encode_chain([batch]), true);
+            gossip.send_batch(relay, Channel::Bulk, &encode_forwarded_batch(&batch.encoding), true);
         }
     }
 
