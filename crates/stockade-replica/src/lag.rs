@@ -1,6 +1,7 @@
 //! How far this replica and its peers are behind the group.
 //!
-//! Invariant: a member within [`MAX_READY_LAG`] gets slices again once history stops reducing its lag.
+//! Invariant: a member within [`MAX_READY_LAG`], or within [`HISTORY_LAG_ROUND_TRIPS`] of its link, gets slices again
+//! once history stops reducing its lag.
 //! Rationale: slices take twice the payload of a downlink, and are of no use until the blocks below them have arrived.
 //! With one threshold for both directions, a member of a saturated group stayed at that threshold.
 //! Memory: one entry per replica id, and one per tick of [`MAX_READY_LAG`].
@@ -14,6 +15,9 @@ use crate::{group::Group, tuning::*};
 pub(crate) const MAX_READY_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS);
 /// A member within this lag has caught up.
 pub(crate) const MAX_LIVE_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS / 4);
+
+/// History trails the group by up to three round trips, and a stated height is another one old.
+const HISTORY_LAG_ROUND_TRIPS: u32 = 4;
 
 fn to_block_count(group: &Group, duration: Duration) -> u64 {
     duration.as_millis() as u64 / group.membership.epoch.parameters.block_interval_ms
@@ -43,18 +47,21 @@ impl SkippedMembers {
     }
 
     pub fn update_members(&mut self, group: &Group, final_height: u64) -> MemberSet {
-        let (now, lagging) = (group.now.instant, select_lagging_members(group, final_height));
+        let now = group.now.instant;
         let mut skipped = MemberSet::EMPTY;
         for member in group.peers.members.iter() {
-            let lag_blocks = final_height.saturating_sub(group.peers[member].position.height);
+            let peer = &group.peers[member];
+            let lag_blocks = final_height.saturating_sub(peer.position.height);
+            // A member gains nothing by inflating its round trip, since it could state the current height instead.
+            let max_lag = MAX_READY_LAG.max(peer.measured_round_trip.saturating_mul(HISTORY_LAG_ROUND_TRIPS));
             let least_lag = &mut self.least_lags[member.to_index()];
-            if lagging.contains(member)
+            if lag_blocks > to_block_count(group, max_lag)
                 || least_lag.is_some_and(|(least_blocks, _)| lag_blocks < least_blocks)
             {
                 *least_lag = Some((lag_blocks, now));
             }
             least_lag.take_if(|&mut (_, reached_at)| {
-                lag_blocks <= to_block_count(group, MAX_LIVE_LAG) || now - reached_at > MAX_READY_LAG
+                lag_blocks <= to_block_count(group, MAX_LIVE_LAG) || now - reached_at > max_lag
             });
             if least_lag.is_some() {
                 skipped.insert(member);

@@ -58,6 +58,43 @@ fn keeps_an_honest_leader_at_round_trips_up_to_the_longest_of_a_link() -> TestRe
     Ok(())
 }
 
+/// Raises the round trips of host 3 under load, pauses it for `pause_s`, and runs until it is ready without history.
+fn check_distant_member(round_trip_ms: u64, pause_s: usize) -> TestResult {
+    let mut config = create_idle_config(4);
+    config.parameters.block_interval_ms = 40;
+    let mut simulation = start_steady_group(config)?;
+    (0..3).for_each(|host| simulation.set_round_trip(host, 3, Duration::from_millis(round_trip_ms)));
+    run_load(&mut simulation, &[1], 512, 250)?;
+    simulation.apply_fault(Fault::Pause(3))?;
+    run_load(&mut simulation, &[1], 512, 25 * pause_s)?;
+    simulation.apply_fault(Fault::Resume(3))?;
+    for _ in 0..6 {
+        run_load(&mut simulation, &[1], 512, 125)?;
+        let [nearby, distant] = [1, 3].map(|host| simulation.get_status(host).unwrap());
+        if distant.is_ready && (nearby.height - distant.height) * 40 < round_trip_ms {
+            return Ok(());
+        }
+    }
+    panic!("host 3 has not caught up after 30 s, round_trip_ms={round_trip_ms}");
+}
+
+#[test]
+fn distant_member_catches_up_under_load_after_a_pause() -> TestResult {
+    [1_000, 1_300, 1_700].into_iter().try_for_each(|round_trip_ms| check_distant_member(round_trip_ms, 3))
+}
+
+#[test]
+fn member_does_not_fall_behind_when_its_round_trip_rises_above_four_seconds() -> TestResult {
+    check_distant_member(4_400, 0)
+}
+
+/// History trails the group by more heights than a replica keeps proposals and votes for.
+#[test]
+#[should_panic(expected = "host 3 has not caught up after 30 s")]
+fn member_with_a_round_trip_above_two_seconds_catches_up_under_load() {
+    check_distant_member(2_500, 3).unwrap();
+}
+
 #[test]
 fn saves_messages_at_a_round_trip_above_four_seconds() {
     let mut config = create_idle_config(4);
