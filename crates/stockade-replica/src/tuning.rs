@@ -87,5 +87,5 @@ pub(crate) const DISSENT_DELAY_BLOCKS: usize = 8;
 pub(crate) const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
 /// A bounded step keeps the event loop responsive during a long catch-up.
 pub(crate) const MAX_SYNCED_BLOCKS_PER_STEP: usize = 64;
-/// Decoded bodies that are kept for a view or epoch that the replica is about to enter.
+/// Decoded bodies that are kept for a view or epoch that the replica is about to enter, or for their proposal.
 pub(crate) const MAX_EARLY_BODIES: usize = 4;

@@ -96,6 +96,14 @@ impl Orderer {
         })
     }
 
+    /// Returns whether `body` is canonical, and the signed proposal that verifies it has not arrived.
+    pub fn is_awaiting_proposal(&self, body: &BlockBody) -> bool {
+        let block = BlockId::from(body.proposal.to_block_ref());
+        body.is_canonical()
+            && block.height > self.get_final_height()
+            && self.blocks.get_proposal(block).is_none()
+    }
+
     /// Stores the batches of a known block, as far as each is a tip or the parent of the next one.
     pub(super) fn handle_canonical_body(&mut self, context: &Context, body: BlockBody) {
         let block = BlockId::from(body.proposal.to_block_ref());

@@ -384,7 +384,9 @@ impl Replica {
 
     fn handle_body(&mut self, body: BlockBody) {
         let position = (self.group.membership.epoch.number, self.orderer.get_view());
-        if (body.proposal.header.epoch, body.proposal.view) > position {
+        if (body.proposal.header.epoch, body.proposal.view) > position
+            || self.orderer.is_awaiting_proposal(&body)
+        {
             if self.early_bodies.len() == MAX_EARLY_BODIES {
                 self.early_bodies.pop_front();
             }
@@ -392,6 +394,10 @@ impl Replica {
         } else if self.group.is_in_newest_epoch(&self.orderer) {
             self.orderer.handle_body(&self.group.to_context(), body);
         }
+    }
+
+    fn handle_early_bodies(&mut self) {
+        std::mem::take(&mut self.early_bodies).into_iter().for_each(|body| self.handle_body(body));
     }
 
     fn handle_order_events(&mut self) {
@@ -461,7 +467,7 @@ impl Replica {
         self.own_lanes.restart_sending(self.group.now.instant);
         self.overdue.clear_batches();
         self.collect_own_batches();
-        std::mem::take(&mut self.early_bodies).into_iter().for_each(|body| self.handle_body(body));
+        self.handle_early_bodies();
         // The new view's rules have not run yet.
         self.group.request_wake_up(Some(self.group.now.instant));
     }

@@ -41,6 +41,21 @@ fn starved_member_needs_no_request_and_waits_no_round_trip() -> TestResult {
     Ok(())
 }
 
+/// Proposals are relayed on a stream and slices as datagrams, so the slices can arrive first.
+#[test]
+fn starved_member_keeps_a_recoded_body_that_arrives_before_its_proposal() -> TestResult {
+    let mut config = create_wide_area_config(4);
+    config.network.jitter = Duration::from_millis(10);
+    let mut simulation = start_steady_group(config)?;
+    starve_member(&mut simulation);
+    run_load(&mut simulation, &[1], 4_000, 40)?;
+    let frames = starve_member(&mut simulation);
+    run_load(&mut simulation, &[1], 4_000, 200)?;
+    assert!(frames.has_frame(|_, frame| is_recoded_symbol(frame)));
+    assert!(!frames.has_frame(|_, frame| is_repair_request(frame)));
+    Ok(())
+}
+
 /// A leader can give each member other signatures, and slices of different bytes do not combine.
 #[test]
 fn recoded_bodies_hold_no_signatures() -> TestResult {
