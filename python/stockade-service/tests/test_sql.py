@@ -515,15 +515,52 @@ def test_boolean_default_that_collides_in_a_unique_index_fails_no_start_or_block
     assert apply_statements(State(ScriptRunner(), path), 3).state_digest == outcome.state_digest
 
 
-@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
 def test_restore_keeps_a_boolean_default_that_collides_in_a_unique_index(tmp_path):
     state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
     check_copies(tmp_path, ScriptRunner(), state, 1)
 
 
 @pytest.mark.parametrize(
-    "name", ["by_value", pytest.param("by_pair", marks=pytest.mark.xfail(strict=True, raises=AssertionError))]
+    "script",
+    [
+        "DELETE FROM flags WHERE key = 2",
+        "CREATE UNIQUE INDEX unset ON flags (0 * key) WHERE is_set != 1; INSERT INTO flags VALUES (3, 0)",
+        """
+            ALTER TABLE flags ADD COLUMN "text,(" AS (max(key, 1));
+            ALTER TABLE flags ADD COLUMN text /* text, */ VARCHAR(1, 2) DEFAULT FALSE CHECK (text = 0);
+            CREATE UNIQUE INDEX by_text ON flags (text) WHERE key > 1;
+            INSERT INTO flags VALUES (3, 0, 0)
+        """,
+    ],
 )
+def test_restore_keeps_the_integers_and_the_constraints_of_a_text_column(tmp_path, script):
+    state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
+    assert apply_statements(state, 2, script).results == [b"done"]
+    copy = check_copies(tmp_path, ScriptRunner(), state, 2)
+    with pytest.raises(ValueError):
+        copy.restore_snapshot(9, io.BytesIO(encode_snapshot(state) + b"malformed"))
+    block = [f"INSERT INTO flags (key, is_set) VALUES ({key}, {value})" for key, value in [(7, 1), (8, 5), (9, 5)]]
+    assert apply_statements(copy, 4, *block) == apply_statements(state, 5, *block)
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.IntegrityError)
+def test_restore_keeps_a_colliding_boolean_default_after_an_update_of_another_column(tmp_path):
+    state = State(ScriptRunner(), create_released_database(tmp_path, COLLIDING_DEFAULT_SCRIPT))
+    apply_statements(state, 2, "ALTER TABLE flags ADD COLUMN other; UPDATE flags SET other = 1")
+    check_copies(tmp_path, ScriptRunner(), state, 2)
+
+
+def test_released_snapshot_with_boolean_defaults_gives_the_state_of_an_upgraded_database(tmp_path):
+    initial_rows = COLLIDING_DEFAULT_SCRIPT.replace("(1);", "(0), (1);").replace("(is_set)", "(is_set) WHERE key > 0")
+    service = ScriptRunner(f"{StatementRunner.schema}{initial_rows};")
+    upgraded = State(service, create_released_database(tmp_path, initial_rows))
+    restored, rows = State(service, tmp_path / "restored"), b'["flags", 0, 1]\n["flags", 1, 1]\n["flags", 2, "1"]\n'
+    restored.restore_snapshot(1, io.BytesIO((RELEASED_DIRECTORY / "snapshot").read_bytes() + rows))
+    assert restored.answer_query(b"SELECT * FROM flags ORDER BY key") == b"[(0, '1'), (1, 1), (2, '1')]"
+    assert encode_snapshot(restored) == encode_snapshot(upgraded)
+
+
+@pytest.mark.parametrize("name", ["by_value", "by_pair"])
 def test_rebuilt_index_keeps_the_digests_equal_if_the_schema_has_other_whitespace(tmp_path, name):
     statements = {
         "by_value": "CREATE INDEX by_value ON items (value)",
@@ -538,7 +575,6 @@ def test_rebuilt_index_keeps_the_digests_equal_if_the_schema_has_other_whitespac
     assert apply_statements(upgraded, 2, rebuild) == apply_statements(restored, 2, rebuild)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
 def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released_database(tmp_path):
     script = "DROP TRIGGER copy; CREATE TRIGGER copy AFTER INSERT ON items BEGIN SELECT 1; END"
     upgraded = State(ScriptRunner(), create_released_database(tmp_path, script))
@@ -546,6 +582,116 @@ def test_restore_keeps_an_initial_trigger_that_a_message_recreated_in_a_released
     restored.restore_snapshot(1, io.BytesIO(encode_snapshot(upgraded)))
     insert = "INSERT INTO items VALUES ('new', 0)"
     assert apply_statements(upgraded, 2, insert) == apply_statements(restored, 2, insert)
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "DROP INDEX by_value; CREATE INDEX by_value ON items (value)",
+        "DROP INDEX by_value; CREATE INDEX by_value ON items (value DESC)",
+        pytest.param(
+            "CREATE INDEX IF NOT EXISTS by_pair ON items (value,key)",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError),
+        ),
+    ],
+)
+def test_created_index_keeps_the_digests_equal_if_the_schema_gained_one(tmp_path, script):
+    text = f"{StatementRunner.schema}; CREATE INDEX by_value ON items (value);"
+    State(ScriptRunner(text), tmp_path / "earlier")
+    service = ScriptRunner(text + "CREATE INDEX by_pair ON items (value, key);")
+    earlier, later = State(service, tmp_path / "earlier"), State(service, tmp_path / "later")
+    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
+
+
+@pytest.mark.parametrize("options", ["", ", STRICT"])
+@pytest.mark.parametrize("kind", ["BLOB", "TEXT", "INT", "REAL", "ANY"])
+def test_restore_keeps_the_default_of_an_added_column_whatever_its_type(tmp_path, kind, options):
+    defaults = [
+        "''",
+        "'5'",
+        "'5.0'",
+        "5",
+        "-5",
+        "5.0",
+        "-0.0",
+        "1.5",
+        "1e18",
+        "0x10",
+        "x'00'",
+        "TRUE",
+        "word",
+        "9" * 19,
+    ]
+    script = f"CREATE TABLE new (key INT PRIMARY KEY) WITHOUT ROWID{options}; INSERT INTO new VALUES (1);" + "".join(
+        f"ALTER TABLE new ADD COLUMN c{index} {kind} NOT NULL DEFAULT {value};" for index, value in enumerate(defaults)
+    )
+    state = State(ScriptRunner(), tmp_path / "state")
+    assert apply_statements(state, 1, script).results == [b"done"]
+    copy = check_copies(tmp_path, ScriptRunner(), state, 1)
+    for query in (b"SELECT * FROM new", b"SELECT type FROM pragma_table_info('new')"):
+        assert copy.answer_query(query) == state.answer_query(query)
+
+
+TRIGGER_SCHEMA = ORDER_SCHEMA.replace("PRAGMA foreign_keys = ON;", "") + "".join(
+    f"CREATE {definition};" for definition in ORDERED_OBJECTS["TRIGGER"].values()
+)
+RECREATE_MAIL, RECREATE_PHONE = (
+    f"DROP TRIGGER {name}; CREATE {sql};" for name, sql in ORDERED_OBJECTS["TRIGGER"].items()
+)
+
+
+def upgrade_trigger_database(path, script, service):
+    """Open a database that 66b9789 created from `TRIGGER_SCHEMA`, and in which it then ran `script`."""
+    with contextlib.closing(sqlite3.connect(path)) as database:
+        progress_table = "CREATE TABLE stockade_progress AS SELECT 0 AS height, x'' AS group_id;"
+        database.executescript(TRIGGER_SCHEMA + progress_table + script)
+    return State(service, path)
+
+
+@pytest.mark.parametrize("was_restored", [False, True])
+@pytest.mark.parametrize(
+    "script",
+    [
+        RECREATE_MAIL,
+        RECREATE_PHONE,
+        RECREATE_PHONE.replace("'phone'", "'PHONE'"),
+        RECREATE_MAIL.replace("'mail'", "'mail -- 2'") + RECREATE_PHONE,
+        "ALTER TABLE events RENAME TO history",
+    ],
+)
+def test_upgraded_restored_and_replayed_databases_fire_the_same_triggers(tmp_path, script, was_restored):
+    service, restore_script = ScriptRunner(TRIGGER_SCHEMA), RECREATE_MAIL + RECREATE_PHONE if was_restored else ""
+    upgraded = upgrade_trigger_database(tmp_path / "state", restore_script + script, service)
+    restored, replayed = State(service, tmp_path / "restored"), State(service, tmp_path / "replayed")
+    restored.restore_snapshot(0, io.BytesIO(encode_snapshot(upgraded)))
+    apply_statements(replayed, 1, script)
+    deletion = "INSERT INTO users VALUES (1, 1, 1, 1); DELETE FROM users"
+    expected = apply_statements(replayed, 2, deletion)
+    assert apply_statements(upgraded, 1, deletion) == apply_statements(restored, 1, deletion) == expected
+
+
+@pytest.mark.parametrize(
+    ("script", "replacement"), [(RECREATE_MAIL + RECREATE_PHONE, "begin -- it's\n /* ' */"), ("", "BEGIN SELECT 1;")]
+)
+def test_trigger_that_was_edited_in_the_schema_does_not_change_the_digest(tmp_path, script, replacement):
+    service = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", replacement))
+    assert apply_statements(upgrade_trigger_database(tmp_path / "state", script, service), 1).state_digest == bytes(32)
+
+
+@pytest.mark.parametrize("step", ["restore", "boolean_default", "rejected_rebuild"])
+def test_recreated_trigger_keeps_the_digests_equal_if_the_schema_was_edited(tmp_path, step):
+    State(ScriptRunner(TRIGGER_SCHEMA), tmp_path / "earlier")
+    service, outcomes = ScriptRunner(TRIGGER_SCHEMA.replace("BEGIN", "BEGIN SELECT 1;")), []
+    scripts = {
+        "boolean_default": BOOLEAN_DEFAULT_SCRIPT,
+        "rejected_rebuild": RECREATE_PHONE + "INSERT INTO events VALUES (1, 1), (1, 1)",
+    }
+    for name in ("earlier", "later"):
+        state = State(service, tmp_path / name)
+        if step == "restore":
+            state.restore_snapshot(0, io.BytesIO(encode_snapshot(state)))
+        outcomes.append([apply_statements(state, 1, scripts.get(step, "")), apply_statements(state, 2, RECREATE_PHONE)])
+    assert outcomes[0] == outcomes[1]
 
 
 @pytest.mark.xfail(strict=True, raises=ValueError)
