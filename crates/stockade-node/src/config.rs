@@ -113,6 +113,7 @@ pub struct TransportOverrides {
     pub peer_packets_per_s: Option<u64>,
     pub peer_datagrams_per_s: Option<u64>,
     pub peer_handshakes_per_s: Option<u64>,
+    pub extra_duplicates_per_s: Option<u64>,
     pub throttled_bytes_per_s: Option<u64>,
     pub throttled_packets_per_s: Option<u64>,
     pub sync_bytes_per_s: Option<u64>,
@@ -303,6 +304,9 @@ impl NodeConfig {
             peer_packets_per_s: overrides.peer_packets_per_s.unwrap_or(default.peer_packets_per_s),
             peer_datagrams_per_s: overrides.peer_datagrams_per_s.unwrap_or(default.peer_datagrams_per_s),
             peer_handshakes_per_s: overrides.peer_handshakes_per_s.unwrap_or(default.peer_handshakes_per_s),
+            extra_duplicates_per_s: overrides
+                .extra_duplicates_per_s
+                .unwrap_or(default.extra_duplicates_per_s),
             throttled_bytes_per_s: overrides.throttled_bytes_per_s.unwrap_or(default.throttled_bytes_per_s),
             throttled_packets_per_s: overrides
                 .throttled_packets_per_s

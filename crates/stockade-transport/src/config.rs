@@ -66,6 +66,8 @@ pub struct Limits {
     pub peer_datagrams_per_s: u64,
     /// Handshakes accepted from one member. All unadvertised addresses together get five times as many.
     pub peer_handshakes_per_s: u64,
+    /// Duplicates beyond three per packet, from all members together, that do not count toward `peer_packets_per_s`.
+    pub extra_duplicates_per_s: u64,
     /// Replaces `peer_bytes_per_s` for reads from a throttled member.
     pub throttled_bytes_per_s: u64,
     /// Replaces `peer_packets_per_s` and `peer_datagrams_per_s` for reads from a throttled member.
@@ -106,6 +108,7 @@ impl Default for Limits {
             peer_packets_per_s: 800,
             peer_datagrams_per_s: 600,
             peer_handshakes_per_s: 2,
+            extra_duplicates_per_s: 40_000,
             throttled_bytes_per_s: 256_000,
             throttled_packets_per_s: 200,
             uplink_bytes_per_s: 125_000_000,
@@ -131,11 +134,12 @@ impl Limits {
         const GIB: u128 = 1 << 30;
         let unbounded = u128::from(u64::MAX);
         let udp_payload_bytes = self.max_udp_payload_bytes.into();
-        let ranges: [(&'static str, u128, u128, u128); 17] = [
+        let ranges: [(&'static str, u128, u128, u128); 18] = [
             ("peer_bytes_per_s", self.peer_bytes_per_s.into(), 100_000, unbounded),
             ("peer_packets_per_s", self.peer_packets_per_s.into(), 400, unbounded),
             ("peer_datagrams_per_s", self.peer_datagrams_per_s.into(), 300, unbounded),
             ("peer_handshakes_per_s", self.peer_handshakes_per_s.into(), 1, unbounded),
+            ("extra_duplicates_per_s", self.extra_duplicates_per_s.into(), 1, unbounded),
             ("throttled_bytes_per_s", self.throttled_bytes_per_s.into(), 10_000, unbounded),
             ("throttled_packets_per_s", self.throttled_packets_per_s.into(), 10, unbounded),
             ("uplink_bytes_per_s", self.uplink_bytes_per_s.into(), 100_000, unbounded),

@@ -26,6 +26,7 @@ pub(crate) struct Context {
     pub packet_buffer: Vec<u8>,
     pub packer: Packer,
     pub uplink: TokenBucket,
+    pub extra_duplicates: TokenBucket,
     pub unadvertised_handshakes: TokenBucket,
     /// Pays for replies to unadvertised addresses, so that an impostor cannot spend a member's quota.
     pub unadvertised_sends: SendQuota,

@@ -290,6 +290,7 @@ impl Peer {
             } else if let Some(link) = &mut self.link {
                 link.handle_datagram_packet(received, packet, &mut self.account, context, now);
             }
+            self.account.read_quota.refund_extra_duplicate(&mut context.extra_duplicates, now);
         }
         if has_quic_packets {
             self.last_packet_at = Some(now);

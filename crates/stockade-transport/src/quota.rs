@@ -7,6 +7,7 @@
 //! reaches the application refunds one, except in small plain datagrams. Useful traffic is then limited by bytes,
 //! while padding, retransmissions, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
 //! A sender cannot know that the network duplicates its packets, so [`MAX_DUPLICATES_PER_PACKET`] cost only bytes.
+//! So do further ones within `extra_duplicates_per_s`, which all members share.
 
 use std::time::{Duration, Instant};
 
@@ -56,6 +57,8 @@ pub(crate) struct ReadQuota {
     datagrams: TokenBucket,
     /// How many duplicates are refunded.
     duplicate_credit: usize,
+    /// The size of the packet that is being handled, if it is a duplicate beyond that credit.
+    extra_duplicate_bytes: Option<usize>,
     is_throttled: bool,
 }
 
@@ -66,6 +69,7 @@ impl ReadQuota {
             work: create_full_bucket(now),
             datagrams: create_full_bucket(now),
             duplicate_credit: 0,
+            extra_duplicate_bytes: None,
             is_throttled,
         };
         quota.apply_limits(limits);
@@ -118,11 +122,29 @@ impl ReadQuota {
     /// Refunds the work of a packet that was dropped before its decryption. It then costs [`PACKET_COST`] bytes or
     /// more, so that duplicates cannot exceed the packet rate of large datagrams.
     pub fn refund_duplicate(&mut self, size_bytes: usize) {
-        if self.duplicate_credit > 0 && !self.is_throttled {
-            self.duplicate_credit -= 1;
-            self.work.refund_tokens(PACKET_COST);
-            self.bytes.charge_tokens((PACKET_COST - size_bytes as f64).max(0.0));
+        if self.is_throttled {
+            return;
         }
+        if self.duplicate_credit > 0 {
+            self.duplicate_credit -= 1;
+            self.convert_work_to_bytes(size_bytes);
+        } else {
+            self.extra_duplicate_bytes = Some(size_bytes);
+        }
+    }
+
+    /// Refunds a duplicate beyond the member's credit, if `shared_quota` has a token. Call it after each packet.
+    pub fn refund_extra_duplicate(&mut self, shared_quota: &mut TokenBucket, now: Instant) {
+        if let Some(size_bytes) = self.extra_duplicate_bytes.take()
+            && shared_quota.try_charge_one(now)
+        {
+            self.convert_work_to_bytes(size_bytes);
+        }
+    }
+
+    fn convert_work_to_bytes(&mut self, size_bytes: usize) {
+        self.work.refund_tokens(PACKET_COST);
+        self.bytes.charge_tokens((PACKET_COST - size_bytes as f64).max(0.0));
     }
 
     pub fn charge_frame(&mut self) {
@@ -213,4 +235,43 @@ impl SendQuota {
 
 pub(crate) fn create_handshake_quota(handshakes_per_s: u64, now: Instant) -> TokenBucket {
     TokenBucket::new(handshakes_per_s as f64, READ_BURST, 1.0, now)
+}
+
+pub(crate) fn create_duplicate_quota(limits: &Limits, now: Instant) -> TokenBucket {
+    TokenBucket::new(limits.extra_duplicates_per_s as f64, READ_BURST, 1.0, now)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns how many duplicates `member_count` members can send together at one instant.
+    fn count_admitted_duplicates(limits: &Limits, member_count: usize, is_throttled: bool) -> u64 {
+        let now = Instant::now();
+        let (mut shared_quota, mut duplicate_count) = (create_duplicate_quota(limits, now), 0);
+        for _ in 0..member_count {
+            let mut quota = ReadQuota::new(limits, is_throttled, now);
+            while quota.is_available(now) {
+                quota.charge_packets(1, 100);
+                quota.refund_duplicate(100);
+                quota.refund_extra_duplicate(&mut shared_quota, now);
+                duplicate_count += 1;
+            }
+        }
+        duplicate_count
+    }
+
+    #[test]
+    fn members_share_the_extra_duplicates_and_throttled_ones_get_none() {
+        for (is_throttled, expected) in [(false, 1_000 * READ_BURST.as_secs()), (true, 0)] {
+            let [lower_count, higher_count] = [1, 1_001].map(|extra_duplicates_per_s| {
+                count_admitted_duplicates(
+                    &Limits { extra_duplicates_per_s, ..Limits::default() },
+                    13,
+                    is_throttled,
+                )
+            });
+            assert_eq!(higher_count - lower_count, expected, "is_throttled={is_throttled}");
+        }
+    }
 }

@@ -63,7 +63,16 @@ fn stream_data_arrives_on_a_path_that_reorders_and_loses() {
 }
 
 fn connect_over_duplicating_path(duplicate_count: usize) -> Group {
-    let limits = Limits { max_udp_payload_bytes: 1200, peer_packets_per_s: 400, ..Limits::default() };
+    connect_with_duplicate_limit(duplicate_count, Limits::default().extra_duplicates_per_s)
+}
+
+fn connect_with_duplicate_limit(duplicate_count: usize, extra_duplicates_per_s: u64) -> Group {
+    let limits = Limits {
+        max_udp_payload_bytes: 1200,
+        peer_packets_per_s: 400,
+        extra_duplicates_per_s,
+        ..Limits::default()
+    };
     let mut group = Group::connect(&[&limits; 2], Some(Conditions::default()));
     group.run_for(Duration::from_millis(100), |_| {});
     group.relay.as_ref().unwrap().lock_state().conditions.duplicate_count = duplicate_count;
@@ -84,7 +93,7 @@ fn three_duplicates_of_each_packet_do_not_spend_the_senders_packet_quota() {
 
 #[test]
 fn further_duplicates_count_toward_the_packet_quota() {
-    let mut group = connect_over_duplicating_path(50);
+    let mut group = connect_with_duplicate_limit(50, 100);
     group.run_until(|group| {
         group.send_frame(0, 1, Duplicated, create_frame(0, 100));
         group.get_stats(1, 0).read_pauses > 0
@@ -93,9 +102,7 @@ fn further_duplicates_count_toward_the_packet_quota() {
     assert!(stats.received_packets < 10_000, "{stats:?}");
 }
 
-/// The receiver cannot tell the network's duplicates from those of a hostile sender.
 #[test]
-#[should_panic(expected = "the network's duplicates throttled an honest sender")]
 fn fifty_duplicates_of_each_packet_do_not_throttle_the_sender() {
     let mut group = connect_over_duplicating_path(50);
     group.run_until(|group| {
