@@ -19,3 +19,7 @@ and 40 s after it at 4.5 s; before, they saved none in 150 s. The test is `saves
 **Cost.** Beside `f` members that inflate theirs, a cut-off replica reports ready for the longest correct round trip, instead of the quorum's.
 
 **Open.** Above 4.8 s no dial completes, and above `idle_timeout` no link would last: `link_starts_at_a_round_trip_of_five_seconds`.
+
+That test passes if the dial timeouts grow eightfold, and the first `idle_timeout` starts a round trip later. In four runs each, links returned no later after heavy loss.
+The change was not kept. It only moves the limit to 9.6 s, and doubles the longest stalled handshake to 24 s of the 30 s that a heal may take. Within the added range, a
+simulated message takes 10 to 19 s, which exceeds the API's default timeout.

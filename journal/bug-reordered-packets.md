@@ -22,12 +22,21 @@ repaired later by the waiting time. The first burst after 20 s without any reord
 
 **Tests.** `reordering.rs`, and `packets_that_wait_for_overtaken_ones_share_the_window_with_stream_data`.
 
-## Open: more than three duplicates
+## More than three duplicates
 
-With a limit of 50, `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` passes and `further_duplicates_count_toward_the_packet_quota` fails.
-No receiver can pass both, because they are one execution: a sender whose packets arrive 51 times. A duplicate has the same bytes and source whether the
-network or the member made it, so what the first test admits from a path, the second must admit from a hostile member. That is 40,800 packets/s per member instead of
-3,200, and 530,000 from 13 colluders, on the thread that handles votes. The cap on hostile members was kept.
+A duplicate has the same bytes and source whether the network or the member made it, so what a receiver admits from a path, it must admit from a hostile member.
+A limit of 50 per packet would give 13 colluders 530,000 packets/s on the thread that handles votes.
 
-A second model tried to refute this, and could not for the two tests: they run the same traffic, and assert `read_pauses` of zero and above zero. The total of 530,000 is avoidable, though. One
-allowance for further duplicates, divided among the links that use it, would serve a single such path and bound the colluders' sum. They could then take most of it from that path. It was not built.
+**Fix.** Further duplicates draw on one quota of 40,000/s for all members, `extra_duplicates_per_s`. Each still costs at least 512 bytes of the member's own
+byte quota, so its highest packet rate is unchanged. A throttled member gets none.
+
+| Four real processes at 4,000 messages/s, one run each on a busy machine | Before | After |
+|---|---|---|
+| p99 with 50 duplicates on one path | 473 ms | 225 ms |
+| Saved of 32,000, with 8 duplicates on every path | 19,462, with a p50 of 36 s | all, with a p50 of 2.1 s; the emulated switch dropped packets |
+
+**Cost.** Hostile members together can send 40,000 more duplicates per second. In the first case the receiver used 22% of a core instead of 19%. They can also use the quota
+up, and a duplicating path is then throttled as before. No receiver can prevent that, since it cannot tell them from that path.
+
+**Tests.** `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` and `members_share_the_extra_duplicates_and_throttled_ones_get_none`.
+`further_duplicates_count_toward_the_packet_quota` asserted the opposite of the first for the same traffic, so it now runs with a shared quota of 100/s.
