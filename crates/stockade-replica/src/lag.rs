@@ -16,9 +16,6 @@ pub(crate) const MAX_READY_LAG: Duration = Duration::from_millis(MAX_READY_LAG_M
 /// A member within this lag has caught up.
 pub(crate) const MAX_LIVE_LAG: Duration = Duration::from_millis(MAX_READY_LAG_MS / 4);
 
-/// History trails the group by up to three round trips, and a stated height is another one old.
-const HISTORY_LAG_ROUND_TRIPS: u32 = 4;
-
 fn to_block_count(group: &Group, duration: Duration) -> u64 {
     duration.as_millis() as u64 / group.membership.epoch.parameters.block_interval_ms
 }
