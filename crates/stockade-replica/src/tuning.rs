@@ -68,6 +68,8 @@ pub(crate) const BULK_OMISSION_DELAY: Duration = from_ms(5_000);
 pub(crate) const QUORUM_TIMEOUT: Duration = from_ms(2_000);
 /// The replica is ready while the blocks that it lacks span at most this time.
 pub(crate) const MAX_READY_LAG_MS: u64 = 2_560;
+/// History trails the group by up to three round trips, and a stated height is another one old.
+pub(crate) const HISTORY_LAG_ROUND_TRIPS: u32 = 4;
 pub(crate) const REJOIN_REQUEST_INTERVAL: Duration = from_ms(500);
 /// A replica that has lost one of its own unordered batches for this long starts a new incarnation.
 pub(crate) const OWN_LANE_GAP_TIMEOUT: Duration = from_ms(10_000);
@@ -87,5 +89,5 @@ pub(crate) const DISSENT_DELAY_BLOCKS: usize = 8;
 pub(crate) const CHECKPOINT_INTERVAL_BLOCKS: u64 = 512;
 /// A bounded step keeps the event loop responsive during a long catch-up.
 pub(crate) const MAX_SYNCED_BLOCKS_PER_STEP: usize = 64;
-/// Decoded bodies that are kept for a view or epoch that the replica is about to enter.
+/// Decoded bodies that are kept for a view or epoch that the replica is about to enter, or for their proposal.
 pub(crate) const MAX_EARLY_BODIES: usize = 4;

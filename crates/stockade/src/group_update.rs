@@ -4,6 +4,7 @@
 //! later recovery that `f + 1` of its members state.
 
 use std::{
+    collections::BTreeMap,
     fs,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
@@ -13,7 +14,9 @@ use std::{
 use anyhow::{Context, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientError, ErrorCode, ReplicaFailure};
-use stockade_types::{EpochChain, GroupFile, RecoveryId};
+use stockade_node::NodeConfig;
+use stockade_storage::read_epoch_proofs;
+use stockade_types::{EpochChain, GroupFile, MAX_GROUP_FILE_BYTES, RecoveryId};
 
 use crate::{
     client::{TlsOptions, query_groups},
@@ -28,6 +31,9 @@ use crate::{
 pub struct GroupUpdateArguments {
     #[command(flatten)]
     groups: GroupsOption,
+    /// First add the epochs in this replica's data directory; use it if no member that a file lists is left
+    #[arg(long, value_name = "FILE")]
+    config: Option<PathBuf>,
     #[command(flatten)]
     format: OutputFormat,
     #[command(flatten)]
@@ -43,6 +49,18 @@ fn get_chain_rank(epochs: &EpochChain) -> (Option<RecoveryId>, u64) {
     (epochs.get_newest().last_recovery, epochs.get_newest().epoch.number)
 }
 
+/// Fails if the text exceeds [`MAX_GROUP_FILE_BYTES`], since no replica would start with that file.
+pub fn format_group_file(epochs: EpochChain) -> anyhow::Result<String> {
+    let epoch = epochs.get_newest().epoch.number;
+    let text = GroupFile { epochs }.to_toml();
+    ensure!(
+        text.len() as u64 <= MAX_GROUP_FILE_BYTES,
+        "a group file with epoch {epoch} would have {} bytes, which exceeds the limit of {MAX_GROUP_FILE_BYTES}; the file is unchanged",
+        text.len()
+    );
+    Ok(text)
+}
+
 /// Another run may have stored later epochs since the file was read.
 fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     let path = fs::canonicalize(path)?;
@@ -51,7 +69,7 @@ fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     if get_chain_rank(&GroupFile::read_from(&path)?.epochs) >= get_chain_rank(&epochs) {
         return Ok(());
     }
-    replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())
+    replace_file(&path, fs::metadata(&path)?.permissions().mode(), &format_group_file(epochs)?)
 }
 
 /// `client` was created from the file at `path`. Returns the number of the file's previous newest epoch.
@@ -67,7 +85,8 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
             matches!(&error, ClientError::Unavailable(failures) if failures.iter().any(is_unready));
         ensure!(
             is_transient && Instant::now() < deadline,
-            "no quorum of epoch {previous_epoch} confirms that it is the newest: {error}"
+            "no quorum of epoch {previous_epoch} confirms that it is the newest: {error}\nIf those members have left, run this \
+             command on a current member's host with --config, and copy the file from there"
         );
         tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
     }
@@ -77,11 +96,34 @@ pub async fn update_group_file(path: &Path, client: &Client) -> anyhow::Result<u
     Ok(previous_epoch)
 }
 
+/// Adds the verified epochs in the data directory of `config`. Returns the number of the file's previous newest epoch.
+fn add_stored_epochs(path: &Path, config: &NodeConfig) -> anyhow::Result<u64> {
+    let mut epochs = GroupFile::read_from(path)?.epochs;
+    let (group_id, previous_epoch) = (epochs.get_group_id(), epochs.get_newest().epoch.number);
+    ensure!(group_id == config.group_id, "its group_id is {group_id}, but --config has {}", config.group_id);
+    for proof in read_epoch_proofs(&config.data_directory, group_id)? {
+        epochs
+            .append_proof(proof)
+            .with_context(|| format!("data directory {}", config.data_directory.display()))?;
+    }
+    store_newer_epochs(path, epochs).map(|()| previous_epoch)
+}
+
 pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result<()> {
     let format = arguments.format;
-    let update_group = |path: PathBuf, client: Client| async move {
-        let previous_epoch =
+    let mut previous_epochs = BTreeMap::new();
+    if let Some(config_path) = &arguments.config {
+        let config = NodeConfig::read_from(config_path)?;
+        for path in &arguments.groups.groups {
+            let epoch =
+                add_stored_epochs(path, &config).with_context(|| format!("--group {}", path.display()))?;
+            previous_epochs.entry(path).or_insert(epoch);
+        }
+    }
+    let update_group = |previous_epoch: Option<u64>, path: PathBuf, client: Client| async move {
+        let stored_epoch =
             update_group_file(&path, &client).await.with_context(|| format!("--group {}", path.display()))?;
+        let previous_epoch = previous_epoch.unwrap_or(stored_epoch);
         let (newest, path) = (client.get_epochs().get_newest().clone(), path.display());
         let (epoch, member_count) = (newest.epoch.number, newest.members.len());
         let result = json!({
@@ -93,8 +135,9 @@ pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result
         );
         format.print_result(&result, text)
     };
+    let start_update = |path, client| update_group(previous_epochs.get(&path).copied(), path, client);
     let results =
-        query_groups(&arguments.groups.groups, &arguments.tls.to_client_config()?, update_group).await?;
+        query_groups(&arguments.groups.groups, &arguments.tls.to_client_config()?, start_update).await?;
     let errors: Vec<_> =
         results.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")).collect();
     ensure!(errors.is_empty(), "{}", errors.join("\n"));
@@ -103,9 +146,47 @@ pub async fn run_group_update(arguments: GroupUpdateArguments) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use stockade_types::testing::TestGroup;
+    use stockade_types::{testing::TestGroup, *};
 
     use super::*;
+
+    #[test]
+    fn keeps_a_readable_file_if_the_epochs_exceed_the_size_limit() {
+        let (file, group) = (tempfile::NamedTempFile::new().unwrap(), TestGroup::new(MAX_MEMBERS));
+        let (mut epochs, mut members) = (group.epochs.clone(), group.membership.epoch.members.clone());
+        fs::write(&file, GroupFile { epochs: epochs.clone() }.to_toml()).unwrap();
+        for member in &mut members {
+            [member.peer_address, member.api_address] = ["a", "b"].map(|text| text.repeat(MAX_NAME_BYTES));
+        }
+        for number in 1..=MAX_GROUP_FILE_BYTES.div_ceil(2 * encode(&members).len() as u64) {
+            let previous = epochs.get_newest().epoch_digest;
+            let epoch =
+                Epoch { number, previous, members: members.clone(), ..group.membership.epoch.clone() };
+            let closing_header = BlockHeader {
+                format_version: FORMAT_VERSION,
+                group_id: epochs.get_group_id(),
+                epoch: number - 1,
+                view: 0,
+                height: number,
+                parent: Digest::ZERO,
+                timestamp_ms: 0,
+                backlog_bytes: 0,
+                cut: Vec::new(),
+                next_epoch: Some(epoch.compute_digest()),
+            };
+            let block = BlockRef {
+                epoch: number - 1,
+                view: 0,
+                height: number,
+                digest: closing_header.compute_digest(),
+            };
+            let certificate = group.create_certificate(block, Digest::ZERO);
+            epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        }
+        let result = store_newer_epochs(file.path(), epochs);
+        GroupFile::read_from(file.path()).unwrap();
+        assert!(result.unwrap_err().to_string().contains("exceeds the limit"));
+    }
 
     #[test]
     fn keeps_a_file_that_another_run_has_updated() {
