@@ -6,8 +6,6 @@ import threading
 import time
 from contextlib import ExitStack, suppress
 
-import pytest
-
 from stockade_client import Client, ClientOptions
 
 
