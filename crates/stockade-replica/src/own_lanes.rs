@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, VecDeque},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -24,7 +25,7 @@ use crate::{
     Admission, DropCause, Output,
     cadence::{Cadence, get_tolerance},
     durability::Synced,
-    overdue::{encode_chain, get_chain_interval},
+    overdue::{encode_chain, encode_forwarded_batch, get_chain_interval, select_chain},
     queue_delay::QueueDelay,
     tuning::*,
     wire::Gossip,
@@ -32,6 +33,17 @@ use crate::{
 
 /// A batch is normally final within about this many block intervals.
 const COMMIT_INTERVALS: u64 = 8;
+
+/// The progress of one lane's batches through relays.
+#[derive(Debug, Default)]
+struct RelayCursor {
+    /// The last batch that was sent.
+    sequence: u64,
+    /// The number of passes over the unproposed batches.
+    pass_count: u64,
+    /// When the relays accept the next batches.
+    due_at: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct OwnLanes {
@@ -78,11 +90,11 @@ pub(crate) struct OwnLanes {
     max_unproposed_bulk_bytes: u64,
     /// The members accept no further overdue batches before this time.
     next_overdue_at: Instant,
-    /// Without a link to the leader: the last fragment that was sent through a relay, the number of passes over the
-    /// unproposed ones, and when the relays accept the next ones.
-    relayed_sequence: u64,
-    relay_pass_count: u64,
-    next_relay_at: Instant,
+    /// The main lane's sequences from the end of an overdue chain to the last one sent to a member since. While the
+    /// proposed sequence is among them, the leader orders only what the members hand to it.
+    indirect_sequences: Range<u64>,
+    /// Of the main lane and of the bulk lane.
+    relay_cursors: [RelayCursor; 2],
     /// Admitted messages that this replica will not save, until the end of the step.
     dropped_ids: BTreeMap<DropCause, Vec<Digest>>,
 }
@@ -118,6 +130,17 @@ fn has_leader_link(context: &Context, orderer: &Orderer) -> bool {
     let leader = orderer.get_leader(context.membership);
     let is_recent = |heard_at: Instant| context.now.instant - heard_at < LEADER_LINK_TIMEOUT;
     leader == context.id || context.peers[leader].heard_at.is_some_and(is_recent)
+}
+
+/// Returns the time from the admission of a small message until its proposal is normally seen.
+fn get_normal_wait(context: &Context, orderer: &Orderer) -> Duration {
+    // A proposal that has to be requested is seen late, although its batches did not wait.
+    let request_delay = if orderer.is_starved() { 2 * context.timing.round_trip } else { Duration::ZERO };
+    // One interval for the seal, and one for the block.
+    context.get_round_trip(orderer.get_leader(context.membership))
+        + 2 * orderer.get_paced_interval(context)
+        + 2 * context.timing.processing_delay
+        + request_delay
 }
 
 impl OwnLanes {
@@ -452,6 +475,7 @@ impl OwnLanes {
     pub fn restart_sending(&mut self, now: Instant) {
         self.resend_batches();
         self.turn = (0, now);
+        self.indirect_sequences = 0..0;
         (self.queue_delays, self.bulk_wait, self.bulk_unexcused_since) = Default::default();
         self.unproposed =
             self.senders[0].get_batches_after(0).map(|batch| (batch.header.sequence, now)).collect();
@@ -484,19 +508,13 @@ impl OwnLanes {
         fair_round: Option<Duration>,
     ) {
         self.update_bulk_wait(context, orderer, fair_round.is_some());
-        if !has_leader_link(context, orderer) && context.now.instant >= self.next_relay_at {
-            self.send_fragments_to_relays(context, orderer, gossip);
+        if !has_leader_link(context, orderer) && context.now.instant >= self.relay_cursors[1].due_at {
+            self.send_batches_to_relays(context, orderer, gossip, LaneId::bulk_of(context.id));
         }
         let (now, leader) = (context.now.instant, orderer.get_leader(context.membership));
         let tip = orderer.get_proposed_tip(LaneId::main_of(context.id));
         let (sequence, interval) = (tip.sequence, orderer.get_paced_interval(context));
-        // One interval for the seal, and one for the block.
-        let mut normal_wait =
-            context.get_round_trip(leader) + 2 * interval + 2 * context.timing.processing_delay;
-        if orderer.is_starved() {
-            // A proposal that has to be requested is seen late, although its batches did not wait.
-            normal_wait += 2 * context.timing.round_trip;
-        }
+        let normal_wait = get_normal_wait(context, orderer);
         let bulk_tip = orderer.get_proposed_tip(LaneId::bulk_of(context.id));
         let lanes = [(tip, normal_wait), (bulk_tip, normal_wait + BULK_TRANSFER_ALLOWANCE)];
         for (queue_delay, (tip, normal_wait)) in self.queue_delays.iter_mut().zip(lanes) {
@@ -532,41 +550,84 @@ impl OwnLanes {
             && now >= self.next_overdue_at
             && self.unproposed.front().is_some_and(is_overdue)
         {
-            // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
-            let is_repeated = now < self.next_overdue_at + 2 * OVERDUE_INTERVAL
-                && self.next_overdue_at > Instant::default();
-            let chain = encode_chain(self.senders[0].get_batches_after(sequence).take(if is_repeated {
-                usize::MAX
-            } else {
-                1
-            }));
-            self.next_overdue_at = now + get_chain_interval(chain.len());
-            context
-                .peers
-                .members
-                .iter()
-                .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+            self.show_overdue_chain(context, gossip, sequence);
+        }
+        if fair_round.is_some() && has_leader_link(context, orderer) {
+            // A correct leader can hold the further batches, and make them wait.
+            self.indirect_sequences = 0..0;
         }
     }
 
-    /// Sends each other member one unproposed fragment for the leader. No acknowledgement arrives, so the fragments are
-    /// repeated, in each pass through other relays.
-    fn send_fragments_to_relays(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
-        let proposed_sequence = orderer.get_proposed_tip(LaneId::bulk_of(context.id)).sequence;
-        let mut first_sequence = self.relayed_sequence.max(proposed_sequence) + 1;
-        if self.senders[1].get_batch(first_sequence).is_none() {
-            (first_sequence, self.relay_pass_count) = (proposed_sequence + 1, self.relay_pass_count + 1);
+    /// Sends the main lane's batches after the proposed `sequence` to all members.
+    fn show_overdue_chain(&mut self, context: &Context, gossip: &mut Gossip, sequence: u64) {
+        let now = context.now.instant;
+        // The members relay one batch sooner than a chain, which is needed only if the leader yields and then omits again.
+        let is_repeated =
+            now < self.next_overdue_at + 2 * OVERDUE_INTERVAL && self.next_overdue_at > Instant::default();
+        let max_count = if is_repeated { usize::MAX } else { 1 };
+        let batches: Vec<_> =
+            select_chain(self.senders[0].get_batches_after(sequence)).take(max_count).collect();
+        let last_sequence = batches.last().map_or(sequence, |batch| batch.header.sequence);
+        let (chain, cursor) = (encode_chain(batches), &mut self.relay_cursors[0]);
+        if sequence >= self.indirect_sequences.end {
+            self.indirect_sequences.start = last_sequence;
+            *cursor = RelayCursor { due_at: now + OVERDUE_INTERVAL, ..RelayCursor::default() };
+        }
+        self.indirect_sequences.end = self.indirect_sequences.end.max(last_sequence + 1);
+        cursor.sequence = cursor.sequence.max(last_sequence);
+        self.next_overdue_at = now + get_chain_interval(chain.len());
+        context
+            .peers
+            .members
+            .iter()
+            .for_each(|peer| _ = gossip.send_batch(peer, Channel::Batch, &chain, true));
+    }
+
+    /// Sends the main lane's backlog through the members, while the leader orders only what they hand to it. Such a
+    /// leader can be idle, so this does not wait for its blocks.
+    pub fn relay_backlog(&mut self, context: &Context, orderer: &Orderer, gossip: &mut Gossip) {
+        let (now, tip) = (context.now.instant, orderer.get_proposed_tip(LaneId::main_of(context.id)));
+        let is_old = |&(_, published_at): &(u64, Instant)| {
+            now - published_at >= get_normal_wait(context, orderer) + OVERDUE_INTERVAL
+        };
+        if !(self.indirect_sequences.contains(&tip.sequence) && self.unproposed.front().is_some_and(is_old)) {
+            return;
+        }
+        if now >= self.next_overdue_at {
+            self.show_overdue_chain(context, gossip, tip.sequence);
+        }
+        if now >= self.relay_cursors[0].due_at {
+            self.send_batches_to_relays(context, orderer, gossip, tip.lane);
+            self.indirect_sequences.end = self.indirect_sequences.end.max(self.relay_cursors[0].sequence + 1);
+        }
+    }
+
+    /// Sends each other member one unproposed batch of `lane` for the leader. No acknowledgement arrives, so the
+    /// batches are repeated, in each pass through other relays.
+    fn send_batches_to_relays(
+        &mut self,
+        context: &Context,
+        orderer: &Orderer,
+        gossip: &mut Gossip,
+        lane: LaneId,
+    ) {
+        let proposed_sequence = orderer.get_proposed_tip(lane).sequence;
+        let index = usize::from(lane.is_bulk());
+        let (sender, cursor) = (&self.senders[index], &mut self.relay_cursors[index]);
+        let mut first_sequence = cursor.sequence.max(proposed_sequence) + 1;
+        if sender.get_batch(first_sequence).is_none() {
+            (first_sequence, cursor.pass_count) = (proposed_sequence + 1, cursor.pass_count + 1);
         }
         let relays: Vec<_> = context
             .select_responsive_members()
             .without(orderer.get_leader(context.membership))
             .iter()
             .collect();
-        for fragment in self.senders[1].get_batches_after(first_sequence - 1).take(relays.len()) {
-            self.relayed_sequence = fragment.header.sequence;
-            self.next_relay_at = context.now.instant + OVERDUE_INTERVAL;
-            let relay = relays[(self.relayed_sequence + self.relay_pass_count) as usize % relays.len()];
-            gossip.send_batch(relay, Channel::Bulk, &encode_chain([fragment]), true);
+        for batch in sender.get_batches_after(first_sequence - 1).take(relays.len()) {
+            cursor.sequence = batch.header.sequence;
+            cursor.due_at = context.now.instant + OVERDUE_INTERVAL;
+            let relay = relays[(cursor.sequence + cursor.pass_count) as usize % relays.len()];
+            gossip.send_batch(relay, Channel::Bulk, &encode_forwarded_batch(&batch.encoding), true);
         }
     }
 
