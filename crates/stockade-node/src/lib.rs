@@ -83,7 +83,7 @@ pub(crate) use handle::{DriverHandle, EventReceiver, NodeEvent, NodeHandle, Subm
 pub use health::{Cause, Problem};
 pub use identity::{IdentityError, generate_seed, load_identity, read_key_file, read_stored_membership};
 pub use memory::MemoryBudget;
-pub use node::{NodeError, run_node, run_service, run_wrapped_service};
+pub use node::{ABANDONED_FILE, NodeError, run_node, run_service, run_wrapped_service};
 pub use service::*;
 pub use setup::{
     GroupSpec, LocalGroup, LocalReplicaSpec, MemberSpec, SetupError, create_file, initialize_data_directory,

@@ -38,7 +38,7 @@ use crate::{
 };
 
 /// In a data directory, it keeps a restarted replica from serving an abandoned log until its peers have answered.
-const ABANDONED_FILE: &str = "abandoned";
+pub const ABANDONED_FILE: &str = "abandoned";
 
 /// Bounds the wait for a read that hangs on the disk.
 const SHUTDOWN_TIMEOUT: time::Duration = time::Duration::from_secs(2);

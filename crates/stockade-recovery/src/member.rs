@@ -68,6 +68,12 @@ impl LocalMember {
 /// the nonce survives a start that reaches the new epoch.
 const NONCE_PREFIX_BYTES: usize = 16;
 
+/// The half of `closing_digest` records `has_intact_disk`, because the signer gives up the incarnation that showed it.
+fn get_nonce_prefix(closing_digest: &Digest, has_intact_disk: bool) -> &[u8] {
+    let (first_half, second_half) = closing_digest.0.split_at(NONCE_PREFIX_BYTES);
+    if has_intact_disk { first_half } else { second_half }
+}
+
 /// Returns whether the member's key may have voted in the recovered epoch on another disk than the one with `state`.
 fn may_have_voted(member: &LocalMember, epochs: &EpochChain, state: Option<&SigningState>) -> bool {
     let EpochProof { certificate, epoch, .. } = &**epochs.get_proofs().last().expect("the plan is complete");
@@ -76,10 +82,9 @@ fn may_have_voted(member: &LocalMember, epochs: &EpochChain, state: Option<&Sign
         .and_then(|closed| closed.epoch.get_member(member.replica));
     let is_signer = certificate.signatures.iter().any(|signature| signature.signer == member.replica)
         && signing_member.is_some_and(|entry| entry.public_key == member.key.get_public_key());
+    let own_prefixes = [false, true].map(|is_intact| get_nonce_prefix(&certificate.block.digest, is_intact));
     let is_known_disk = state.is_some_and(|state| match state.rejoin_nonce {
-        Some(nonce) if nonce.0[..NONCE_PREFIX_BYTES] == certificate.block.digest.0[..NONCE_PREFIX_BYTES] => {
-            true
-        }
+        Some(nonce) if own_prefixes.contains(&&nonce.0[..NONCE_PREFIX_BYTES]) => true,
         // This plan was applied to the disk.
         None if state.epoch == epoch.number && state.incarnation.is_none() => true,
         // The disk comes from `replica init`, or has voted before the plan.
@@ -153,7 +158,12 @@ pub fn sign_plan(
         if let Some(signed) = state.last_prepare.filter(is_of_other_plan).filter(|_| !is_forced) {
             return Err(RecoveryError::OtherPlanSigned(signed.epoch));
         }
-        nonce.0[..NONCE_PREFIX_BYTES].copy_from_slice(&block.digest.0[..NONCE_PREFIX_BYTES]);
+        signature.has_intact_disk |= state.incarnation.is_none()
+            && state.last_prepare == Some(block)
+            && (state.rejoin_nonce)
+                .is_some_and(|stored| stored.0.starts_with(get_nonce_prefix(&block.digest, true)));
+        nonce.0[..NONCE_PREFIX_BYTES]
+            .copy_from_slice(get_nonce_prefix(&block.digest, signature.has_intact_disk));
         let (rejoin_nonce, last_prepare) = (Some(nonce), Some(block));
         disk.sync_state(Some(SigningState {
             incarnation: None,

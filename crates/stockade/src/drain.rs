@@ -11,6 +11,10 @@ use std::{
 };
 
 use anyhow::{Context, bail};
+use nix::sys::{
+    signal::Signal,
+    signalfd::{SfdFlags, SignalFd},
+};
 use serde::Serialize;
 use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
 
@@ -85,6 +89,10 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
             format!("cannot call admin_socket {}; is the replica running as this user?", path.display())
         })
     };
+    // These signals end the wait as the timeout does, so that the drain is undone.
+    let signals = Signal::SIGINT | Signal::SIGTERM;
+    signals.thread_block()?;
+    let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
     let deadline = Instant::now() + arguments.timeout_s;
     let is_own_drain = !undo && !call_replica(AdminRequest::GetDrainReport)?.is_draining;
     call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
@@ -107,7 +115,10 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
             discount_stale_members(&mut report, drain_height);
         }
         let obstacles = list_obstacles(&report, min_spare_votes);
-        if (if undo { !report.is_draining } else { obstacles.is_empty() }) || Instant::now() >= deadline {
+        if (if undo { !report.is_draining } else { obstacles.is_empty() })
+            || Instant::now() >= deadline
+            || pending_signals.read_signal()?.is_some()
+        {
             break (report, obstacles);
         }
     };

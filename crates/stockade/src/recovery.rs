@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
 use stockade_client::{Client, ClientConfig};
-use stockade_node::generate_seed;
+use stockade_node::{ABANDONED_FILE, generate_seed};
 use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
     create_plan, merge_backups, select_backup, sign_plan,
@@ -418,6 +418,12 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     if list_closing_headers(&member.known_epochs) != list_closing_headers(&epochs) {
         let path = fs::canonicalize(&config.group_file)?;
         replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
+    }
+    // The log now ends with the plan, and the group file agrees with it.
+    let abandoned_path = config.data_directory.join(ABANDONED_FILE);
+    if outcome != ApplyOutcome::Unchanged && abandoned_path.exists() {
+        fs::remove_file(&abandoned_path)
+            .with_context(|| format!("cannot delete {}", abandoned_path.display()))?;
     }
     let report = recovery.build_report();
     let (mut loss, kept_height) = (describe_loss(&report), report.kept_height);

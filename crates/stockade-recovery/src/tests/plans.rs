@@ -407,3 +407,19 @@ fn refuses_a_lost_certificate_at_the_height_of_an_uncertain_block() {
     }
     fixture.check_recovery(&recovery, backup, &kept);
 }
+
+#[test]
+fn counts_the_same_intact_disks_if_the_second_round_is_signed_again() {
+    let fixture = Fixture::new();
+    let chain = fixture.build_expiring_chain(2);
+    let backups = [0, 1].map(|index| fixture.write_disk(index, list_records(&chain, &[]), chain.last()));
+    let (mut approved, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&[0, 1, 2], &mut approved, backup).unwrap();
+    for repetition in 0..3 {
+        let mut recovery = Recovery::resume(backup, approved.get_plan().clone()).unwrap();
+        fixture.sign_as(&[0, 1, 2], &mut recovery, backup).unwrap();
+        let report = recovery.build_report();
+        assert_eq!(report.intact_members, [0, 1].map(ReplicaId::from_index), "repetition={repetition}");
+        assert!(report.is_lossless);
+    }
+}

@@ -549,3 +549,28 @@ fn plans_from_a_pruned_log_without_the_snapshot_of_its_service_only_on_request()
     let report = run_json_command(&path, &format_plan("--damaged-blocks keep"));
     assert_eq!(report["backup_report"]["lacks_snapshot"], true);
 }
+
+#[test]
+fn member_that_was_marked_as_abandoned_starts_after_applying_the_plan() {
+    let mut group = Group::start("");
+    let path = group.get_path().to_owned();
+    group.save_message(0, &create_request(b"kept"));
+    stop_all(&mut group);
+    back_up_replica(&group, 0, "backup");
+    (0..REPLICA_COUNT).for_each(|replica| delete_data(&group, replica));
+    // A start with an empty disk and the group file of a discarded epoch leaves this file.
+    let marker_path = path.join("replica-3/data/abandoned");
+    fs::create_dir(marker_path.parent().unwrap()).unwrap();
+    fs::write(&marker_path, []).unwrap();
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} backup"));
+    complete_recovery(&group, "backup");
+    assert!(!marker_path.exists());
+    group.start_all();
+    group.save_message(3, &create_request(b"recovered"));
+
+    // A later recovery may have abandoned the blocks that follow this plan.
+    stop_all(&mut group);
+    fs::write(&marker_path, []).unwrap();
+    run_command(&path, &format_step("apply", 3, "backup"));
+    assert!(marker_path.exists());
+}

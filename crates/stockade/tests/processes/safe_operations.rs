@@ -261,3 +261,17 @@ fn checks_the_memory_of_the_stored_epoch_before_it_converts_a_directory() {
         assert!(fs::read(&identity_path).unwrap() == identity, "`{arguments}` converted the directory");
     }
 }
+
+#[test]
+fn interrupted_drain_is_undone() {
+    let group = Group::start("");
+    let is_draining = || group.get(1, "/v1/status").1["is_draining"].as_bool();
+    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+        let arguments = "drain --config replica-1/config.toml --min-spare-votes 1 --timeout-s 600";
+        let mut drain = create_command(group.get_path(), arguments).stderr(Stdio::null()).spawn().unwrap();
+        wait_until("the replica drains", || is_draining() == Some(true));
+        nix::sys::signal::kill(nix::unistd::Pid::from_raw(drain.id() as i32), signal).unwrap();
+        assert_eq!(drain.wait().unwrap().code(), Some(1), "signal={signal}");
+        wait_until("the drain is undone", || is_draining() == Some(false));
+    }
+}
