@@ -29,7 +29,7 @@ use super::{
     history::{Evidence, History, Section, choose_page_bytes},
     json::encode_json,
     queries::Lookup,
-    quota::ClientQuota,
+    quota::{Charge, ClientQuota},
     result_stream::ResultStream,
     submit::SavedMessage,
 };
@@ -48,7 +48,7 @@ type StreamInput = Arc<Mutex<MessageReader>>;
 /// The pages of a subscription, which bypass the gRPC library as a response extension, because its encoder would
 /// keep the buffer of the largest page for the life of the stream.
 type StreamOutput = Arc<Mutex<PageStream>>;
-type PageStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
+type PageStream = stream::BoxStream<'static, Result<EncodedPage, Status>>;
 type BoxedService =
     BoxCloneSyncService<hyper::Request<Body>, hyper::Response<Body>, std::convert::Infallible>;
 type GrpcResult<T> = Result<Response<T>, Status>;
@@ -148,7 +148,7 @@ impl GrpcRouter {
         let Ok(mut response) = service.clone().oneshot(request).await;
         let output = response.extensions_mut().remove::<StreamOutput>().and_then(Arc::into_inner);
         if let Some(pages) = output.and_then(|output| output.into_inner().ok()) {
-            *response.body_mut() = Body::new(http_body_util::StreamBody::new(pages.map(encode_page)));
+            *response.body_mut() = Body::new(http_body_util::StreamBody::new(pages.map(create_page_frame)));
         }
         // Failures of the gRPC library itself lack an error code.
         let is_library_failure =
@@ -165,17 +165,31 @@ impl GrpcRouter {
     }
 }
 
-/// Returns a length-prefixed gRPC message, or the trailers that end the stream.
-fn encode_page(page: Result<proto::Page, Status>) -> Result<Frame<bytes::Bytes>, Status> {
+/// A length-prefixed gRPC message, with its charge to the client's `subscription_bytes`.
+struct EncodedPage {
+    message: Vec<u8>,
+    _charge: Charge,
+}
+
+impl AsRef<[u8]> for EncodedPage {
+    fn as_ref(&self) -> &[u8] {
+        &self.message
+    }
+}
+
+fn encode_page(page: &proto::Page, charge: Charge) -> EncodedPage {
+    let length = page.encoded_len();
+    let mut message = Vec::with_capacity(5 + length);
+    message.push(0);
+    message.extend((length as u32).to_be_bytes());
+    page.encode(&mut message).expect("a Vec grows as needed");
+    EncodedPage { message, _charge: charge }
+}
+
+/// Returns the page's message, or the trailers that end the stream.
+fn create_page_frame(page: Result<EncodedPage, Status>) -> Result<Frame<bytes::Bytes>, Status> {
     match page {
-        Ok(page) => {
-            let length = page.encoded_len();
-            let mut message = Vec::with_capacity(5 + length);
-            message.push(0);
-            message.extend((length as u32).to_be_bytes());
-            page.encode(&mut message).expect("a Vec grows as needed");
-            Ok(Frame::data(message.into()))
-        }
+        Ok(page) => Ok(Frame::data(bytes::Bytes::from_owner(page))),
         Err(status) => {
             let mut trailers = hyper::HeaderMap::new();
             status.add_header(&mut trailers).map(|()| Frame::trailers(trailers))
@@ -216,7 +230,7 @@ impl GrpcService {
 #[tonic::async_trait]
 impl Stockade for GrpcService {
     type SubmitStreamStream = ResultStream;
-    type SubscribeStream = PageStream;
+    type SubscribeStream = stream::BoxStream<'static, Result<proto::Page, Status>>;
 
     async fn submit(&self, request: Request<proto::Submission>) -> GrpcResult<proto::SubmitResponse> {
         let (caller, proto::Submission { payload, nonce, expires_at_ms, .. }) = split_request(request);
@@ -266,10 +280,10 @@ impl Stockade for GrpcService {
         let pages = stream::try_unfold(
             (self.0.clone(), client, request, charge),
             async |(api, client, mut request, charge)| {
-                let page = wait_for_page(&api, &client, request).await?;
+                let (page, page_charge) = wait_for_page(&api, &client, request).await?;
                 request.from_index +=
                     page.sections.iter().map(|section| section.messages.len() as u64).sum::<u64>();
-                Ok(Some((page, (api, client, request, charge))))
+                Ok(Some((encode_page(&page, page_charge), (api, client, request, charge))))
             },
         );
         let mut response = Response::new(stream::empty().boxed());
@@ -430,7 +444,7 @@ async fn wait_for_page(
     api: &Api,
     client: &Arc<ClientQuota>,
     request: proto::ReadRequest,
-) -> Result<proto::Page, ApiError> {
+) -> Result<(proto::Page, Charge), ApiError> {
     let mut head = api.head.subscribe();
     let wait_for_heartbeat = async {
         loop {
@@ -446,7 +460,11 @@ async fn wait_for_page(
         result = wait_for_heartbeat => result.map(drop)?,
     }
     let mut retry_delay = SUBSCRIPTION_RETRY_DELAY;
+    let (budget, mut required_bytes) = (&client.subscription_bytes, 0);
     loop {
+        while budget.check_room(required_bytes, 100).is_err() {
+            tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await;
+        }
         let max_bytes = choose_page_bytes(client);
         match api.read_large(client, move |history, _| read_page(history, request, max_bytes)).await {
             Err(error) if error.code == ErrorCode::Busy => tokio::time::sleep(SUBSCRIPTION_RETRY_DELAY).await,
@@ -456,7 +474,13 @@ async fn wait_for_page(
                 retry_delay = (2 * retry_delay).min(HEARTBEAT_INTERVAL);
                 tokio::time::sleep(retry_delay).await;
             }
-            result => return result,
+            result => {
+                let page = result?;
+                required_bytes = page.encoded_len().min(budget.get_limit());
+                if let Ok(charge) = budget.try_charge(required_bytes) {
+                    return Ok((page, charge));
+                }
+            }
         }
     }
 }

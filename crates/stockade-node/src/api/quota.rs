@@ -66,6 +66,10 @@ impl Budget {
         std::iter::once(self).chain(self.parent.as_deref())
     }
 
+    pub fn get_limit(&self) -> usize {
+        self.limit
+    }
+
     pub fn get_used(&self) -> usize {
         self.used.load(Relaxed)
     }
@@ -175,6 +179,8 @@ pub(super) struct ClientQuota {
     /// The part of the main lane's window that the client's waiting messages occupy. It has no limit of its own.
     pub lane_bytes: Arc<Budget>,
     pub unsent_bytes: Arc<Budget>,
+    /// The part of `unsent_bytes` that subscriptions may use. A subscriber may need a response before it reads on.
+    pub subscription_bytes: Arc<Budget>,
     pub subscriptions: Arc<Budget>,
     pub large_windows: Arc<Budget>,
     pub http2_bytes: Arc<Budget>,
@@ -255,6 +261,11 @@ impl Quotas {
                 "client_max_unsent_bytes",
                 config.client_max_unsent_bytes,
                 Some(&self.unsent_bytes),
+            ),
+            subscription_bytes: Budget::new(
+                "client_max_unsent_bytes",
+                config.client_max_unsent_bytes / 8 * 7,
+                None,
             ),
             subscriptions: Budget::new(
                 "client_max_subscriptions",

@@ -151,7 +151,7 @@ async fn flooding_client_leaves_part_of_the_lane_window_to_others() {
 }
 
 #[tokio::test]
-async fn stalled_subscribers_block_only_their_own_reads() {
+async fn stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their_client() {
     let config =
         ApiConfig { client_max_unsent_bytes: 4 << 20, client_max_subscriptions: 8, ..ApiConfig::default() };
     let server = TestServer::start(config);
@@ -160,7 +160,8 @@ async fn stalled_subscribers_block_only_their_own_reads() {
         |_| client.submit_message(client.create_message(&[0; 30_000]).unwrap(), SubmitOptions::default());
     futures_util::future::try_join_all((0..100).map(submit)).await.unwrap();
     let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
-    let mut stub = StockadeClient::new(endpoint.initial_stream_window_size(1024).connect_lazy());
+    let channel = endpoint.initial_stream_window_size(1024).connect_lazy();
+    let mut stub = StockadeClient::new(channel.clone());
     let mut subscriptions = Vec::new();
     for _ in 0..8 {
         subscriptions.push(stub.subscribe(proto::ReadRequest::default()).await.unwrap());
@@ -169,11 +170,27 @@ async fn stalled_subscribers_block_only_their_own_reads() {
         ErrorCode::from_status(&stub.subscribe(proto::ReadRequest::default()).await.unwrap_err()),
         ErrorCode::Busy
     );
+    for _ in 0..50 {
+        assert_eq!(server.call_json("GET /v1/messages?limit=1", "").await.0, 200);
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+    let (mut raw_client, mut reads) = (tonic::client::Grpc::new(channel), Vec::new());
+    while server.call_json("GET /v1/messages?limit=1", "").await.0 == 200 {
+        assert!(reads.len() < 5, "5 unread pages exceed client_max_unsent_bytes");
+        raw_client.ready().await.unwrap();
+        let (request, path) =
+            (tonic::Request::new(proto::ReadRequest::default()), "/stockade.v1.Stockade/Read");
+        let codec = tonic_prost::ProstCodec::<_, proto::Page>::default();
+        reads.push(raw_client.server_streaming(request, path.parse().unwrap(), codec).await);
+    }
     let reply = call_until_status(&server, "GET /v1/messages?limit=1", "", 429).await;
     assert!(reply.to_string().contains("client_max_unsent_bytes"), "{reply}");
     assert_eq!(read_response(server.send_request(2, "GET /v1/messages", "").await).await.0, 200);
     assert_eq!(server.call_json(SUBMIT, r#"{"payload": ""}"#).await.0, 200);
-    drop(subscriptions);
+    drop(reads);
+    let pages =
+        subscriptions.into_iter().map(async |pages| pages.into_inner().message().await.unwrap().unwrap());
+    assert!(futures_util::future::join_all(pages).await.iter().all(|page| !page.sections.is_empty()));
     call_until_status(&server, "GET /v1/messages?limit=1", "", 200).await;
 }
 

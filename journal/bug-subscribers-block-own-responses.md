@@ -1,0 +1,12 @@
+# Subscribers with a backlog blocked the responses that they waited for
+
+Found by a model tester of the clients and services. Sixteen workers of one address each called `wait_for_result` for every message of a subscription. Half of them failed after 40 s, also under 66b9789.
+
+**Cause.** The unread pages used all of `client_max_unsent_bytes`, so each result was `busy`, and no worker took its next page.
+
+**Fix.** A subscription sends a page only if all of the client's subscription pages then fit 7/8 of that limit. The page holds that charge until it is sent.
+
+**Cost.** Stalled subscriptions delay the client's other subscriptions at that replica sooner: with the default, after 6 full pages instead of 8.
+
+**Test.** `stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their_client`. It replaces a test that expected the refusal, and now reaches the limit with unread `Read` responses.
+The tester's case passes on real processes with 16 and 24 workers.
