@@ -7,6 +7,7 @@ When the withdrawn host started later, it fetched the log and became a voter.
 
 **Fix.** Under rules version 2 a proposal may have no changes. Like any other, it replaces its proposer's open proposal, and its adoption cancels all others, so the
 first proposer need not take part. `fleet approve` approves one if the group matches the manifest while a proposal with `f + 1` approvals adds or replaces a host.
+It believes that only from its own replica. A model's review found that a hostile one could otherwise invent such a proposal, and so have the signer replace its own open proposal.
 
 Simultaneous runs of `fleet approve` recognize each other's adoption by its epoch. That comparison missed the rotation of the leader order, and so reported a failure after a
 leader change. It now allows the rotation.

@@ -44,3 +44,7 @@ operator's action, and an incoming member still uses the fault budget until it i
 
 **Tests.** `withheld_approval_does_not_adopt_a_change_days_later` and the others in `stale_approvals.rs`; on real processes
 `late_key_rotation_waits_for_the_confirmation_of_the_new_key` and `late_replacement_waits_until_the_new_host_applies_the_manifest`.
+
+**Rerun.** Groups of four processes got the last approval of an `--add`, `--replace` or `--rekey` after 905 s, with one member down. `66b9789` halted in all three cases. With the fix
+each kept saving, refused the confirmation, and adopted it after a restart of all members. So did an `--add` that was proposed before an upgrade, and one in a group of seven with two
+down. That group could replace or rekey one of the two while both were down.

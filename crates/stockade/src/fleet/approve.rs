@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, path::Path, sync::Arc};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde_json::json;
 use stockade_client::Client;
 use stockade_node::{NodeConfig, read_key_file};
@@ -52,8 +52,8 @@ fn get_group_name(instance_name: &str) -> &str {
     if suffix.parse::<u8>().is_ok() { group_name } else { instance_name }
 }
 
-/// Returns whether an open proposal could still add a host to a group that matches the manifest. Hostile members can
-/// neither make a proposal with `f + 1` approvals, nor complete the quorum of one with fewer.
+/// Returns whether the entry replica lists a proposal that could still add a host to a group that matches the manifest.
+/// Hostile members can neither make a proposal with `f + 1` approvals, nor complete the quorum of one with fewer.
 async fn has_unlisted_addition(signer: &Signer) -> anyhow::Result<bool> {
     let one_honest = signer.epochs.get_newest().thresholds.one_honest;
     let is_addition = |change: &Change| {
@@ -93,6 +93,11 @@ impl Approver {
             changes if changes.is_empty() && !has_unlisted_addition(&signer).await? => {
                 Ok(create_outcome("unchanged", "The group matches the manifest"))
             }
+            // Another replica could invent the addition, so that the cancellation replaces this member's open proposal.
+            changes if changes.is_empty() && !signer.is_own_replica_the_entry() => bail!(
+                "another member reports an open proposal of a host that the manifest lacks; nothing was signed. Repeat this \
+                 command once this host's replica is ready"
+            ),
             // A proposal without changes cancels the open ones.
             changes => signer.approve_changes(changes).await,
         }

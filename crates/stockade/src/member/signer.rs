@@ -98,6 +98,10 @@ impl Signer {
         Ok(Self { options, config, replica, key, epochs, client, entry_replica })
     }
 
+    pub fn is_own_replica_the_entry(&self) -> bool {
+        self.entry_replica == self.replica
+    }
+
     /// Returns the entry replica's claim.
     pub async fn fetch_open_proposals(&self) -> anyhow::Result<Vec<PendingProposal>> {
         let is_current = |report: &ProposalReport| report.epoch >= self.epochs.get_newest().epoch.number;

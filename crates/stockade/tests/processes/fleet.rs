@@ -250,9 +250,12 @@ fn approve_cancels_a_learner_that_the_manifest_no_longer_lists() {
     assert_eq!(fleet.apply_manifest(4), ["created"; 3]);
 
     fleet.edit_manifest(", \"host4\"]", "]");
+    fleet.stop_host(0);
+    assert_command_fails(path, &format!("fleet approve {MANIFEST} --host host0"), "another member reports");
     for (host, expected) in [(1, "pending"), (2, "pending"), (3, "adopted")] {
         assert_eq!(list_states(&fleet.run_on_host("approve", host)), [expected; 3]);
     }
+    fleet.start_host(0);
     fleet.wait_until_healthy(1);
     assert_eq!(list_states(&fleet.run_on_host("approve", 3)), ["unchanged"; 3]);
     for name in GROUP_NAMES {
