@@ -36,7 +36,11 @@ byte quota, so its highest packet rate is unchanged. A throttled member gets non
 | Saved of 32,000, with 8 duplicates on every path | 19,462, with a p50 of 36 s | all, with a p50 of 2.1 s; the emulated switch dropped packets |
 
 **Cost.** Hostile members together can send 40,000 more duplicates per second. In the first case the receiver used 22% of a core instead of 19%. They can also use the quota
-up, and a duplicating path is then throttled as before. No receiver can prevent that, since it cannot tell them from that path.
+up, and a duplicating path is then throttled as before.
+
+**Open.** No receiver can tell a hostile member from such a path, so it cannot guarantee the path more than `1 / (f + 1)` of the quota. A model reviewer noted that it could
+guarantee that much, or 2,850/s in a group of 40, by max-min fairness. The quota is granted in the order of arrival, and guarantees nothing. Fair shares were not built.
+The expected failure is `member_keeps_a_share_of_the_extra_duplicates_beside_a_hostile_one`.
 
 **Tests.** `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` and `members_share_the_extra_duplicates_and_throttled_ones_get_none`.
 `further_duplicates_count_toward_the_packet_quota` asserted the opposite of the first for the same traffic, so it now runs with a shared quota of 100/s.

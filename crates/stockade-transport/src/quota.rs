@@ -274,4 +274,32 @@ mod tests {
             assert_eq!(higher_count - lower_count, expected, "is_throttled={is_throttled}");
         }
     }
+
+    #[test]
+    fn default_shared_quota_at_most_doubles_the_packets_of_13_members() {
+        let [lower_count, default_count] =
+            [1, Limits::default().extra_duplicates_per_s].map(|extra_duplicates_per_s| {
+                count_admitted_duplicates(
+                    &Limits { extra_duplicates_per_s, peer_bytes_per_s: 1 << 32, ..Limits::default() },
+                    13,
+                    false,
+                )
+            });
+        let own_count = (1 + MAX_DUPLICATES_PER_PACKET as u64) * lower_count;
+        assert!(
+            default_count - lower_count <= own_count,
+            "lower_count={lower_count}, default_count={default_count}"
+        );
+    }
+
+    /// The first member is hostile, and the second is behind a duplicating path.
+    #[test]
+    #[should_panic(expected = "one member used the whole shared quota")]
+    fn member_keeps_a_share_of_the_extra_duplicates_beside_a_hostile_one() {
+        let [lower_count, higher_count] = [1, 1_001].map(|extra_duplicates_per_s| {
+            let limits = Limits { extra_duplicates_per_s, ..Limits::default() };
+            count_admitted_duplicates(&limits, 2, false) - count_admitted_duplicates(&limits, 1, false)
+        });
+        assert!(higher_count > lower_count, "one member used the whole shared quota");
+    }
 }

@@ -11,6 +11,7 @@ from types import SimpleNamespace
 import pytest
 import stockade_client
 from nacl.signing import SigningKey
+from stockade_client.services import SupportQuery
 from stockade_service import Message, RejectionError
 from stockade_service.connection import PROGRESS_TABLE
 from stockade_service.state import State
@@ -193,3 +194,17 @@ def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, t
     group.state = State(ledger := Ledger(bytes(ISSUER.verify_key), path), path)
     with pytest.raises(RejectionError):
         ledger.admit_payload(GROUP_ID, create_transfer(group, SENDER, RECIPIENT, 1, 0).payload)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_reset_ledgers_beside_an_unreachable_outdated_one_refuse_the_first_transfer(group, monkeypatch):
+    def ask_three_of_four_members(query):
+        support, claims = SupportQuery(query), [True] * 3
+        epoch = SimpleNamespace(members=range(4), get_max_faulty=lambda: 1)
+        support.prepare_retry(claims, epoch)
+        result = support.evaluate_claims(claims, epoch)
+        return result is not None and result.value
+
+    monkeypatch.setattr(cli, "read_key", lambda _: ISSUER)
+    group.is_query_supported = ask_three_of_four_members
+    assert (run_transfer(), group.log) == (2, [])
