@@ -29,7 +29,7 @@ use crate::{
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     history_server::HistoryServer,
-    identity::{check_member_key, read_key_and_group, read_stored_membership},
+    identity::{check_member_key, has_member_key, read_key_and_group, read_stored_membership},
     latency::StageLatencies,
     memory::get_max_event_bytes,
     service::{
@@ -133,7 +133,8 @@ pub fn run_wrapped_service<P: Protocol>(
     let started_node = Arc::new(OnceLock::new());
     let runtime = start_runtime(config, notifier.clone(), started_node.clone())?;
     let tls = start_tls_reloader(&runtime, config.api.tls.clone())?;
-    let storage_config = config.to_storage_config(key.get_public_key());
+    let public_key = key.get_public_key();
+    let storage_config = config.to_storage_config(public_key);
     let has_service = service.is_some() || config.service.socket_path.is_some();
     // An earlier release refuses a converted directory, so a start that is known to fail must not convert it.
     if stockade_storage::needs_conversion(&storage_config) {
@@ -160,6 +161,7 @@ pub fn run_wrapped_service<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
+    let learner_key = (!has_member_key(&epochs, config.replica, public_key)).then_some(public_key);
     let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
     memory.check_limit(config.max_memory_bytes)?;
 
@@ -212,7 +214,7 @@ pub fn run_wrapped_service<P: Protocol>(
     admin_socket.spawn_server(&runtime, node.clone(), notifier.clone())?;
     let server = runtime.spawn(serve_api(
         api_config,
-        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone() },
+        ApiResources { listener, tls, node, events, reader, latencies: latencies.clone(), learner_key },
     ));
     runtime.spawn(async move {
         let result = match server.await {

@@ -16,7 +16,7 @@ use nix::sys::{
     signalfd::{SfdFlags, SignalFd},
 };
 use serde::Serialize;
-use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket};
+use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, fetch_running_epoch};
 
 use crate::{client::parse_seconds, diagnosis::format_ids, output::OutputFormat};
 
@@ -133,12 +133,19 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
     } else {
         ""
     };
+    let is_unlinked_nonmember = report.counted_heights.is_empty()
+        && fetch_running_epoch(&path).is_ok_and(|epoch| epoch.get_member(replica).is_none());
     let result = DrainResult { report, is_safe_to_stop: obstacles.is_empty() };
     let outcome = match (undo, is_draining) {
         (true, false) => Ok(format!("replica {replica} is no longer draining")),
         (true, true) => Err(format!("replica {replica} is still draining")),
         (false, _) if obstacles.is_empty() => Ok(format!(
             "replica {replica} is drained and safe to stop: replica {leader} leads; spare votes without it: {spare_vote_count}{archive_warning}"
+        )),
+        // It may still have the only copy of the last blocks of its epoch.
+        (false, _) if is_unlinked_nonmember => Err(format!(
+            "replica {replica} is not a member and has no link to a voter, so it cannot check the group; stop it once \
+             `stockade status` shows a quorum of ready members"
         )),
         (false, _) => {
             Err(format!("replica {replica} is not safe to stop: {}. {advice}", obstacles.join("; ")))

@@ -62,7 +62,7 @@ pub fn format_group_file(epochs: EpochChain) -> anyhow::Result<String> {
 }
 
 /// Another run may have stored later epochs since the file was read.
-fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
+pub fn store_newer_epochs(path: &Path, epochs: EpochChain) -> anyhow::Result<()> {
     let path = fs::canonicalize(path)?;
     let directory = fs::File::open(path.parent().unwrap_or(&path))?;
     directory.lock()?;

@@ -16,7 +16,7 @@ use stockade_recovery::{
     ApplyOutcome, Backup, Plan, Recovery, RecoveryError, RecoveryReport, Round, RoundKind, apply_plan,
     create_plan, merge_backups, select_backup, sign_plan,
 };
-use stockade_types::{Change, Digest, EpochChain, GroupFile, Membership};
+use stockade_types::{Change, Digest, EpochChain, Membership};
 use tokio::{net::TcpStream, task::JoinSet};
 
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     client::{TlsOptions, block_on},
     diagnosis::format_ids,
     files::replace_file,
+    group_update::format_group_file,
     member::{ChangeOptions, describe_change, format_replicas},
     options::GroupOption,
     output::{OutputFormat, print_progress},
@@ -417,7 +418,10 @@ fn run_apply(config_path: &Path, options: &PlanOptions) -> anyhow::Result<()> {
     };
     if list_closing_headers(&member.known_epochs) != list_closing_headers(&epochs) {
         let path = fs::canonicalize(&config.group_file)?;
-        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &GroupFile { epochs }.to_toml())?;
+        let text = format_group_file(epochs).with_context(|| {
+            format!("the data directory has epoch {epoch}, but group_file {} lacks it", path.display())
+        })?;
+        replace_file(&path, fs::metadata(&path)?.permissions().mode(), &text)?;
     }
     // The log now ends with the plan, and the group file agrees with it.
     let abandoned_path = config.data_directory.join(ABANDONED_FILE);

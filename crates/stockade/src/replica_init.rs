@@ -17,6 +17,7 @@ use stockade_types::read_toml_file;
 use crate::{
     client::ClientOptions,
     files::{create_all_or_none, lock_output_directory},
+    group_update::store_newer_epochs,
     member::find_learner,
     options::ConfigSettings,
     output::{OutputFormat, print_progress},
@@ -148,12 +149,24 @@ pub async fn run_replica_init(arguments: ReplicaInitArguments) -> anyhow::Result
     let member = match listed {
         Some(member) => member.clone(),
         None if arguments.learner => {
-            find_learner(&arguments.client.create_client(|_| {})?, public_key).await?.with_context(|| {
+            let client = arguments.client.create_client(|_| {})?;
+            let learner = find_learner(&client, public_key).await?.with_context(|| {
                 format!(
                     "--key-file {key_file} has public key {public_key}, which no open proposal names as a learner; \
                      run `stockade member propose --add-learner` on a member's host"
                 )
-            })?
+            })?;
+            // A learner does not start while the newest epoch of its group file gives its id to another key.
+            if epoch.get_member(learner.replica).is_some() {
+                store_newer_epochs(group_file, client.get_epochs()).with_context(|| {
+                    format!(
+                        "cannot update --group {}, which lists a removed replica {}",
+                        group_file.display(),
+                        learner.replica
+                    )
+                })?;
+            }
+            learner
         }
         None => bail!(
             "--key-file {key_file} has public key {public_key}, which is no member's key in epoch {} of --group {}; \

@@ -96,8 +96,14 @@ async fn query_members(client: &Client) -> Vec<MemberStatus> {
 /// Queries the members of the newest epoch that any member can prove.
 pub async fn query_current_members(client: &Client) -> Vec<MemberStatus> {
     let replicas = query_members(client).await;
-    let known_epoch = client.get_epochs().get_newest().epoch.number;
-    let is_outdated = replicas.iter().any(|member| member.status["epoch"].as_u64() > Some(known_epoch));
+    let known = client.get_epochs().get_newest().clone();
+    // A recovery can reuse or lower the epoch number.
+    let has_other_recovery = |member: &&MemberStatus| {
+        Digest::deserialize(&member.status["signing_id"]).is_ok_and(|id| id != known.signing_id)
+    };
+    let is_outdated =
+        replicas.iter().any(|member| member.status["epoch"].as_u64() > Some(known.epoch.number))
+            || replicas.iter().filter(has_other_recovery).count() >= known.thresholds.one_honest;
     if is_outdated && client.refresh_epochs().await.is_ok() { query_members(client).await } else { replicas }
 }
 

@@ -10,6 +10,7 @@ use hyper::{
 use stockade_client::proto::ErrorCode;
 
 use super::{Api, error::ApiError};
+use crate::identity::has_member_key;
 
 /// Each role includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +32,7 @@ impl ClientRole {
         }
     }
 
-    pub fn check_role(self, required: Self) -> Result<(), ApiError> {
+    fn check_role(self, required: Self) -> Result<(), ApiError> {
         if self >= required {
             return Ok(());
         }
@@ -44,6 +45,24 @@ impl ClientRole {
 }
 
 impl Api {
+    /// Fails if `role` is below `required`, or if a learner is asked for messages. A recovery ends a learner's links, so
+    /// it cannot detect that its log was abandoned.
+    pub fn check_access(&self, role: ClientRole, required: ClientRole) -> Result<(), ApiError> {
+        role.check_role(required)?;
+        if required == ClientRole::Read && self.is_learner() {
+            let message = "the replica is a learner, and serves no messages until an epoch lists its key";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(())
+    }
+
+    fn is_learner(&self) -> bool {
+        self.learner_key.is_some_and(|key| {
+            let snapshot = self.node.get_snapshot();
+            !has_member_key(&snapshot.epochs, snapshot.status.replica, key)
+        })
+    }
+
     /// Refuses what a page of another site can make a browser send: a POST, which always has an `Origin` header,
     /// and any request to a name that the site has pointed at the loopback address.
     pub fn check_browser_request(&self, head: &Parts) -> Result<(), ApiError> {

@@ -253,7 +253,7 @@ pub(super) async fn handle_request(
     // A body that no handler reads would stay in the HTTP library.
     let mut body = (method == Method::POST).then_some(body);
     let result = match route {
-        Some(route) => match role.check_role(route.get_required_role()) {
+        Some(route) => match api.check_access(role, route.get_required_role()) {
             Ok(()) => handle_route(api, client, route, head.uri.query().unwrap_or_default(), &mut body).await,
             Err(error) => Err(error),
         },

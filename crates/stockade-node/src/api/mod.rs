@@ -36,7 +36,7 @@ use std::{
 pub use config::{ApiConfig, TlsConfig};
 pub(crate) use connection::MAX_REFUSED_CONNECTIONS;
 use stockade_storage::Reader;
-use stockade_types::Digest;
+use stockade_types::{Digest, PublicKey};
 pub(crate) use tls::TlsContext;
 use tokio::sync::watch;
 
@@ -68,6 +68,7 @@ struct Api {
     tls: Option<watch::Receiver<Arc<TlsContext>>>,
     latencies: StageLatencies,
     group_id: Digest,
+    learner_key: Option<PublicKey>,
     node: NodeHandle,
     quotas: quota::Quotas,
     waiters: Mutex<waiters::Waiters>,
@@ -91,11 +92,13 @@ pub(crate) struct ApiResources {
     pub events: EventReceiver,
     pub reader: Reader,
     pub latencies: StageLatencies,
+    /// The key of a replica that started as a learner.
+    pub learner_key: Option<PublicKey>,
 }
 
 /// Serves clients until the event loop stops.
 pub(crate) async fn serve_api(config: NodeConfig, resources: ApiResources) -> Result<(), ServeError> {
-    let ApiResources { listener, tls, node, events, reader, latencies } = resources;
+    let ApiResources { listener, tls, node, events, reader, latencies, learner_key } = resources;
     listener.set_nonblocking(true)?;
     let listener = tokio::net::TcpListener::from_std(listener)?;
     let height = reader.get_certified_height();
@@ -114,6 +117,7 @@ pub(crate) async fn serve_api(config: NodeConfig, resources: ApiResources) -> Re
         config: config.api,
         tls,
         latencies,
+        learner_key,
         node,
     });
     let server = connection::Server { api: api.clone(), grpc: grpc::GrpcRouter::new(api.clone()) };

@@ -71,6 +71,8 @@ pub(super) struct StatusDocument {
     pub certificate_expires_at_ms: Option<u64>,
     pub group_id: Digest,
     pub group_name: String,
+    /// Of the newest known epoch. Each recovery changes it.
+    pub signing_id: Digest,
     pub members: Vec<MemberStatus>,
     pub thresholds: Thresholds,
     /// The first index that is not pruned.
@@ -259,6 +261,7 @@ impl Api {
             status,
             group_id: self.group_id,
             group_name: membership.epoch.name.clone(),
+            signing_id: membership.signing_id,
             members: snapshot.governance.get_member_states(),
             thresholds: membership.thresholds,
             first_index: reader.get_first_index(),

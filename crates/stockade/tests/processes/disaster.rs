@@ -574,3 +574,114 @@ fn member_that_was_marked_as_abandoned_starts_after_applying_the_plan() {
     run_command(&path, &format_step("apply", 3, "backup"));
     assert!(marker_path.exists());
 }
+
+/// Starts a group with the backup `old`, and returns the reply for a message that this backup lacks.
+fn start_group_with_old_backup() -> (Group, Value) {
+    let group = Group::start("--parameter block_interval_ms=10");
+    let height = group.save_message(0, &create_request(b"kept"))["height"].as_u64().unwrap();
+    wait_until("the block is synced", || group.get(0, "/v1/status").1["height"].as_u64() > Some(height + 1));
+    back_up_replica(&group, 0, "old");
+    let lost = group.save_message(0, &create_request(b"lost"));
+    (group, lost)
+}
+
+/// Recovers replicas 0 to 2 from the backup `old`. The process at index 3 keeps running.
+fn recover_three_replicas(group: &mut Group, options: &str) {
+    for replica in 0..3 {
+        group.stop_replica(replica, Signal::SIGKILL);
+        delete_data(group, replica);
+    }
+    run_command(group.get_path(), &format!("recovery plan --group group.toml {PLAN_OPTIONS} old {options}"));
+    for step in ["sign", "sign", "apply"] {
+        for replica in 0..3 {
+            run_command(group.get_path(), &format_step(step, replica, "old"));
+        }
+    }
+    (0..3).for_each(|replica| group.start_replica(replica));
+    wait_until("three replicas are ready", || (0..3).all(|replica| group.get(replica, "/readyz").0 == 200));
+}
+
+fn serves_message(group: &Group, replica: usize, reply: &Value) -> bool {
+    let (_, page) = group.get(replica, &format!("/v1/messages?from_index={}", reply["index"]));
+    let (_, lookup) = group.get(replica, &format!("/v1/messages/{}", reply["message_id"].as_str().unwrap()));
+    page["messages"][0]["message_id"] == reply["message_id"] || lookup["status"] == "saved"
+}
+
+/// Generates the key `{replica}.key`, and returns a value for `--add-learner` or `--replace`.
+fn create_member(group: &Group, replica: usize, api_port: u16) -> String {
+    let key = run_command(group.get_path(), &format!("keygen --output-file {replica}.key"));
+    format!("{replica},{},127.0.0.1:{},localhost:{api_port}", key.trim(), reserve_base_port())
+}
+
+/// Learner 4 runs at index 3 of the harness. It stays a learner, because learner 5 never starts.
+#[test]
+fn learner_serves_no_message_that_a_recovery_abandoned() {
+    let (mut group, lost) = start_group_with_old_backup();
+    let path = group.get_path().to_owned();
+    group.stop_replica(3, Signal::SIGTERM);
+    fs::remove_dir_all(path.join("replica-3")).unwrap();
+    let changes = [(4, group.base_port + 3), (5, reserve_base_port())]
+        .map(|(replica, api_port)| format!("--add-learner {}", create_member(&group, replica, api_port)))
+        .join(" ");
+    let proposal =
+        run_json_command(&path, &format!("member propose --config replica-0/config.toml {changes}"));
+    for replica in 1..3 {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(&path, &format!("member approve --config replica-{replica}/config.toml {id}"));
+    }
+    run_command(
+        &path,
+        "replica init --learner --group group.toml --key-file 4.key --output-directory replica-3",
+    );
+    group.start_replica(3);
+    wait_until("the learner has the message", || {
+        group.get(3, "/v1/status").1["certified_height"].as_u64() > lost["height"].as_u64()
+    });
+    recover_three_replicas(&mut group, "");
+    assert!(!serves_message(&group, 3, &lost));
+
+    wait_until("drain reports that the learner has no links", || {
+        let output = create_command(&path, "drain --config replica-3/config.toml --timeout-s 1").output();
+        String::from_utf8_lossy(&output.unwrap().stderr).contains("is not a member and has no link")
+    });
+}
+
+#[test]
+#[should_panic(expected = "the replaced member serves an abandoned message")]
+fn member_that_a_recovery_replaced_serves_no_abandoned_message() {
+    let (mut group, lost) = start_group_with_old_backup();
+    wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
+    let options = format!("--replace {}", create_member(&group, 3, reserve_base_port()));
+    recover_three_replicas(&mut group, &options);
+    for number in 0..20 {
+        group.save_message(0, &create_request(&[number]));
+    }
+    assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
+}
+
+#[test]
+fn status_follows_a_recovery_that_reuses_or_lowers_the_epoch_number() {
+    let (mut group, _) = start_group_with_old_backup();
+    let path = group.get_path().to_owned();
+    for epoch in 1..=2 {
+        group.adopt_changes(&format!("--parameter block_interval_ms={}", 10 + epoch), 3);
+        wait_until("all replicas are in the epoch", || {
+            (0..REPLICA_COUNT).all(|replica| group.get(replica, "/v1/status").1["epoch"] == epoch)
+        });
+        group.wait_until_ready();
+        run_command(&path, "group update --group group.toml");
+        fs::copy(path.join("group.toml"), path.join(format!("epoch-{epoch}.toml"))).unwrap();
+    }
+    group.stop_replica(3, Signal::SIGKILL);
+    let api_port = reserve_base_port();
+    let options = format!("--discard-later-epochs --replace {}", create_member(&group, 3, api_port));
+    recover_three_replicas(&mut group, &options);
+    for epoch in 1..=2 {
+        // The exit status depends on readiness, which this test does not check.
+        let arguments = format!("status --json --timeout-s 60 --group epoch-{epoch}.toml");
+        let output = create_command(&path, &arguments).output().unwrap();
+        let status = &serde_json::from_slice::<Value>(&output.stdout).unwrap()["groups"][0];
+        assert_eq!(status["epoch"], 1);
+        assert_eq!(status["replicas"][3]["api_address"], format!("localhost:{api_port}"));
+    }
+}

@@ -73,3 +73,42 @@ fn learner_fetches_a_pruned_log_and_is_then_added() {
     group.start_replica(3);
     wait_until("the restarted member is ready", || group.get(3, "/readyz").0 == 200);
 }
+
+/// Returns a group that has exchanged replica 3, which keeps running, for an absent one. `group.toml` has epoch 0.
+fn start_group_with_removed_replica() -> Group {
+    let group = Group::start("");
+    let (key, port) = (run_command(group.get_path(), "keygen --output-file 4.key"), reserve_base_port());
+    group.adopt_changes(&format!("--remove 3 --add 4,{},127.0.0.1:{port},127.0.0.1:{port}", key.trim()), 3);
+    wait_until("three members are ready in epoch 1", || {
+        let mut statuses = (0..3).map(|replica| group.get(replica, "/v1/status").1);
+        statuses.all(|status| status["epoch"] == 1 && status["is_ready"] == true)
+    });
+    group
+}
+
+#[test]
+fn learner_reuses_the_id_of_a_removed_member_that_its_group_file_lists() {
+    let mut group = start_group_with_removed_replica();
+    let path = group.get_path().to_owned();
+    group.stop_replica(3, Signal::SIGKILL);
+    std::fs::remove_dir_all(path.join("replica-3")).unwrap();
+    let key = run_command(&path, "keygen --output-file learner.key");
+    let member =
+        format!("3,{},127.0.0.1:{},127.0.0.1:{}", key.trim(), reserve_base_port(), group.base_port + 3);
+    let proposal = run_json_command(
+        &path,
+        &format!("member propose --config replica-0/config.toml --add-learner {member}"),
+    );
+    assert_eq!(group.read_epochs().get_newest().epoch.number, 0);
+    run_command(
+        &path,
+        "replica init --learner --group group.toml --key-file learner.key --output-directory replica-3",
+    );
+    group.start_replica(3);
+    wait_until("the learner answers", || group.get(3, "/v1/status").0 == 200);
+    for replica in 1..3 {
+        let id = proposal["id"].as_str().unwrap();
+        run_command(&path, &format!("member approve --config replica-{replica}/config.toml {id}"));
+    }
+    wait_until("the learner is a ready member", || group.get(3, "/readyz").0 == 200);
+}

@@ -283,6 +283,7 @@ impl TestServer {
             events,
             reader: storage.reader,
             latencies: Default::default(),
+            learner_key: None,
         };
         let config =
             NodeConfig { api: config, ..NodeConfig::new(epochs.get_group_id(), REPLICA, address, address) };
