@@ -191,6 +191,18 @@ async fn stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their
     let pages =
         subscriptions.into_iter().map(async |pages| pages.into_inner().message().await.unwrap().unwrap());
     assert!(futures_util::future::join_all(pages).await.iter().all(|page| !page.sections.is_empty()));
+    // Each subscription is cancelled with an unsent page. Together those pages exceed `client_max_unsent_bytes`.
+    let resubscribe = async {
+        let mut page_count = 0;
+        while page_count < 8 {
+            if let Ok(pages) = stub.subscribe(proto::ReadRequest::default()).await {
+                assert!(!pages.into_inner().message().await.unwrap().unwrap().sections.is_empty());
+                page_count += 1;
+            }
+        }
+    };
+    let result = tokio::time::timeout(Duration::from_secs(120), resubscribe).await;
+    result.expect("cancelled subscriptions did not release their unsent bytes");
     call_until_status(&server, "GET /v1/messages?limit=1", "", 200).await;
 }
 
