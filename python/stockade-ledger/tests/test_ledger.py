@@ -167,3 +167,16 @@ def test_member_that_bypasses_admission_is_limited_and_not_expelled(group):
     (group.directory / "sanction.json").write_text(json.dumps(sanction))
     verdict = json.loads(group.run_stockade("verify --json sanction.json"))
     assert (verdict["replica"], verdict["class"], verdict["reason"]) == (3, "service", "inadmissible_messages")
+
+
+def test_answer_above_the_decoding_limit_is_too_large(group, monkeypatch):
+    program = "from stockade_ledger import cli; cli.Ledger.answer_query = lambda *_: bytes(17 << 20); cli.main()"
+    monkeypatch.setitem(globals(), "LEDGER", [sys.executable, "-c", program])
+    for replica in range(4):
+        group.start_replica(replica)
+        group.start_service(replica, issuer="0" * 64)
+    client = Client(group.directory / "group.toml", ClientOptions(timeout_s=TIMEOUT_S))
+    for replica in range(4):
+        group.wait_for_status(replica, is_ready=True)
+    with client, pytest.raises(InvalidQueryError, match="too_large"):
+        client.query_service(b"")

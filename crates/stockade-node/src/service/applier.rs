@@ -27,6 +27,8 @@ use super::{
 };
 use crate::driver::Notifier;
 
+pub(super) const OVERSIZED_ANSWER: ServiceCallError =
+    ServiceCallError::TooLarge { name: "the service's answer", limit_bytes: MAX_QUERY_RESULT_BYTES };
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The longest wait for storage before the thread checks whether it should stop.
 const STORAGE_TIMEOUT: Duration = Duration::from_millis(100);
@@ -265,13 +267,15 @@ impl Applier {
             let started_at = Instant::now();
             let Some(pending) = lock(&self.progress.queries).pop_query(started_at, height) else { return };
             let answer = match self.application.query_state(&pending.query) {
-                Ok(result) if result.len() > MAX_QUERY_RESULT_BYTES => Err(ServiceCallError::TooLarge {
-                    name: "the service's answer",
-                    limit_bytes: MAX_QUERY_RESULT_BYTES,
-                }),
+                Ok(result) if result.len() > MAX_QUERY_RESULT_BYTES => Err(OVERSIZED_ANSWER),
                 Ok(result) => Ok(ServiceAnswer { height, result }),
                 Err(QueryError::Unsupported) => Err(ServiceCallError::Unsupported("queries")),
                 Err(QueryError::Invalid(reason)) => Err(ServiceCallError::InvalidQuery(reason)),
+                Err(QueryError::Failed(error))
+                    if matches!(error.downcast_ref(), Some(ServiceCallError::TooLarge { .. })) =>
+                {
+                    Err(OVERSIZED_ANSWER)
+                }
                 Err(QueryError::Failed(error)) => {
                     Err(ServiceCallError::Unavailable(format!("the service fails on the query: {error}")))
                 }

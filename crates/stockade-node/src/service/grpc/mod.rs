@@ -39,7 +39,9 @@ use self::{
 };
 use super::{
     Application, ArtifactVerdict, BlockOutcome, Digest, Message, QueryError, ServiceBlock, ServiceError,
-    ServiceHandle, ServiceSetupError, SlotId, lock,
+    ServiceHandle, ServiceSetupError, SlotId,
+    applier::OVERSIZED_ANSWER,
+    lock,
     results::{MAX_STORED_BYTES, PartialOutcome},
 };
 
@@ -69,6 +71,11 @@ fn to_proto_message(message: &Message) -> proto::ServiceMessage {
 
 fn create_client(channel: Channel) -> ApplicationClient<Channel> {
     ApplicationClient::new(channel).max_decoding_message_size(MAX_STORED_BYTES)
+}
+
+/// A service can return the same code, but the gRPC library's text names the limit.
+fn exceeds_decoding_limit(status: &Status) -> bool {
+    status.code() == Code::OutOfRange && status.message().ends_with(&format!("{MAX_STORED_BYTES} bytes"))
 }
 
 fn describe_status(status: Status) -> String {
@@ -199,7 +206,17 @@ impl Application for RemoteApplication {
     fn query_state(&self, query: &[u8]) -> Result<Bytes, QueryError> {
         let mut client = self.get_client().map_err(ServiceError::from)?;
         let request = proto::QueryStateRequest { query: Bytes::copy_from_slice(query) };
-        let response = self.call_optional(client.query_state(request))?.ok_or(QueryError::Unsupported)?;
+        let mut is_oversized = false;
+        let response = self.call_optional(async {
+            client
+                .query_state(request)
+                .await
+                .inspect_err(|status| is_oversized = exceeds_decoding_limit(status))
+        });
+        if is_oversized {
+            return Err(QueryError::Failed(OVERSIZED_ANSWER.into()));
+        }
+        let response = response?.ok_or(QueryError::Unsupported)?;
         response.rejection.map_or(Ok(response.result), |reason| Err(QueryError::Invalid(reason)))
     }
 
