@@ -4,7 +4,7 @@ Found by a model tester of the recent fixes, before the release. Only databases 
 
 **Cause.** The record was computed from the local objects. The rebuilt index moved behind the new one only where that existed.
 
-**Fix.** `record_block_changes` applies the block's changes to `schema` and the earlier record, which are equal on all replicas. It has no cost.
+**Fix.** `record_block_changes` applies the block's changes to `schema` and the earlier record, which are equal on all replicas except while an edit is deployed. A rebuild at that time now diverges; see `bug-service-edited-schema.md`.
 
 **Test.** `test_created_index_keeps_the_digests_equal_if_the_schema_gained_one`. The tester's case passes on real processes.
 

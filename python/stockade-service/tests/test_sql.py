@@ -768,3 +768,34 @@ def test_query_can_roll_back_its_writes_or_forbid_them(tmp_path):
             assert state.answer_query(prefix + b";SELECT * FROM items") == b"[(1, 2)]"
         with pytest.raises(sqlite3.OperationalError, match="readonly"):
             state.answer_query(b"PRAGMA query_only = ON;DELETE FROM items")
+
+
+INDEXED_SCHEMA = (
+    "CREATE TABLE items (key PRIMARY KEY, value, note) WITHOUT ROWID; CREATE INDEX by_value ON items (value);"
+)
+GAINED_INDEX_SCHEMA = INDEXED_SCHEMA + "CREATE INDEX by_note ON items (note);"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+@pytest.mark.parametrize("edited_schema", [GAINED_INDEX_SCHEMA, INDEXED_SCHEMA.replace(" (value)", "(value)")])
+def test_rebuilt_index_keeps_the_digests_equal_while_an_edited_schema_is_deployed(tmp_path, edited_schema):
+    earlier, _ = (State(ScriptRunner(INDEXED_SCHEMA), tmp_path / name) for name in ("earlier", "restarted"))
+    restarted = State(ScriptRunner(edited_schema), tmp_path / "restarted")
+    rebuild = "DROP INDEX by_value; CREATE INDEX by_value ON items (value)"
+    assert apply_statements(earlier, 1, rebuild) == apply_statements(restarted, 1, rebuild)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_altered_table_keeps_the_digests_equal_if_the_schema_has_other_whitespace(tmp_path):
+    State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "earlier")
+    service, script = ScriptRunner(INDEXED_SCHEMA.replace(", ", ",")), "ALTER TABLE items ADD COLUMN extra"
+    earlier, later = State(service, tmp_path / "earlier"), State(service, tmp_path / "later")
+    assert apply_statements(earlier, 1, script) == apply_statements(later, 1, script)
+
+
+@pytest.mark.xfail(strict=True, raises=sqlite3.OperationalError)
+def test_restore_keeps_a_renamed_column_whose_index_the_schema_gained(tmp_path):
+    State(ScriptRunner(INDEXED_SCHEMA), tmp_path / "state")
+    state = State(service := ScriptRunner(GAINED_INDEX_SCHEMA), tmp_path / "state")
+    apply_statements(state, 1, "ALTER TABLE items RENAME COLUMN note TO remark")
+    check_copies(tmp_path, service, state, 1)
