@@ -42,6 +42,35 @@ fn takes_each_damaged_block_from_the_backup_in_which_it_is_intact() {
 }
 
 #[test]
+fn keeps_the_summary_copies_of_a_damaged_archive_with_and_without_a_merge() {
+    for is_merged in [false, true] {
+        let fixture = Fixture::new();
+        let chain = fixture.build_expiring_chain(9);
+        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..6]).into());
+        let records = [list_records(&chain[..6], &[]), vec![checkpoint], list_records(&chain[6..8], &[])];
+        fixture.write_disk(0, records.concat(), None);
+        for TestBlock { block, .. } in &chain[1..3] {
+            damage_pattern(&fixture.get_backup_directory(0), &encode(&block.summary));
+        }
+        let mut backups = vec![fixture.open_backup(0)];
+        if is_merged {
+            backups.push(fixture.write_pruned_disk(1, &chain, 6));
+            let merged = merge_backups(&backups, &fixture.group.epochs, &fixture.get_backup_directory(9));
+            backups = vec![merged.unwrap().unwrap()];
+            fixture.delete_disk(1);
+        }
+        fixture.delete_disk(0);
+        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+        apply_plan(&recovery, backup, &fixture.get_member(3)).unwrap();
+        let reader = stockade_storage::open(&fixture.get_member(3).storage, drop).unwrap().reader;
+        assert!((2..=3).all(|height| reader.read_block(height).is_err()), "is_merged={is_merged}");
+        let expected: Vec<_> = chain[..4].iter().map(|block| block.block.summary).collect();
+        assert_eq!(reader.read_range_proof(1..=4).unwrap().summaries, expected, "is_merged={is_merged}");
+    }
+}
+
+#[test]
 fn merges_only_if_another_backup_adds_a_block_or_a_needed_snapshot() {
     let fixture = Fixture::new();
     let (chain, directory) = (fixture.build_expiring_chain(9), fixture.get_backup_directory(9));
