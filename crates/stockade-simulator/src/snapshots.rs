@@ -194,12 +194,11 @@ impl Simulation {
         let expired_height = (host.disk.get_first_height()..).take_while(is_expired).last().unwrap_or(0);
         host.disk.prune_below(expired_height.min(process.prunable_height));
         let (first_height, final_height) = (host.disk.get_first_height(), host.disk.get_height());
-        let covers_retention = first_height <= expired_height;
         let stored = StoredHistory {
             first_height,
             final_height,
             stored_height: final_height,
-            covers_retention,
+            expired_height,
             is_space_low: false,
         };
         self.push_service_input(host_id, ServiceInput::StoredHistory(stored));

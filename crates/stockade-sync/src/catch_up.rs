@@ -408,8 +408,7 @@ impl CatchUp {
         self.certifier.set_first_height(self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
-        let has_stored_blocks = self.backfill.has_stored_blocks(context.position.height);
-        let output = self.state_sync.select_snapshot(context, &self.certifier, has_stored_blocks);
+        let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
         self.group_space = self.certifier.update_group_space(newest, self.replica);
         self.events.extend(outputs.into_iter().chain(output).map(SyncEvent::Service));
         self.divergence.compare_samples(context.peers, newest.thresholds);

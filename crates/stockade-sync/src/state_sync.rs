@@ -1,4 +1,5 @@
-//! Downloads a certified snapshot when the replica's peers have pruned the blocks that it or its service needs.
+//! Downloads a certified snapshot when the replica's peers have pruned the blocks that it or its service needs, or when
+//! a replay of their blocks has filled its disk.
 //!
 //! Invariants: only a snapshot that `f + 1` members of the newest known epoch have signed is restored. Restoring
 //! deletes the stored blocks, so a replica without retention does it only while it stores none.
@@ -9,7 +10,8 @@ use stockade_types::{Checkpoint, Digest, HistoryRequest, Instant};
 
 use crate::tuning::state_sync::{DOWNLOAD_TIMEOUT, HISTORY_TIMEOUT};
 use crate::{
-    ServiceOutput, SyncBlocker, SyncContext,
+    ServiceOutput, StoredHistory, SyncBlocker, SyncContext,
+    history::Backfill,
     service::{Certifier, Download},
 };
 
@@ -25,6 +27,21 @@ pub(crate) struct StateSync {
     /// The lowest height of a snapshot from which the service can continue, while the disk has none.
     service_height: Option<u64>,
     download: Option<Download>,
+}
+
+/// Returns whether space is low, and only a restore can delete the expired blocks of a replica at `height`. Its peers
+/// keep two snapshots, so once both are above `height`, they confirm none that it could take.
+/// A restore deletes the unexpired blocks too, so `threshold` peers must hold those.
+fn needs_snapshot_to_prune(
+    stored: StoredHistory,
+    height: u64,
+    certifier: &Certifier,
+    threshold: usize,
+) -> bool {
+    stored.is_space_low
+        && stored.expired_height > stored.first_height.max(certifier.get_prunable_height())
+        && certifier.list_certified_offers(threshold).nth(1).is_some_and(|id| id.height > height)
+        && certifier.get_availability(stored.expired_height + 1).holders.len() >= threshold
 }
 
 impl StateSync {
@@ -79,7 +96,7 @@ impl StateSync {
         &mut self,
         context: &SyncContext,
         certifier: &Certifier,
-        has_stored_blocks: bool,
+        backfill: &Backfill,
     ) -> Option<ServiceOutput> {
         let (now, height, newest) =
             (context.now, context.position.height, context.position.epochs.get_newest());
@@ -89,9 +106,11 @@ impl StateSync {
         self.pruned_since = is_pruned.then_some(since);
         let is_stalled = is_pruned && now - since.1 >= HISTORY_TIMEOUT;
         let previous_blocker = self.blocker.take();
-        let min_height = if !is_stalled {
+        let lacks_space = (backfill.get_stored_history())
+            .is_some_and(|stored| needs_snapshot_to_prune(stored, height, certifier, threshold));
+        let min_height = if !is_stalled && !lacks_space {
             self.service_height
-        } else if self.has_retention || !has_stored_blocks {
+        } else if self.has_retention || !backfill.has_stored_blocks(height) {
             self.blocker = Some(SyncBlocker::NoSnapshot(height));
             Some(height + 1)
         } else {

@@ -99,6 +99,33 @@ fn replica_that_a_full_disk_has_paused_becomes_ready_once_its_blocks_expire() {
 }
 
 #[test]
+fn pruning_replica_with_an_empty_disk_rejoins_archives_that_exceed_its_disk() {
+    let mut group = Group::create(4, enable_retention);
+    group.configs[..2].iter_mut().for_each(|config| config.snapshots.retention_s = None);
+    group.configs[3].max_disk_bytes = Some(SMALL_DISK_BYTES);
+    let mut nodes = start_nodes(&group);
+    group.save_message(3, "set key value");
+    drop(nodes.pop());
+    fs::remove_dir_all(&group.configs[3].data_directory).unwrap();
+    wait_until("the archives exceed the small disk", || {
+        group.save_message(0, &format!("set large {}", "x".repeat(500_000)));
+        group.get_status(0)["disk_used_bytes"].as_u64() > Some(SMALL_DISK_BYTES * 3 / 2)
+    });
+    let height = group.save_message(0, "delete large")["height"].as_u64().unwrap();
+    wait_until("every snapshot is above the blocks that fit on the small disk", || {
+        group.save_message(0, "delete filler");
+        (0..3).all(|replica| {
+            let status = group.get_status(replica);
+            let heights = status["snapshot_heights"].as_array().into_iter().flatten();
+            heights.filter_map(|height| height.as_u64()).min() > Some(height)
+        })
+    });
+    nodes.push(group.start_node(3, Arc::new(KeyValueStore::default())));
+    wait_until("the replica is ready", || group.get(3, "/readyz").0 == 200);
+    assert_eq!(decode_result(&group.query_until_answered(3, "key", height).1), "value");
+}
+
+#[test]
 fn member_with_free_space_replies_busy_while_f_plus_one_peers_have_little() {
     let group = create_group_with_small_disks(2);
     let _nodes = start_nodes(&group);

@@ -215,10 +215,7 @@ impl ServiceHost {
             first_height,
             final_height,
             stored_height: self.reader.get_stored_height(),
-            covers_retention: self
-                .retention
-                .as_ref()
-                .is_some_and(|retention| retention.is_covered_by(first_height)),
+            expired_height: self.retention.as_ref().map_or(0, Retention::get_expired_height),
             is_space_low: self.reader.get_disk_usage().is_space_low,
         }
     }

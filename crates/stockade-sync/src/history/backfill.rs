@@ -188,6 +188,10 @@ pub(crate) struct Backfill {
 }
 
 impl Backfill {
+    pub fn get_stored_history(&self) -> Option<StoredHistory> {
+        self.stored
+    }
+
     pub fn get_first_height(&self) -> u64 {
         self.stored.map_or(1, |stored| stored.first_height)
     }
@@ -198,7 +202,7 @@ impl Backfill {
     }
 
     fn is_active(&self) -> bool {
-        self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention)
+        self.stored.is_some_and(|stored| stored.first_height > 1 && !stored.covers_retention())
     }
 
     /// Returns whether the replica stores every block that it should and that the group still has.
@@ -211,7 +215,7 @@ impl Backfill {
             first_height: height + 1,
             final_height: height,
             stored_height: height,
-            covers_retention: false,
+            expired_height: 0,
             is_space_low: false,
         };
         *self = Self { stored: Some(stored), restored_height: height, ..Self::default() };

@@ -104,6 +104,11 @@ pub(crate) struct Certifier {
 }
 
 impl Certifier {
+    /// Returns the height below which the held snapshots allow pruning, or 0.
+    pub fn get_prunable_height(&self) -> u64 {
+        self.prunable_height
+    }
+
     pub fn set_first_height(&mut self, first_height: u64) {
         if std::mem::replace(&mut self.first_height, first_height) != first_height {
             self.informed = MemberSet::EMPTY;

@@ -38,9 +38,16 @@ pub struct StoredHistory {
     pub final_height: u64,
     /// Exceeds `final_height` after damage has set the log back.
     pub stored_height: u64,
-    /// Whether the block at `first_height` is older than the retention period. It is never so without retention.
-    pub covers_retention: bool,
+    /// The greatest height that is known to be older than the retention period, or 0. It is 0 without retention.
+    pub expired_height: u64,
     pub is_space_low: bool,
+}
+
+impl StoredHistory {
+    /// Returns whether the block at `first_height` is older than the retention period.
+    pub fn covers_retention(&self) -> bool {
+        self.first_height <= self.expired_height
+    }
 }
 
 /// Why a replica lacks blocks that it cannot fetch by an ordinary catch-up.

@@ -78,9 +78,8 @@ impl Retention {
         self.prunable_heights.send(height).ok();
     }
 
-    /// Returns whether a log that starts at `first_height` has every block of the retention period.
-    pub fn is_covered_by(&self, first_height: u64) -> bool {
-        first_height <= self.expired_height.load(Ordering::Relaxed)
+    pub fn get_expired_height(&self) -> u64 {
+        self.expired_height.load(Ordering::Relaxed)
     }
 }
 

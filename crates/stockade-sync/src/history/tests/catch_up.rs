@@ -84,7 +84,7 @@ impl Fixture {
                 first_height,
                 final_height: height,
                 stored_height: height,
-                covers_retention: false,
+                expired_height: 0,
                 is_space_low: false,
             };
             self.catch_up.handle_input(context, ServiceInput::StoredHistory(stored));
