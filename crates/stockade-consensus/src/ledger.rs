@@ -2,11 +2,17 @@
 //!
 //! Invariant: the result depends only on the chain of blocks. Blocks are executed before they are final, so that
 //! commit votes can attest their summaries; an execution is undone if its block is abandoned.
-//! Memory: the deduplication table, and one execution per block in the pipeline.
+//! Memory: the deduplication table, and one execution per block in the pipeline. After a restore, also the snapshot's
+//! entries of 29 bytes each, until the last one expires.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::VecDeque,
+    io::{self, BufWriter, Write},
+    sync::Arc,
+};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
     Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, Membership, MerkleTree, Message, Record, ReplicaId,
@@ -75,6 +81,14 @@ impl LedgerState {
     }
 }
 
+/// The deduplication table of the snapshot from which a ledger started.
+#[derive(Clone, Debug)]
+pub struct RestoredEntries {
+    pub height: u64,
+    /// In delivery order, which the table does not keep.
+    pub encoding: Bytes,
+}
+
 #[derive(Debug)]
 struct Execution {
     head: LedgerHead,
@@ -86,6 +100,8 @@ struct Execution {
 pub struct Ledger {
     state: LedgerState,
     dedup: DedupTable,
+    /// `None` unless `dedup` has one of these entries.
+    restored_entries: Option<RestoredEntries>,
     /// Whether a final header states the current rules. A checkpoint has this in its governance state.
     has_current_rules: bool,
     /// Executed blocks above the final one, in order.
@@ -99,9 +115,19 @@ fn get_dedup_entries(block: &FinalBlock) -> impl Iterator<Item = DedupEntry> {
     })
 }
 
+fn is_entry_live(expires_at_ms: u64, timestamp_ms: u64) -> bool {
+    expires_at_ms / BUCKET_MS >= timestamp_ms / BUCKET_MS
+}
+
 impl Ledger {
     pub fn new(state: LedgerState) -> Self {
-        Self { state, dedup: DedupTable::new(), has_current_rules: false, executions: VecDeque::new() }
+        Self {
+            state,
+            dedup: DedupTable::new(),
+            restored_entries: None,
+            has_current_rules: false,
+            executions: VecDeque::new(),
+        }
     }
 
     /// Starts from a snapshot. `entries` concatenates results of [`Self::encode_live_entries`].
@@ -109,6 +135,8 @@ impl Ledger {
         let mut ledger = Self { has_current_rules, ..Self::new(state) };
         if !entries.is_empty() {
             ledger.dedup.set_time(ledger.state.head.timestamp_ms);
+            let (height, encoding) = (ledger.state.head.height, Bytes::copy_from_slice(entries));
+            ledger.restored_entries = Some(RestoredEntries { height, encoding });
         }
         while !entries.is_empty() {
             let (key, expires_at_ms, owner, index): SnapshotEntry =
@@ -123,12 +151,40 @@ impl Ledger {
     pub fn encode_live_entries(block: &FinalBlock, timestamp_ms: u64) -> Vec<u8> {
         let mut encoding = Vec::new();
         for (entry, index) in get_dedup_entries(block).zip(block.summary.first_index..) {
-            if entry.expires_at_ms / BUCKET_MS >= timestamp_ms / BUCKET_MS {
+            if is_entry_live(entry.expires_at_ms, timestamp_ms) {
                 let entry: SnapshotEntry = (to_key(entry.id), entry.expires_at_ms, entry.owner, index as u32);
                 entry.serialize(&mut encoding).expect("writing to a Vec does not fail");
             }
         }
         encoding
+    }
+
+    /// Writes those of the encoded `entries` that the deduplication table still has at the block time `timestamp_ms`.
+    pub fn write_live_entries(
+        mut entries: &[u8],
+        timestamp_ms: u64,
+        output: &mut dyn Write,
+    ) -> io::Result<()> {
+        let mut output = BufWriter::new(output);
+        while !entries.is_empty() {
+            let entry @ (_, expires_at_ms, ..) = SnapshotEntry::deserialize(&mut entries)?;
+            if is_entry_live(expires_at_ms, timestamp_ms) {
+                entry.serialize(&mut output)?;
+            }
+        }
+        output.into_inner()?;
+        Ok(())
+    }
+
+    pub fn get_restored_entries(&self) -> Option<&RestoredEntries> {
+        self.restored_entries.as_ref()
+    }
+
+    fn drop_expired_entries(&mut self, timestamp_ms: u64) {
+        self.dedup.drop_expired(timestamp_ms);
+        if self.restored_entries.is_some() && !self.has_restored_entries() {
+            self.restored_entries = None;
+        }
     }
 
     /// Returns whether the deduplication table still has entries from a snapshot, which no stored block lists.
@@ -139,7 +195,7 @@ impl Ledger {
     /// Restores a stored block. Blocks up to the initial state only refill the deduplication table.
     pub fn replay_block(&mut self, block: &FinalBlock) {
         self.dedup.set_time(block.header.timestamp_ms);
-        self.dedup.drop_expired(block.header.timestamp_ms);
+        self.drop_expired_entries(block.header.timestamp_ms);
         self.insert_entries(block);
         if block.header.height > self.state.head.height {
             self.state.advance(block);
@@ -314,7 +370,7 @@ impl Ledger {
         let Execution { block, tree, .. } = self.executions.pop_front()?;
         self.state.advance(&block);
         self.has_current_rules |= block.header.states_current_rules();
-        self.dedup.drop_expired(block.header.timestamp_ms);
+        self.drop_expired_entries(block.header.timestamp_ms);
         Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }
 }

@@ -4,6 +4,7 @@ use std::{collections::VecDeque, io, sync::Arc};
 
 use stockade_accountability::Governance;
 use stockade_consensus::{Ledger, LedgerState};
+use stockade_sync::SnapshotSource;
 use stockade_types::{
     Certificate, Checkpoint, CheckpointHead, EpochChain, EpochChainError, FinalBlock, HistoryReader,
     ReceiptError, RecoveredState, encode,
@@ -36,6 +37,15 @@ pub(crate) fn create_checkpoint(ledger: &Ledger, governance: &Governance) -> Che
         replay_from_height: ledger.get_replay_height(),
         state: state.into(),
     }
+}
+
+pub(crate) fn create_snapshot_source(ledger: &Ledger, governance: &Governance) -> SnapshotSource {
+    let Checkpoint { height, replay_from_height, state } = create_checkpoint(ledger, governance);
+    let (restored_entries, replay_from_height) = match ledger.get_restored_entries() {
+        Some(entries) => (entries.encoding.clone(), entries.height + 1),
+        None => (Default::default(), replay_from_height),
+    };
+    SnapshotSource { height, state, restored_entries, replay_from_height }
 }
 
 /// The checkpoint of a snapshot ends with the deduplication table.
@@ -122,10 +132,10 @@ pub(crate) fn replay_log(
     Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads })
 }
 
-/// Writes the replica's part of a snapshot: the checkpoint's ledger state and governance, then the deduplication
-/// table, which is rebuilt from stored blocks. Returns the epoch of the next block.
+/// Writes the replica's part of a snapshot: the ledger state and governance, then the deduplication
+/// table, which is rebuilt from restored entries and stored blocks. Returns the epoch of the next block.
 pub fn write_replica_state(
-    checkpoint: &Checkpoint,
+    source: &SnapshotSource,
     reader: &dyn HistoryReader,
     output: &mut dyn io::Write,
 ) -> io::Result<u64> {
@@ -133,9 +143,10 @@ pub fn write_replica_state(
         let block = reader.read_final_block(height);
         block.ok_or_else(|| io::Error::other(format!("the block at height {height} is not readable")))
     };
-    let header = read_block(checkpoint.height)?.header.clone();
-    output.write_all(&checkpoint.state)?;
-    for height in checkpoint.replay_from_height..=checkpoint.height {
+    let header = read_block(source.height)?.header.clone();
+    output.write_all(&source.state)?;
+    Ledger::write_live_entries(&source.restored_entries, header.timestamp_ms, output)?;
+    for height in source.replay_from_height..=source.height {
         output.write_all(&Ledger::encode_live_entries(&*read_block(height)?, header.timestamp_ms))?;
     }
     Ok(header.epoch + u64::from(header.next_epoch.is_some()))

@@ -8,9 +8,10 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use stockade_replica::{
     Input, SNAPSHOT_CHUNK_BYTES, SNAPSHOT_FORMAT_VERSION, ServiceInput, ServiceOutput, SnapshotId,
-    SnapshotManifest, SnapshotStanding, StoredHistory, compute_chunk_digest, write_replica_state,
+    SnapshotManifest, SnapshotSource, SnapshotStanding, StoredHistory, compute_chunk_digest,
+    write_replica_state,
 };
-use stockade_types::{Checkpoint, Digest, HistoryReader, encode};
+use stockade_types::{Digest, HistoryReader, encode};
 
 use crate::{HostId, Invariant, Simulation, Violation, checkers::require};
 
@@ -92,7 +93,7 @@ impl Simulation {
     ) -> Result<(), Violation> {
         let snapshots = &mut self.hosts[host].disk.snapshots;
         match output {
-            ServiceOutput::CreateSnapshot(checkpoint) => self.create_snapshot(host, &checkpoint)?,
+            ServiceOutput::CreateSnapshot(source) => self.create_snapshot(host, &source)?,
             ServiceOutput::DeleteSnapshot(id) => {
                 snapshots.complete.remove(&id);
                 snapshots.standings.remove(&id);
@@ -142,9 +143,9 @@ impl Simulation {
         Ok(())
     }
 
-    fn create_snapshot(&mut self, host: HostId, checkpoint: &Checkpoint) -> Result<(), Violation> {
-        let (height, mut state) = (checkpoint.height, Vec::new());
-        let epoch = write_replica_state(checkpoint, &self.hosts[host].disk, &mut state).map_err(|error| {
+    fn create_snapshot(&mut self, host: HostId, source: &SnapshotSource) -> Result<(), Violation> {
+        let (height, mut state) = (source.height, Vec::new());
+        let epoch = write_replica_state(source, &self.hosts[host].disk, &mut state).map_err(|error| {
             Violation::new(
                 Invariant::Contract,
                 format!("host {host} has no snapshot at height {height}: {error}"),

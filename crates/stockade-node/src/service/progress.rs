@@ -13,8 +13,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::SyncStatus;
-use stockade_types::{Checkpoint, ReplicaId};
+use stockade_replica::{SnapshotSource, SyncStatus};
+use stockade_types::ReplicaId;
 use tokio::sync::watch;
 
 use super::{
@@ -47,7 +47,7 @@ pub(super) struct Progress {
     delivered_height: AtomicU64,
     applied_height: AtomicU64,
     is_stopped: AtomicBool,
-    checkpoints: Mutex<BTreeMap<u64, Arc<Checkpoint>>>,
+    checkpoints: Mutex<BTreeMap<u64, Arc<SnapshotSource>>>,
     pub applier_thread: OnceLock<Thread>,
     pub health: Mutex<Health>,
     pub results: watch::Sender<ResultLog>,
@@ -119,7 +119,7 @@ impl Progress {
         self.applied_height.store(height, Ordering::Relaxed);
     }
 
-    pub fn add_checkpoint(&self, checkpoint: Arc<Checkpoint>) {
+    pub fn add_checkpoint(&self, checkpoint: Arc<SnapshotSource>) {
         let mut checkpoints = lock(&self.checkpoints);
         checkpoints.insert(checkpoint.height, checkpoint);
         if checkpoints.len() > MAX_PENDING_CHECKPOINTS {
@@ -127,7 +127,7 @@ impl Progress {
         }
     }
 
-    pub fn take_checkpoint(&self, height: u64) -> Option<Arc<Checkpoint>> {
+    pub fn take_checkpoint(&self, height: u64) -> Option<Arc<SnapshotSource>> {
         lock(&self.checkpoints).remove(&height)
     }
 

@@ -13,7 +13,7 @@ use stockade_types::{
 use super::Replica;
 use crate::{
     Output, ReplicaConfig, Role, StartError,
-    checkpoint::{ReplayedLog, create_checkpoint, decode_checkpoint, replay_log},
+    checkpoint::{ReplayedLog, create_checkpoint, create_snapshot_source, decode_checkpoint, replay_log},
     conduct::Conduct,
     group::Group,
     join_sender::JoinSender,
@@ -240,10 +240,11 @@ impl Replica {
             && !ledger.has_restored_entries()
         {
             let checkpoint = Arc::new(create_checkpoint(ledger, &self.group.governance));
-            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint.clone())));
-            self.outputs.extend(
-                is_snapshot_due.then_some(Output::Service(ServiceOutput::CreateSnapshot(checkpoint))),
-            );
+            self.outputs.push_back(Output::Append(LogRecord::Checkpoint(checkpoint)));
+        }
+        if is_snapshot_due {
+            let source = Arc::new(create_snapshot_source(ledger, &self.group.governance));
+            self.outputs.push_back(Output::Service(ServiceOutput::CreateSnapshot(source)));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Snapshots, pruning and low disk space.
 
-use std::{rc::Rc, time::Duration};
+use std::{collections::BTreeSet, rc::Rc, time::Duration};
 
 use bytes::Bytes;
 use stockade_replica::{
@@ -47,6 +47,32 @@ fn retained_blocks_survive_the_rotation_of_every_key() -> TestResult {
         simulation.run_until(TIMEOUT, |simulation| simulation.get_honest_members().contains(&(4 + host)))?;
         wait_for_honest_members(&mut simulation, |status| status.is_ready)?;
     }
+    simulation.verify_recovery().map(drop)
+}
+
+/// The simulator also checks that all hosts compute the same snapshot for a height.
+#[test]
+fn restored_replica_takes_snapshots_while_restored_messages_are_live() -> TestResult {
+    let mut config = Config::new(4, 0);
+    config.load.messages_per_s = 2.0;
+    config.parameters.max_lifetime_ms = 60_000;
+    config.retention =
+        Some(RetentionConfig { snapshot_interval_blocks: 8, duration: Duration::ZERO, service_bytes: 1_000 });
+    let mut simulation = start_group(config)?;
+    simulation.run_until(Duration::from_secs(120), |simulation| {
+        (0..4).all(|host| simulation.get_disk(host).get_first_height() > 10)
+    })?;
+    simulation.apply_fault(Fault::EraseDisk(3))?;
+    simulation.apply_fault(Fault::Restart(3))?;
+    simulation.run_until(TIMEOUT, |simulation| simulation.get_restored_snapshot_count() == 1)?;
+    let has_restored_messages =
+        |simulation: &Simulation| simulation.get_status(3).unwrap().has_restored_messages;
+    let mut heights = BTreeSet::new();
+    while has_restored_messages(&simulation) {
+        heights.extend(simulation.list_snapshot_heights(3));
+        simulation.run_for(Duration::from_secs(1))?;
+    }
+    assert!(heights.len() > 4, "host 3 has had only the snapshots at heights {heights:?}");
     simulation.verify_recovery().map(drop)
 }
 

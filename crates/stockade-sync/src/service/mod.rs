@@ -30,6 +30,18 @@ pub(crate) use self::{
     artifacts::ArtifactPool, certifier::Certifier, divergence::DivergenceMonitor, download::Download,
 };
 
+/// The input from which the replica's part of the snapshot at `height` is written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotSource {
+    pub height: u64,
+    /// See [`Checkpoint::state`].
+    pub state: Bytes,
+    /// The encoded deduplication entries of the blocks below `replay_from_height`. Some may have expired.
+    pub restored_entries: Bytes,
+    /// The stored blocks from this height list the other entries.
+    pub replay_from_height: u64,
+}
+
 /// The blocks on a replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoredHistory {
@@ -140,8 +152,8 @@ pub enum ServiceInput {
 
 #[derive(Clone, Debug)]
 pub enum ServiceOutput {
-    /// Precedes the delivery of the block at the checkpoint's height. The driver may skip the snapshot.
-    CreateSnapshot(Arc<Checkpoint>),
+    /// Precedes the delivery of the block at the source's height. The driver may skip the snapshot.
+    CreateSnapshot(Arc<SnapshotSource>),
     DeleteSnapshot(SnapshotId),
     /// The driver stores it durably with the snapshot, in place of the previous one.
     StoreStanding(SnapshotStanding),

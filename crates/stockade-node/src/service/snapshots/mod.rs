@@ -18,9 +18,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use stockade_replica::{ServiceInput, ServiceOutput, SnapshotId, SnapshotStanding, write_replica_state};
+use stockade_replica::{
+    ServiceInput, ServiceOutput, SnapshotId, SnapshotSource, SnapshotStanding, write_replica_state,
+};
 use stockade_storage::Reader;
-use stockade_types::Checkpoint;
 
 pub(super) use self::retention::Retention;
 use self::store::PartialSnapshot;
@@ -35,7 +36,7 @@ const STANDING_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 type ServiceBytes = Option<Box<dyn Read + Send>>;
 
 enum Job {
-    Create(Arc<Checkpoint>, ServiceBytes),
+    Create(Arc<SnapshotSource>, ServiceBytes),
     Output(ServiceOutput),
 }
 
@@ -60,9 +61,9 @@ impl SnapshotJobs {
     }
 
     /// Skips the snapshot if the previous one is still being written.
-    pub fn create_snapshot(&self, checkpoint: Arc<Checkpoint>, service_state: ServiceBytes) {
+    pub fn create_snapshot(&self, source: Arc<SnapshotSource>, service_state: ServiceBytes) {
         if !self.is_creating.swap(true, Ordering::Relaxed) {
-            self.sender.send(Job::Create(checkpoint, service_state)).ok();
+            self.sender.send(Job::Create(source, service_state)).ok();
         }
     }
 
@@ -83,9 +84,9 @@ impl Worker {
     fn run_jobs(mut self, jobs: &mpsc::Receiver<Job>, is_creating: &AtomicBool) {
         while let Some(job) = self.receive_job(jobs) {
             match job {
-                Job::Create(checkpoint, service_state) => {
-                    if let Err(error) = self.create_snapshot(&checkpoint, service_state) {
-                        tracing::warn!(height = checkpoint.height, %error, "cannot create a snapshot");
+                Job::Create(source, service_state) => {
+                    if let Err(error) = self.create_snapshot(&source, service_state) {
+                        tracing::warn!(height = source.height, %error, "cannot create a snapshot");
                     }
                     is_creating.store(false, Ordering::Relaxed);
                 }
@@ -123,11 +124,11 @@ impl Worker {
         }
     }
 
-    fn create_snapshot(&self, checkpoint: &Checkpoint, service_state: ServiceBytes) -> io::Result<()> {
+    fn create_snapshot(&self, source: &SnapshotSource, service_state: ServiceBytes) -> io::Result<()> {
         let started_at = Instant::now();
-        self.reader.wait_for_height(checkpoint.height, STORAGE_TIMEOUT);
-        let write_state = |output: &mut dyn io::Write| write_replica_state(checkpoint, &self.reader, output);
-        let manifest = self.store.create_snapshot(checkpoint.height, write_state, service_state)?;
+        self.reader.wait_for_height(source.height, STORAGE_TIMEOUT);
+        let write_state = |output: &mut dyn io::Write| write_replica_state(source, &self.reader, output);
+        let manifest = self.store.create_snapshot(source.height, write_state, service_state)?;
         let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
         tracing::info!(height = manifest.height, size_bytes, duration_ms, "created a snapshot");
         self.notifier.send_service_input(ServiceInput::SnapshotStored(manifest.compute_id()));
