@@ -178,3 +178,52 @@ impl StateSync {
         Some((checkpoint, manifest.epoch))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use stockade_types::{ReplicaId, testing::TestGroup};
+
+    use super::*;
+    use crate::{Inventory, SnapshotId, SnapshotOffer};
+
+    /// Peer `k + 1` of four claims `first_heights[k]`, and offers the snapshots at heights 100 and 200.
+    fn create_certifier(first_heights: [u64; 3]) -> Certifier {
+        let (group, mut certifier) = (TestGroup::new(4), Certifier::default());
+        for (index, first_height) in (1..).zip(first_heights) {
+            let peer = ReplicaId::from_index(index);
+            let offers = [100, 200].map(|height| {
+                let id = SnapshotId { height, digest: Digest::ZERO };
+                let signature = group.keys[index].sign_statement(group.membership.signing_id, &id);
+                SnapshotOffer { id, signatures: vec![(peer, signature)] }
+            });
+            certifier.handle_inventory(
+                peer,
+                Inventory { first_height, offers: offers.into(), ..Inventory::default() },
+            );
+        }
+        certifier
+            .update_certificates(&group.membership, (ReplicaId::from_index(0), &group.keys[0]), |_| true);
+        certifier
+    }
+
+    #[test]
+    fn replaces_a_full_log_only_below_two_snapshots_and_if_peers_hold_its_unexpired_blocks() {
+        for case @ (is_space_low, expired_height, height, first_heights, expected) in [
+            (true, 50, 99, [1, 51, 90], true),
+            (false, 50, 99, [1, 51, 90], false),
+            (true, 0, 99, [1, 1, 1], false),
+            (true, 50, 100, [1, 51, 90], false),
+            (true, 50, 99, [1, 52, 90], false),
+        ] {
+            let stored = StoredHistory {
+                first_height: 1,
+                final_height: height,
+                stored_height: height,
+                expired_height,
+                is_space_low,
+            };
+            let certifier = create_certifier(first_heights);
+            assert_eq!(needs_snapshot_to_prune(stored, height, &certifier, 2), expected, "case={case:?}");
+        }
+    }
+}
