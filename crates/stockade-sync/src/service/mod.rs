@@ -30,6 +30,18 @@ pub(crate) use self::{
     artifacts::ArtifactPool, certifier::Certifier, divergence::DivergenceMonitor, download::Download,
 };
 
+/// The input from which the replica's part of the snapshot at `height` is written.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct SnapshotSource {
+    pub height: u64,
+    /// See [`Checkpoint::state`].
+    pub state: Bytes,
+    /// The encoded deduplication entries of the blocks below `replay_from_height`. Some may have expired.
+    pub restored_entries: Bytes,
+    /// The stored blocks from this height list the other entries.
+    pub replay_from_height: u64,
+}
+
 /// The blocks on a replica's disk.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct StoredHistory {
@@ -38,9 +50,16 @@ pub struct StoredHistory {
     pub final_height: u64,
     /// Exceeds `final_height` after damage has set the log back.
     pub stored_height: u64,
-    /// Whether the block at `first_height` is older than the retention period. It is never so without retention.
-    pub covers_retention: bool,
+    /// The greatest height that is known to be older than the retention period, or 0. It is 0 without retention.
+    pub expired_height: u64,
     pub is_space_low: bool,
+}
+
+impl StoredHistory {
+    /// Returns whether the block at `first_height` is older than the retention period.
+    pub fn covers_retention(&self) -> bool {
+        self.first_height <= self.expired_height
+    }
 }
 
 /// Why a replica lacks blocks that it cannot fetch by an ordinary catch-up.
@@ -133,8 +152,8 @@ pub enum ServiceInput {
 
 #[derive(Clone, Debug)]
 pub enum ServiceOutput {
-    /// Precedes the delivery of the block at the checkpoint's height. The driver may skip the snapshot.
-    CreateSnapshot(Arc<Checkpoint>),
+    /// Precedes the delivery of the block at the source's height. The driver may skip the snapshot.
+    CreateSnapshot(Arc<SnapshotSource>),
     DeleteSnapshot(SnapshotId),
     /// The driver stores it durably with the snapshot, in place of the previous one.
     StoreStanding(SnapshotStanding),
