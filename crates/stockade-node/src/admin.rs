@@ -75,7 +75,8 @@ pub struct DrainReport {
     /// The other members that are draining.
     #[serde(default)]
     pub draining_members: Vec<ReplicaId>,
-    /// Whether this replica has no `retention_s`, and no linked member claims to store its oldest block.
+    /// Whether this replica has no `retention_s`, and no linked member claims to store its oldest block and every
+    /// later one that another member has pruned.
     #[serde(default)]
     pub is_only_archive: bool,
 }

@@ -419,6 +419,14 @@ impl CatchUp {
         }
     }
 
+    /// Returns whether a peer claims every block from this replica's first one to the last that any peer has pruned.
+    fn has_archive_peer(&self) -> bool {
+        self.certifier.get_availability(self.backfill.get_first_height()).holders.iter().any(|peer| {
+            let next_height = self.peers[peer.to_index()].height.saturating_add(1);
+            self.certifier.get_availability(next_height).non_holders.is_empty()
+        })
+    }
+
     fn build_status(&self, threshold: usize) -> SyncStatus {
         let first_height = (!self.backfill.is_complete()).then(|| self.backfill.get_first_height());
         let count_missing_blocks = |first_height: u64| {
@@ -427,8 +435,7 @@ impl CatchUp {
         SyncStatus {
             blocker: self.state_sync.get_blocker().or(first_height.map(SyncBlocker::Backfill)),
             missing_retained_block_count: first_height.map_or(0, count_missing_blocks),
-            is_only_archive: !self.state_sync.has_retention()
-                && self.certifier.get_availability(self.backfill.get_first_height()).holders.is_empty(),
+            is_only_archive: !self.state_sync.has_retention() && !self.has_archive_peer(),
             certified_snapshots: self.certifier.list_restorable(),
             disputed_snapshot_height: self.certifier.get_disputed_height(),
             diverged_height: self.divergence.get_diverged_height(),

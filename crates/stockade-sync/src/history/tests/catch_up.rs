@@ -27,6 +27,7 @@ struct Fixture {
     prepended: Vec<RepairedBlock>,
     blamed: MemberSet,
     blocker: Option<SyncBlocker>,
+    is_only_archive: bool,
 }
 
 impl Fixture {
@@ -40,6 +41,7 @@ impl Fixture {
             prepended: Vec::new(),
             blamed: MemberSet::EMPTY,
             blocker: None,
+            is_only_archive: false,
         }
     }
 
@@ -104,7 +106,9 @@ impl Fixture {
             while let Some(event) = self.catch_up.poll_event() {
                 match event {
                     SyncEvent::Service(ServiceOutput::PrependBlock(block)) => self.prepended.push(block),
-                    SyncEvent::Service(ServiceOutput::Status(status)) => self.blocker = status.blocker,
+                    SyncEvent::Service(ServiceOutput::Status(status)) => {
+                        (self.blocker, self.is_only_archive) = (status.blocker, status.is_only_archive)
+                    }
                     SyncEvent::EpochProof(proof) => self.epochs.append_proof(proof).unwrap(),
                     _ => {}
                 }
@@ -261,6 +265,21 @@ fn refuses_a_state_sync_without_retention_once_it_stores_a_block() {
         fixture.run_steps(20, |_, _, _| None);
         let expected = [SyncBlocker::NoSnapshot(5), SyncBlocker::CompleteHistory(5)][stored_count];
         assert_eq!(fixture.blocker, Some(expected));
+    }
+}
+
+#[test]
+fn is_the_only_archive_until_the_other_one_has_fetched_the_pruned_blocks() {
+    let mut history = History::new(7);
+    history.append_blocks(9, 0, 0, 1);
+    let blocks = history.blocks.iter().rev();
+    let prepended =
+        blocks.map(|(block, _)| RepairedBlock { block: block.clone(), batches: Vec::new() }).collect();
+    let mut fixture = Fixture { prepended, ..Fixture::from_snapshot(history, &[1, 7, 7, 7, 7, 7]) };
+    for (height, expected) in [(0, true), (5, true), (6, false)] {
+        fixture.catch_up.record_claim(ReplicaId::from_index(1), height, 0);
+        fixture.run_steps(1, |_, _, _| None);
+        assert_eq!(fixture.is_only_archive, expected, "height={height}");
     }
 }
 
