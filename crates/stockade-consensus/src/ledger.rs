@@ -2,17 +2,15 @@
 //!
 //! Invariant: the result depends only on the chain of blocks. Blocks are executed before they are final, so that
 //! commit votes can attest their summaries; an execution is undone if its block is abandoned.
-//! Memory: the deduplication table, and one execution per block in the pipeline. After a restore, also the snapshot's
-//! entries of 29 bytes each, until the last one expires.
+//! Memory: the deduplication table, and one execution per block in the pipeline.
 
 use std::{
     collections::VecDeque,
-    io::{self, BufWriter, Write},
+    io::{self, BufRead, BufWriter, Write},
     sync::Arc,
 };
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use stockade_types::{
     Batch, BatchKind, BlockHeader, Certificate, DeliveredBlock, DeliveredMessage, DeliverySummary, Digest,
     Epoch, FinalBlock, LaneId, LaneTip, MAX_LANES, Membership, MerkleTree, Message, Record, ReplicaId,
@@ -81,14 +79,6 @@ impl LedgerState {
     }
 }
 
-/// The deduplication table of the snapshot from which a ledger started.
-#[derive(Clone, Debug)]
-pub struct RestoredEntries {
-    pub height: u64,
-    /// In delivery order, which the table does not keep.
-    pub encoding: Bytes,
-}
-
 #[derive(Debug)]
 struct Execution {
     head: LedgerHead,
@@ -100,8 +90,6 @@ struct Execution {
 pub struct Ledger {
     state: LedgerState,
     dedup: DedupTable,
-    /// `None` unless `dedup` has one of these entries.
-    restored_entries: Option<RestoredEntries>,
     /// Whether a final header states the current rules. A checkpoint has this in its governance state.
     has_current_rules: bool,
     /// Executed blocks above the final one, in order.
@@ -121,13 +109,7 @@ fn is_entry_live(expires_at_ms: u64, timestamp_ms: u64) -> bool {
 
 impl Ledger {
     pub fn new(state: LedgerState) -> Self {
-        Self {
-            state,
-            dedup: DedupTable::new(),
-            restored_entries: None,
-            has_current_rules: false,
-            executions: VecDeque::new(),
-        }
+        Self { state, dedup: DedupTable::new(), has_current_rules: false, executions: VecDeque::new() }
     }
 
     /// Starts from a snapshot. `entries` concatenates results of [`Self::encode_live_entries`].
@@ -135,8 +117,6 @@ impl Ledger {
         let mut ledger = Self { has_current_rules, ..Self::new(state) };
         if !entries.is_empty() {
             ledger.dedup.set_time(ledger.state.head.timestamp_ms);
-            let (height, encoding) = (ledger.state.head.height, Bytes::copy_from_slice(entries));
-            ledger.restored_entries = Some(RestoredEntries { height, encoding });
         }
         while !entries.is_empty() {
             let (key, expires_at_ms, owner, index): SnapshotEntry =
@@ -161,30 +141,19 @@ impl Ledger {
 
     /// Writes those of the encoded `entries` that the deduplication table still has at the block time `timestamp_ms`.
     pub fn write_live_entries(
-        mut entries: &[u8],
+        mut entries: impl BufRead,
         timestamp_ms: u64,
         output: &mut dyn Write,
     ) -> io::Result<()> {
         let mut output = BufWriter::new(output);
-        while !entries.is_empty() {
-            let entry @ (_, expires_at_ms, ..) = SnapshotEntry::deserialize(&mut entries)?;
+        while !entries.fill_buf()?.is_empty() {
+            let entry @ (_, expires_at_ms, ..) = SnapshotEntry::deserialize_reader(&mut entries)?;
             if is_entry_live(expires_at_ms, timestamp_ms) {
                 entry.serialize(&mut output)?;
             }
         }
         output.into_inner()?;
         Ok(())
-    }
-
-    pub fn get_restored_entries(&self) -> Option<&RestoredEntries> {
-        self.restored_entries.as_ref()
-    }
-
-    fn drop_expired_entries(&mut self, timestamp_ms: u64) {
-        self.dedup.drop_expired(timestamp_ms);
-        if self.restored_entries.is_some() && !self.has_restored_entries() {
-            self.restored_entries = None;
-        }
     }
 
     /// Returns whether the deduplication table still has entries from a snapshot, which no stored block lists.
@@ -195,7 +164,7 @@ impl Ledger {
     /// Restores a stored block. Blocks up to the initial state only refill the deduplication table.
     pub fn replay_block(&mut self, block: &FinalBlock) {
         self.dedup.set_time(block.header.timestamp_ms);
-        self.drop_expired_entries(block.header.timestamp_ms);
+        self.dedup.drop_expired(block.header.timestamp_ms);
         self.insert_entries(block);
         if block.header.height > self.state.head.height {
             self.state.advance(block);
@@ -370,7 +339,7 @@ impl Ledger {
         let Execution { block, tree, .. } = self.executions.pop_front()?;
         self.state.advance(&block);
         self.has_current_rules |= block.header.states_current_rules();
-        self.drop_expired_entries(block.header.timestamp_ms);
+        self.dedup.drop_expired(block.header.timestamp_ms);
         Some(DeliveredBlock { block: Arc::new(FinalBlock { certificate, next_epoch, ..block }), tree })
     }
 }

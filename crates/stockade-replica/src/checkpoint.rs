@@ -41,11 +41,8 @@ pub(crate) fn create_checkpoint(ledger: &Ledger, governance: &Governance) -> Che
 
 pub(crate) fn create_snapshot_source(ledger: &Ledger, governance: &Governance) -> SnapshotSource {
     let Checkpoint { height, replay_from_height, state } = create_checkpoint(ledger, governance);
-    let (restored_entries, replay_from_height) = match ledger.get_restored_entries() {
-        Some(entries) => (entries.encoding.clone(), entries.height + 1),
-        None => (Default::default(), replay_from_height),
-    };
-    SnapshotSource { height, state, restored_entries, replay_from_height }
+    let replay_from_height = (!ledger.has_restored_entries()).then_some(replay_from_height);
+    SnapshotSource { height, state, replay_from_height }
 }
 
 /// The checkpoint of a snapshot ends with the deduplication table.
@@ -132,11 +129,29 @@ pub(crate) fn replay_log(
     Ok(ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads })
 }
 
+/// Reads the replica's part of a snapshot up to its deduplication entries, and returns its height and their reader.
+/// Returns `None` unless a stored block follows the snapshot, so one of an abandoned log is never used.
+fn open_snapshot_entries(
+    state: impl io::Read,
+    reader: &dyn HistoryReader,
+) -> Option<(u64, impl io::BufRead)> {
+    let mut unread = io::BufReader::new(state);
+    let (version, LedgerState { head, .. }, _): (_, _, Governance) =
+        borsh::BorshDeserialize::deserialize_reader(&mut unread).ok()?;
+    let child = reader.read_final_block(head.height.checked_add(1)?)?;
+    (matches!(version, CHECKPOINT_VERSION) && child.summary.previous == head.summary)
+        .then_some((head.height, unread))
+}
+
 /// Writes the replica's part of a snapshot: the ledger state and governance, then the deduplication
-/// table, which is rebuilt from restored entries and stored blocks. Returns the epoch of the next block.
+/// table, which is rebuilt from stored blocks. Returns the epoch of the next block.
+///
+/// `earlier_states` yields the replica's part of each intact snapshot below `source.height`, newest first. Restored
+/// entries are streamed from the first usable one. If there is none, the error has the kind `NotFound`.
 pub fn write_replica_state(
     source: &SnapshotSource,
     reader: &dyn HistoryReader,
+    mut earlier_states: impl Iterator<Item = impl io::Read>,
     output: &mut dyn io::Write,
 ) -> io::Result<u64> {
     let read_block = |height| {
@@ -145,8 +160,18 @@ pub fn write_replica_state(
     };
     let header = read_block(source.height)?.header.clone();
     output.write_all(&source.state)?;
-    Ledger::write_live_entries(&source.restored_entries, header.timestamp_ms, output)?;
-    for height in source.replay_from_height..=source.height {
+    let replay_from_height = match source.replay_from_height {
+        Some(height) => height,
+        None => {
+            let message = "no intact earlier snapshot lists the restored deduplication entries";
+            let (height, entries) = earlier_states
+                .find_map(|state| open_snapshot_entries(state, reader))
+                .ok_or_else(|| io::Error::new(io::ErrorKind::NotFound, message))?;
+            Ledger::write_live_entries(entries, header.timestamp_ms, output)?;
+            height + 1
+        }
+    };
+    for height in replay_from_height..=source.height {
         output.write_all(&Ledger::encode_live_entries(&*read_block(height)?, header.timestamp_ms))?;
     }
     Ok(header.epoch + u64::from(header.next_epoch.is_some()))

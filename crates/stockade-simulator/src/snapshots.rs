@@ -3,7 +3,11 @@
 //! Invariant: blocks are pruned only below a height that the replica has allowed, and only if they are older than
 //! the retention in block time. Snapshot files are durable at once.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    io::{self, Read},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use stockade_replica::{
@@ -145,7 +149,16 @@ impl Simulation {
 
     fn create_snapshot(&mut self, host: HostId, source: &SnapshotSource) -> Result<(), Violation> {
         let (height, mut state) = (source.height, Vec::new());
-        let epoch = write_replica_state(source, &self.hosts[host].disk, &mut state).map_err(|error| {
+        let disk = &self.hosts[host].disk;
+        let earlier_snapshots = disk.snapshots.complete.iter().rev().filter(|(id, _)| id.height < height);
+        // The server skips the snapshot too.
+        if source.replay_from_height.is_none() && earlier_snapshots.clone().next().is_none() {
+            return Ok(());
+        }
+        let earlier_states = earlier_snapshots.map(|(_, Snapshot { manifest, chunks })| {
+            io::Cursor::new(Vec::from_iter(chunks.values().cloned()).concat()).take(manifest.replica_bytes)
+        });
+        let epoch = write_replica_state(source, disk, earlier_states, &mut state).map_err(|error| {
             Violation::new(
                 Invariant::Contract,
                 format!("host {host} has no snapshot at height {height}: {error}"),

@@ -36,10 +36,9 @@ pub struct SnapshotSource {
     pub height: u64,
     /// See [`Checkpoint::state`].
     pub state: Bytes,
-    /// The encoded deduplication entries of the blocks below `replay_from_height`. Some may have expired.
-    pub restored_entries: Bytes,
-    /// The stored blocks from this height list the other entries.
-    pub replay_from_height: u64,
+    /// The stored blocks from this height list all deduplication entries. `None` while the table has restored entries,
+    /// which only an earlier snapshot lists.
+    pub replay_from_height: Option<u64>,
 }
 
 /// The blocks on a replica's disk.

@@ -127,7 +127,9 @@ impl Worker {
     fn create_snapshot(&self, source: &SnapshotSource, service_state: ServiceBytes) -> io::Result<()> {
         let started_at = Instant::now();
         self.reader.wait_for_height(source.height, STORAGE_TIMEOUT);
-        let write_state = |output: &mut dyn io::Write| write_replica_state(source, &self.reader, output);
+        let earlier_states = self.store.open_replica_states(source.height);
+        let write_state =
+            |output: &mut dyn io::Write| write_replica_state(source, &self.reader, earlier_states, output);
         let manifest = self.store.create_snapshot(source.height, write_state, service_state)?;
         let (size_bytes, duration_ms) = (manifest.get_total_bytes(), started_at.elapsed().as_millis() as u64);
         tracing::info!(height = manifest.height, size_bytes, duration_ms, "created a snapshot");

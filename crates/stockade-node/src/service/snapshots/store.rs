@@ -393,6 +393,17 @@ impl SnapshotStore {
         Ok(PartialSnapshot { id, manifest, file: File::open(self.get_path(id, "data"))? })
     }
 
+    /// Yields a reader of the replica's state of each snapshot below `end_height` in which it is intact, newest first.
+    pub fn open_replica_states(&self, end_height: u64) -> impl Iterator<Item = impl Read> {
+        self.list_ids().into_iter().rev().filter(move |id| id.height < end_height).filter_map(|id| {
+            let snapshot = self.open_snapshot(id, self.get_manifest(id)?).ok()?;
+            let replica_bytes = snapshot.manifest.replica_bytes;
+            let chunk_count = replica_bytes.div_ceil(SNAPSHOT_CHUNK_BYTES as u64) as u32;
+            let is_intact = (0..chunk_count).all(|index| snapshot.read_chunk(index).is_ok());
+            is_intact.then(|| ChunkReader { snapshot, offset: 0, unread: Bytes::new() }.take(replica_bytes))
+        })
+    }
+
     /// Checks every chunk, and returns a reader of the service's state.
     pub fn open_service_state(&self, manifest: &Arc<SnapshotManifest>) -> io::Result<impl Read + use<>> {
         let snapshot = self.open_snapshot(manifest.compute_id(), manifest.clone())?;
@@ -529,6 +540,20 @@ mod tests {
             create_snapshot(&store, 256);
             assert!(!store.get_path(id, "data").exists() && !path.is_symlink());
         }
+    }
+
+    #[test]
+    fn opens_the_intact_replica_states_below_a_height_newest_first() {
+        let (_directory, store, _) = create_store(b"state");
+        let newer =
+            store.create_snapshot(128, |output| output.write_all(b"newer").map(|()| 0), None).unwrap();
+        let read_states = |end_height| -> Vec<_> {
+            store.open_replica_states(end_height).map(|state| io::read_to_string(state).unwrap()).collect()
+        };
+        assert_eq!(read_states(129), ["newer", "replica"]);
+        assert_eq!(read_states(128), ["replica"]);
+        fs::write(store.get_path(newer.compute_id(), "data"), "wrong").unwrap();
+        assert_eq!(read_states(129), ["replica"]);
     }
 
     #[test]
