@@ -5,6 +5,9 @@ import socket
 import threading
 import time
 from contextlib import ExitStack, suppress
+from types import SimpleNamespace
+
+import pytest
 
 from stockade_client import Client, ClientOptions
 
@@ -100,7 +103,12 @@ def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest
         assert subscription.next_index >= index + 200
 
 
-def test_subscription_returns_to_full_pages_after_an_outage(client, create_mocked_client):
+@pytest.mark.parametrize(
+    ("growth_page_count", "clock_offset_s"), [(10**9, 0), (0.01, 3600)], ids=["recent_block", "delivery_rate"]
+)
+def test_subscription_returns_to_full_pages_after_an_outage(
+    client, create_mocked_client, monkeypatch, growth_page_count, clock_offset_s
+):
     def stall_first_streams(forward, request, context):
         limits.append(request.limit)
         while 1 not in limits and context.is_active():
@@ -108,6 +116,9 @@ def test_subscription_returns_to_full_pages_after_an_outage(client, create_mocke
         if context.is_active():
             yield from forward(request)
 
+    clock = SimpleNamespace(**vars(time) | {"time": lambda: time.time() + clock_offset_s})
+    monkeypatch.setattr("stockade_client.subscription.time", clock)
+    monkeypatch.setattr("stockade_client.subscription.GROWTH_PAGE_COUNT", growth_page_count)
     limits, indexes, end_index = [], [], client.submit_message(b"last").index + 1
     with create_mocked_client(
         {"Subscribe": stall_first_streams}, range(4), stall_timeout_s=0.2
@@ -115,5 +126,7 @@ def test_subscription_returns_to_full_pages_after_an_outage(client, create_mocke
         deadline = time.monotonic() + 120
         while len(indexes) < end_index or limits[-1] != 0:
             assert time.monotonic() < deadline, limits
-            indexes += [message.index for message in subscription.receive_messages(1)]
+            if not (messages := subscription.receive_messages(1)):
+                client.submit_message(b"next")
+            indexes += [message.index for message in messages]
     assert 1 in limits and indexes == list(range(len(indexes)))

@@ -187,6 +187,17 @@ def test_reset_ledgers_beside_an_outdated_one_refuse_the_first_transfer(group, m
     assert (run_transfer(), group.get_balance(RECIPIENT)) == (0, 500)
 
 
+def test_failed_support_query_does_not_report_a_possible_transfer(group, monkeypatch, capsys):
+    def fail_query(query):
+        raise stockade_client.UnavailableError("2 of 4 members answered")
+
+    monkeypatch.setattr(cli, "read_key", lambda _: ISSUER)
+    group.is_query_supported = fail_query
+    assert run_transfer() != 0 and group.log == []
+    error_output = capsys.readouterr().err
+    assert "2 of 4 members answered" in error_output and "may have been made" not in error_output
+
+
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception)
 def test_upgraded_ledger_on_a_deleted_database_does_not_admit_version_2(group, tmp_path):
     create_released_database(path := tmp_path / "released.db")

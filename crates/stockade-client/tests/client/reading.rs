@@ -1,6 +1,6 @@
 use std::time::Duration;
 
-use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup};
+use stockade_client::{ClientConfig, ClientError, ErrorCode, Lookup, Subscription};
 use stockade_types::{Digest, Message};
 
 use crate::{
@@ -92,20 +92,43 @@ async fn subscription_leaves_a_replica_that_replays_old_empty_blocks() {
     assert_eq!(result.expect("one replica withheld a saved message for 30 s").unwrap()[0].index, 0);
 }
 
+async fn stall_until_page_limit(group: &MockGroup, subscription: &mut Subscription) {
+    tokio::time::pause();
+    while !group.lock_log().subscription_limits.contains(&256) {
+        tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages()).await.unwrap_err();
+    }
+    group.lock_log().behaviors.fill(Behavior::Honest);
+    tokio::time::advance(Duration::from_secs(24)).await;
+    tokio::time::resume();
+}
+
+#[tokio::test]
+async fn subscription_requests_full_pages_after_a_recent_block() {
+    let group = MockGroup::start(&[Behavior::Stall; 4]);
+    group.lock_log().timestamp_offset_ms = 1 << 50;
+    let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
+    let read_log = async {
+        stall_until_page_limit(&group, &mut subscription).await;
+        let stalled_stream_count = group.lock_log().subscription_limits.len();
+        while !group.lock_log().subscription_limits.ends_with(&[0]) {
+            // Without a backlog, 10 messages per second are too few to raise the limit.
+            let has_new_stream = group.lock_log().subscription_limits.len() > stalled_stream_count;
+            let page =
+                tokio::time::timeout(Duration::from_millis(100), subscription.receive_messages()).await;
+            if page.ok().transpose().unwrap().is_none() && has_new_stream {
+                group.lock_log().append_block(1, &[]);
+            }
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(600), read_log).await.unwrap();
+}
+
 #[tokio::test]
 async fn subscription_requests_small_pages_after_timeouts_and_full_ones_on_a_fast_link() {
     let (group, _) = start_with_history(&[Behavior::Stall; 4]);
     let mut subscription = group.create_client(ClientConfig::default()).subscribe(0);
     let read_log = async {
-        tokio::time::pause();
-        while !group.lock_log().subscription_limits.contains(&256) {
-            tokio::time::timeout(Duration::from_millis(10), subscription.receive_messages())
-                .await
-                .unwrap_err();
-        }
-        group.lock_log().behaviors.fill(Behavior::Honest);
-        tokio::time::advance(Duration::from_secs(24)).await;
-        tokio::time::resume();
+        stall_until_page_limit(&group, &mut subscription).await;
         let mut messages = Vec::new();
         while !group.lock_log().subscription_limits.ends_with(&[256, 0]) {
             group.lock_log().append_block(255, &[]);
