@@ -770,6 +770,67 @@ def test_query_can_roll_back_its_writes_or_forbid_them(tmp_path):
             state.answer_query(b"PRAGMA query_only = ON;DELETE FROM items")
 
 
+class NestedRollbackRunner(ScriptRunner):
+    def answer_query(self, database, query):
+        with database:
+            with contextlib.suppress(KeyError), database:
+                database.execute("DELETE FROM items")
+                database.rollback()
+                database.execute("DELETE FROM items")
+                raise KeyError
+            database.execute("UPDATE items SET value = value + 1")
+        return super().answer_query(database, query)
+
+
+def test_query_can_roll_back_inside_with_blocks(tmp_path):
+    state = State(NestedRollbackRunner(), tmp_path / "state")
+    apply_statements(state, 1, "INSERT INTO items VALUES (1, 2)")
+    assert [state.answer_query(b"SELECT * FROM items") for _ in range(2)] == [b"[(1, 3)]"] * 2
+
+
+class TextFactoryRunner(ScriptRunner):
+    def apply_message(self, database, message):
+        super().apply_message(database, message)
+        result = repr(database.execute("SELECT 'text'").fetchone()[0]).encode()
+        database.text_factory = bytes
+        return result
+
+
+@pytest.mark.parametrize("script", ["INSERT INTO items VALUES ('c', 'd')", "ALTER TABLE items ADD COLUMN extra"])
+def test_text_factory_applies_only_to_the_statements_of_the_service(tmp_path, script):
+    state = State(TextFactoryRunner(), tmp_path / "state")
+    assert apply_statements(state, 1, "INSERT INTO items VALUES ('a', 'b')").results == [b"'text'"]
+    assert apply_statements(state, 2, script).results == [b"b'text'"]
+    check_copies(tmp_path, TextFactoryRunner(), state, 2)
+
+
+@pytest.mark.parametrize(
+    ("first_constraint", "second_constraint"),
+    [
+        ("", "REFERENCES first"),
+        ("REFERENCES second", "REFERENCES first ON DELETE RESTRICT"),
+        ("NOT NULL REFERENCES second ON DELETE SET NULL", ""),
+        ("REFERENCES second", "REFERENCES first DEFERRABLE INITIALLY DEFERRED"),
+        ("REFERENCES second ON DELETE CASCADE", "REFERENCES first ON DELETE CASCADE"),
+    ],
+)
+def test_temporary_tables_with_foreign_keys_are_dropped_without_effect(tmp_path, first_constraint, second_constraint):
+    state = State(service := ScriptRunner(CASCADE_SCHEMA), tmp_path / "state")
+    script = f"""
+        CREATE TEMP TABLE first (key PRIMARY KEY, other {first_constraint});
+        CREATE TEMP TABLE second (key PRIMARY KEY, other {second_constraint});
+        CREATE TEMP TRIGGER delete_owners AFTER DELETE ON second BEGIN DELETE FROM owners; END;
+        INSERT INTO second VALUES (2, NULL);
+        INSERT INTO first VALUES (1, 2);
+        UPDATE second SET other = 1;
+        REPLACE INTO owners VALUES (1)
+    """
+    outcome = apply_statements(state, 1, script, script, "INSERT INTO cards VALUES (2)")
+    assert outcome.results == [b"done", b"done", b"rejected: conflict"]
+    assert state.answer_query(b"SELECT * FROM owners") == b"[(1,)]"
+    check_copies(tmp_path, service, state, 1)
+
+
 INDEXED_SCHEMA = (
     "CREATE TABLE items (key PRIMARY KEY, value, note) WITHOUT ROWID; CREATE INDEX by_value ON items (value);"
 )

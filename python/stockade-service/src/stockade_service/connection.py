@@ -98,6 +98,10 @@ class Connection(sqlite3.Connection):
         self._refusal: str | None = None
         self._service_cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
         self._has_temporary_objects = False
+        # The library reads TEXT as `str`, whichever `text_factory` the service has set.
+        self._service_text_factory = self.text_factory
+        # The count of the service's open `with` blocks.
+        self._block_depth = 0
         # The error with which SQLite ended the transaction while the service ran.
         self.rollback_cause: sqlite3.Error | None = None
         # Whether the service tried to write although `is_read_only` is set.
@@ -139,6 +143,7 @@ class Connection(sqlite3.Connection):
         self._is_query, self._has_set_query_only = is_query, False
         self._is_service_running, self._ignores_pragmas = True, ignores_pragmas
         self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
+        self.text_factory, self._block_depth = self._service_text_factory, 0
         try:
             yield
         except sqlite3.Error as error:
@@ -147,6 +152,7 @@ class Connection(sqlite3.Connection):
             raise
         finally:
             self._is_service_running = False
+            self._service_text_factory, self.text_factory = self.text_factory, str
             self._release_service_objects()
 
     def _release_service_objects(self) -> None:
@@ -156,19 +162,47 @@ class Connection(sqlite3.Connection):
         if self._has_set_query_only:
             self.run_statement("PRAGMA query_only = OFF")
         if self._has_temporary_objects and self.in_transaction:
-            query = """
-                SELECT type, name FROM temp.sqlite_schema
-                WHERE type != 'index' AND name NOT IN (?, ?) AND name NOT GLOB ? AND name NOT GLOB 'sqlite_*'
-            """
-            rows = self.run_statement(query, DIGEST_TABLE, WRITTEN_KEYS_TABLE, f"{DIGEST_TRIGGER_PREFIX}*")
-            for kind, name in rows.fetchall():
-                self.run_statement(f"DROP {kind} IF EXISTS temp.{quote_name(name)}")
+            self._drop_temporary_objects()
         self._has_temporary_objects = False
+
+    def _drop_temporary_objects(self) -> None:
+        """With foreign keys, DROP TABLE deletes the rows first, which can fire a trigger or violate a constraint."""
+        query = """
+            SELECT type, name FROM temp.sqlite_schema
+            WHERE type != 'index' AND name NOT IN (?, ?) AND name NOT GLOB ? AND name NOT GLOB 'sqlite_*'
+            ORDER BY type != 'trigger', rowid DESC
+        """
+        rows = self.run_statement(query, DIGEST_TABLE, WRITTEN_KEYS_TABLE, f"{DIGEST_TRIGGER_PREFIX}*")
+        statements = [f"DROP {kind} IF EXISTS temp.{quote_name(name)}" for kind, name in rows]
+        while (failed_statements := self._try_statements(statements)) != statements:
+            statements = failed_statements
+        if statements:
+            # The foreign keys of the remaining tables form a cycle.
+            self.run_statement("PRAGMA defer_foreign_keys = ON")
+            try:
+                for statement in statements:
+                    self.run_statement(statement)
+            finally:
+                self.run_statement("PRAGMA defer_foreign_keys = OFF")
+
+    def _try_statements(self, statements: list[str]) -> list[str]:
+        """Run `statements`, and return those that violated a constraint."""
+        failed_statements = []
+        for statement in statements:
+            try:
+                self.run_statement(statement)
+            except sqlite3.IntegrityError:
+                if not self.in_transaction:
+                    raise
+                failed_statements.append(statement)
+        return failed_statements
 
     def rollback(self) -> None:
         """In a query, it undoes the writes and keeps the transaction."""
         if self._is_service_running and self._is_query and self.in_transaction:
             self.run_statement(f"ROLLBACK TO {QUERY_SAVEPOINT}")
+            for _ in range(self._block_depth):
+                self.execute("SAVEPOINT service_block")
         else:
             super().rollback()
 
@@ -176,11 +210,13 @@ class Connection(sqlite3.Connection):
         """In the service's code, `with` is a transaction within the library's."""
         if self._is_service_running:
             self.execute("SAVEPOINT service_block")
+            self._block_depth += 1
         return self
 
     def __exit__(self, *exception: Any) -> Literal[False]:
         if not self._is_service_running:
             return super().__exit__(*exception)
+        self._block_depth -= 1
         if self.in_transaction:
             if exception[0]:
                 self.execute("ROLLBACK TO service_block")
