@@ -190,7 +190,9 @@ async fn stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their
     drop(reads);
     let pages =
         subscriptions.into_iter().map(async |pages| pages.into_inner().message().await.unwrap().unwrap());
-    assert!(futures_util::future::join_all(pages).await.iter().all(|page| !page.sections.is_empty()));
+    let pages = tokio::time::timeout(Duration::from_secs(120), futures_util::future::join_all(pages)).await;
+    let pages = pages.expect("sent pages did not release their unsent bytes");
+    assert!(pages.iter().all(|page| !page.sections.is_empty()));
     // Each subscription is cancelled with an unsent page. Together those pages exceed `client_max_unsent_bytes`.
     let resubscribe = async {
         let mut page_count = 0;
