@@ -831,6 +831,42 @@ def test_temporary_tables_with_foreign_keys_are_dropped_without_effect(tmp_path,
     check_copies(tmp_path, service, state, 1)
 
 
+class QueryFactoryRunner(TextFactoryRunner):
+    def answer_query(self, database, query):
+        database.text_factory, database.row_factory = bytes, lambda cursor, row: [row]
+        database.execute("DELETE FROM items")
+        return b""
+
+
+def test_factories_of_a_writing_query_do_not_apply_to_messages(tmp_path):
+    state = State(QueryFactoryRunner(), tmp_path / "state")
+    state.answer_query(b"")
+    assert apply_statements(state, 1, "SELECT 1").results == [b"'text'"]
+
+
+class ChangeCounter(ScriptRunner):
+    def apply_message(self, database, message):
+        previous_count = database.total_changes
+        database.execute(message.payload.decode())
+        return b"%d" % (database.total_changes - previous_count)
+
+
+@pytest.mark.parametrize("pragma", ["", "PRAGMA foreign_keys = ON;"])
+def test_total_changes_increases_as_in_the_previous_release(tmp_path, pragma):
+    expected_counts = {
+        "INSERT INTO items VALUES (1, 0), (2, 0)": b"4",
+        "INSERT OR IGNORE INTO items VALUES (1, 0)": b"0",
+        "UPDATE OR IGNORE items SET key = 2 WHERE key = 1": b"0",
+        "UPDATE items SET value = 1 WHERE key = 1": b"3",
+        "REPLACE INTO items VALUES (1, 2)": b"3",
+        "DELETE FROM items WHERE key = 2": b"2",
+    }
+    service = ChangeCounter(pragma + "CREATE TABLE items (key PRIMARY KEY, value) WITHOUT ROWID")
+    state = State(service, tmp_path / "state")
+    assert apply_statements(state, 1, *expected_counts).results == list(expected_counts.values())
+    check_copies(tmp_path, service, state, 1)
+
+
 INDEXED_SCHEMA = (
     "CREATE TABLE items (key PRIMARY KEY, value, note) WITHOUT ROWID; CREATE INDEX by_value ON items (value);"
 )

@@ -2,8 +2,11 @@
 
 There is one sum per table. Temporary triggers log the primary keys that a transaction writes, and before it commits,
 their committed rows are subtracted and their current rows added. A trigger's OLD and NEW can differ from stored rows.
-So a block costs time only for the rows that it writes and the tables that it creates or alters. The sums, the keys and
-the triggers roll back with the rows.
+So a block costs time only for the rows that it writes and the tables that it creates or alters. The sums and the
+triggers roll back with the rows. The key of an unchanged row has no effect.
+
+A service can read `total_changes`, which counts the writes of triggers. Like those of release 66b9789, these write once
+per inserted or deleted row and twice per updated row. BEFORE triggers also run for ignored rows, so they log in memory.
 """
 
 import hashlib
@@ -14,11 +17,13 @@ from .connection import DIGEST_TABLE, DIGEST_TRIGGER_PREFIX, WRITTEN_KEYS_TABLE,
 from .rows import encode_row, encode_table, format_expressions, read_columns
 
 DIGEST_BYTES = 32
-# Bounds the memory of `update_digest`. A table with more written keys is summed again.
+# Bounds the keys per table in memory. A table with more written keys is summed again.
 MAX_KEY_COUNT = 250_000
 TRIGGER_EVENTS = [
     ("AFTER", "INSERT", "NEW"),
     ("AFTER", "UPDATE", "NEW"),
+    ("AFTER", "UPDATE", "OLD"),
+    ("AFTER", "DELETE", "OLD"),
     ("BEFORE", "UPDATE", "OLD"),
     ("BEFORE", "DELETE", "OLD"),
 ]
@@ -53,10 +58,15 @@ def format_triggers(table: str, columns: list[str], key_columns: Iterable[str], 
             f"typeof({name}) = 'text', iif(typeof({name}) = 'text', CAST({name} AS BLOB), {name})"
             for name in (f"{row_name}.{column}" for column in key_columns)
         )
+        log_statement = (
+            f"SELECT stockade_log_attempted_key({literal}, {key})"
+            if timing == "BEFORE"
+            else f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES ({literal}, stockade_encode_key({key}))"
+        )
         definitions.add(
             f"{quote_name(trigger)} {timing} {event} "
             f"ON main.{quote_name(table)} BEGIN SELECT {', '.join(f'{row_name}.{name}' for name in columns)} WHERE 0; "
-            f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES ({literal}, stockade_encode_key({key})); END"
+            f"{log_statement}; END"
         )
     return definitions
 
@@ -74,6 +84,13 @@ def format_lookup(table: str, columns: list[str], collations: dict[str, str]) ->
 
 
 def install_digest(database: Connection) -> None:
+    attempted_keys = database.attempted_keys
+
+    def log_attempted_key(table: str, *values: bytes | float | None) -> None:
+        if len(keys := attempted_keys.setdefault(table, set())) <= MAX_KEY_COUNT:
+            keys.add(marshal.dumps(values))
+
+    database.create_function("stockade_log_attempted_key", -1, log_attempted_key)
     database.create_function("stockade_encode_key", -1, lambda *values: marshal.dumps(values), deterministic=True)
     database.run_statement(f"CREATE TEMP TABLE {DIGEST_TABLE} (name TEXT PRIMARY KEY, digest BLOB, lookup TEXT)")
     database.run_statement(f"CREATE TEMP TABLE {WRITTEN_KEYS_TABLE} (name TEXT, key BLOB)")
@@ -124,10 +141,15 @@ def update_digest(database: Connection, committed: Connection) -> None:
         f"SELECT * FROM {DIGEST_TABLE} WHERE digest IS NULL OR name IN (SELECT name FROM {WRITTEN_KEYS_TABLE})"
     )
     columns: dict[str, list[str]] = {}
+    # One key suffices for `tables_query` to select the table.
+    for table, encoded_keys in database.attempted_keys.items():
+        database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES (?, ?)", table, next(iter(encoded_keys)))
     with committed:
         committed.run_statement("BEGIN")
         for table, digest, lookup in database.run_statement(tables_query).fetchall():
-            keys = [marshal.loads(key) for (key,) in database.run_statement(keys_query, table)]
+            encoded_keys = database.attempted_keys.pop(table, set())
+            encoded_keys.update(key for (key,) in database.run_statement(keys_query, table))
+            keys = [marshal.loads(key) for key in encoded_keys]
             if digest is None or len(keys) > MAX_KEY_COUNT:
                 columns = columns or read_columns(database)
                 digest = sum_hashes(map(hash_row, encode_table(database, table, columns[table])))

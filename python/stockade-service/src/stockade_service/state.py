@@ -113,6 +113,7 @@ class State:
         database = self._database
         with database:
             database.run_statement("BEGIN IMMEDIATE")
+            database.attempted_keys.clear()
             # The triggers miss the writes of another process.
             if (data_version := database.read_pragma("data_version")) != self._data_version:
                 drop_digest_triggers(database)
