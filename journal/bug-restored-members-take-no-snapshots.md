@@ -5,9 +5,9 @@ Found by a model tester of the core, on real processes. Four of seven members we
 **Cause.** A snapshot's deduplication table was rebuilt from stored blocks only, so a restored replica took none while a restored entry was live. Each replaced member held
 only the snapshot that it had downloaded, and the signatures of the replaced keys no longer verified.
 
-**Fix.** The ledger keeps the encoding of the restored entries. A snapshot consists of the live ones and then those of the later blocks, which are the same bytes as on every other replica.
+**Fix.** The restored entries are streamed from the newest intact snapshot on the disk. A snapshot consists of the live ones and then those of the later blocks, which are the same bytes as on every other replica.
 The restored checkpoint still stays the newest in the log, so those blocks are not pruned.
 
-**Cost.** 29 bytes of memory per restored entry until the last one expires: at most 58 MB by default, which `config check` does not count.
+**Cost.** See [the first version's memory use](bug-restored-entries-outside-memory-cap.md).
 
 **Test.** `restored_replica_takes_snapshots_while_restored_messages_are_live`.
