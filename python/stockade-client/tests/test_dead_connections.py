@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import pytest
 
 from stockade_client import Client, ClientOptions
+from stockade_client.subscription import GROWTH_PAGE_COUNT
 
 
 def forward_connection(inbound, port, live_connections):
@@ -104,10 +105,12 @@ def test_subscription_delivers_small_messages_if_a_full_page_exceeds_the_longest
 
 
 @pytest.mark.parametrize(
-    ("growth_page_count", "clock_offset_s"), [(10**9, 0), (0.01, 3600)], ids=["recent_block", "delivery_rate"]
+    ("growth_page_count", "clock_offset_s", "is_idle"),
+    [(GROWTH_PAGE_COUNT, 0, True), (10**9, 0, False), (0.01, 3600, False)],
+    ids=["idle_log", "recent_block", "delivery_rate"],
 )
 def test_subscription_returns_to_full_pages_after_an_outage(
-    client, create_mocked_client, monkeypatch, growth_page_count, clock_offset_s
+    client, create_mocked_client, monkeypatch, growth_page_count, clock_offset_s, is_idle
 ):
     def stall_first_streams(forward, request, context):
         limits.append(request.limit)
@@ -126,7 +129,7 @@ def test_subscription_returns_to_full_pages_after_an_outage(
         deadline = time.monotonic() + 120
         while len(indexes) < end_index or limits[-1] != 0:
             assert time.monotonic() < deadline, limits
-            if not (messages := subscription.receive_messages(1)):
+            if not (messages := subscription.receive_messages(1)) and not is_idle:
                 client.submit_message(b"next")
             indexes += [message.index for message in messages]
     assert 1 in limits and indexes == list(range(len(indexes)))
