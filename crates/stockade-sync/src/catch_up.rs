@@ -421,7 +421,14 @@ impl CatchUp {
 
     /// Returns whether a peer claims every block from this replica's first one to the last that any peer has pruned.
     fn has_archive_peer(&self) -> bool {
-        self.certifier.get_availability(self.backfill.get_first_height()).holders.iter().any(|peer| {
+        let availability = self.certifier.get_availability(self.backfill.get_first_height());
+        // Two replicas without snapshots or pruned blocks exchange no inventories.
+        let holders = if self.certifier.is_unused() {
+            self.linked - availability.non_holders
+        } else {
+            availability.holders
+        };
+        holders.iter().any(|peer| {
             let next_height = self.peers[peer.to_index()].height.saturating_add(1);
             self.certifier.get_availability(next_height).non_holders.is_empty()
         })

@@ -12,13 +12,17 @@ use std::{
 
 use anyhow::{Context, bail};
 use nix::sys::{
-    signal::Signal,
+    signal::{SigSet, Signal, raise},
     signalfd::{SfdFlags, SignalFd},
 };
 use serde::Serialize;
 use stockade_node::{AdminRequest, DrainReport, NodeConfig, call_admin_socket, fetch_running_epoch};
 
-use crate::{client::parse_seconds, diagnosis::format_ids, output::OutputFormat};
+use crate::{
+    client::parse_seconds,
+    diagnosis::format_ids,
+    output::{OutputFormat, format_error, print_progress},
+};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -81,7 +85,37 @@ fn list_obstacles(report: &DrainReport, min_spare_votes: u8) -> Vec<String> {
     obstacles.into_iter().flatten().collect()
 }
 
+/// Returns SIGINT, SIGTERM and SIGHUP, except those that the process ignores, as under `nohup`.
+fn read_termination_signals() -> SigSet {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let parse_mask = |line: &str| u64::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok();
+    let ignored_mask = status.lines().find_map(parse_mask).unwrap_or(0);
+    let signals = [Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP].into_iter();
+    signals.filter(|&signal| ignored_mask & (1 << (signal as u32 - 1)) == 0).collect()
+}
+
+/// Defers a termination signal until the drain is undone. The signal then terminates the process, since a shell
+/// continues its script after a command that exits with a status.
 pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
+    let signals = read_termination_signals();
+    signals.thread_block()?;
+    let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
+    let mut received_signal = None;
+    let result = drain_replica(arguments, || {
+        received_signal = pending_signals.read_signal().ok().flatten();
+        received_signal.is_some()
+    });
+    if let Some(signal) = received_signal {
+        if let Err(error) = &result {
+            print_progress(format_error(error));
+        }
+        raise(Signal::try_from(signal.ssi_signo as i32)?)?;
+    }
+    signals.thread_unblock()?;
+    result
+}
+
+fn drain_replica(arguments: DrainArguments, mut is_interrupted: impl FnMut() -> bool) -> anyhow::Result<()> {
     let DrainArguments { undo, min_spare_votes, format, .. } = arguments;
     let path = NodeConfig::read_from(&arguments.config)?.admin_socket;
     let call_replica = |request| {
@@ -89,17 +123,21 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
             format!("cannot call admin_socket {}; is the replica running as this user?", path.display())
         })
     };
-    // These signals end the wait as the timeout does, so that the drain is undone.
-    let signals = Signal::SIGINT | Signal::SIGTERM;
-    signals.thread_block()?;
-    let pending_signals = SignalFd::with_flags(&signals, SfdFlags::SFD_NONBLOCK)?;
     let deadline = Instant::now() + arguments.timeout_s;
     let is_own_drain = !undo && !call_replica(AdminRequest::GetDrainReport)?.is_draining;
-    call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
+    // A paused replica executes the request when it resumes, although the call times out.
+    let undo_own_drain = |error: anyhow::Error| {
+        if is_own_drain && call_replica(AdminRequest::UndoDrain).is_err() {
+            return error
+                .context("the replica may still be draining; `stockade drain --undo` ends the drain");
+        }
+        error
+    };
+    call_replica(if undo { AdminRequest::UndoDrain } else { AdminRequest::Drain }).map_err(undo_own_drain)?;
     let (mut drain_height, mut is_yielding) = (None, false);
     let (mut report, obstacles) = loop {
         std::thread::sleep(POLL_INTERVAL);
-        let mut report = call_replica(AdminRequest::GetDrainReport)?;
+        let mut report = call_replica(AdminRequest::GetDrainReport).map_err(undo_own_drain)?;
         // Of simultaneous drains that leave too few votes, the one with the lowest id goes first.
         let must_yield = is_own_drain
             && (is_yielding || report.spare_vote_count - report.unavailable_count < min_spare_votes.into())
@@ -107,7 +145,8 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         // A new drain begins only after the previous one was seen to end, or it could take that one's height.
         if must_yield != is_yielding && must_yield == report.is_draining {
             is_yielding = must_yield;
-            call_replica(if must_yield { AdminRequest::UndoDrain } else { AdminRequest::Drain })?;
+            call_replica(if must_yield { AdminRequest::UndoDrain } else { AdminRequest::Drain })
+                .map_err(undo_own_drain)?;
         }
         report.is_draining &= !is_yielding;
         drain_height = report.is_draining.then(|| drain_height.unwrap_or(report.height));
@@ -117,7 +156,7 @@ pub fn run_drain(arguments: DrainArguments) -> anyhow::Result<()> {
         let obstacles = list_obstacles(&report, min_spare_votes);
         if (if undo { !report.is_draining } else { obstacles.is_empty() })
             || Instant::now() >= deadline
-            || pending_signals.read_signal()?.is_some()
+            || is_interrupted()
         {
             break (report, obstacles);
         }

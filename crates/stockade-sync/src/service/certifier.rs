@@ -327,11 +327,15 @@ impl Certifier {
         if now - self.repeated_at >= REPEAT_INTERVAL {
             (self.informed, self.repeated_at) = (MemberSet::EMPTY, now);
         }
-        let is_unused = self.held.is_empty()
+        (if self.is_unused() { peers & self.select_peers(|_| true) } else { peers }) - self.informed
+    }
+
+    /// Returns whether the inventory has nothing to state, so that it is sent only in reply to a peer's.
+    pub fn is_unused(&self) -> bool {
+        self.held.is_empty()
             && self.first_height <= 1
             && !self.is_space_low
-            && self.space_report == SpaceReport::default();
-        (if is_unused { peers & self.select_peers(|_| true) } else { peers }) - self.informed
+            && self.space_report == SpaceReport::default()
     }
 
     pub fn mark_informed(&mut self, peer: ReplicaId) {

@@ -1,12 +1,18 @@
 //! No operation leaves the group without a quorum, or a member without the group's settings, unless it is forced.
 
-use std::{fs, net::UdpSocket, process::Stdio};
+use std::{
+    fs,
+    net::UdpSocket,
+    os::unix::process::ExitStatusExt,
+    process::{Command, Stdio},
+};
 
 use nix::sys::signal::Signal;
 use stockade_node::NodeConfig;
 
 use crate::harness::{
-    Group, assert_command_fails, create_command, create_request, run_command, run_json_command, wait_until,
+    Group, assert_command_fails, create_command, create_request, get_binary_path, run_command,
+    run_json_command, wait_until,
 };
 
 #[test]
@@ -263,15 +269,38 @@ fn checks_the_memory_of_the_stored_epoch_before_it_converts_a_directory() {
 }
 
 #[test]
+fn drain_names_no_only_archive_in_a_group_without_snapshots() {
+    let group = Group::start("");
+    let report = run_json_command(group.get_path(), "drain --config replica-1/config.toml");
+    assert_eq!(report["is_only_archive"], false);
+}
+
+#[test]
+fn drain_that_fails_on_a_paused_replica_is_undone() {
+    let group = Group::start("");
+    let is_draining = || group.get(1, "/v1/status").1["is_draining"].as_bool();
+    let arguments = "drain --config replica-1/config.toml --min-spare-votes 1 --timeout-s 600";
+    let mut drain = create_command(group.get_path(), arguments).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the replica drains", || is_draining() == Some(true));
+    group.signal_replica(1, Signal::SIGSTOP);
+    assert_eq!(drain.wait().unwrap().code(), Some(1));
+    group.signal_replica(1, Signal::SIGCONT);
+    wait_until("the drain is undone", || is_draining() == Some(false));
+}
+
+#[test]
 fn interrupted_drain_is_undone() {
     let group = Group::start("");
     let is_draining = || group.get(1, "/v1/status").1["is_draining"].as_bool();
-    for signal in [Signal::SIGINT, Signal::SIGTERM] {
+    for signal in [Signal::SIGINT, Signal::SIGTERM, Signal::SIGHUP] {
         let arguments = "drain --config replica-1/config.toml --min-spare-votes 1 --timeout-s 600";
-        let mut drain = create_command(group.get_path(), arguments).stderr(Stdio::null()).spawn().unwrap();
+        // The test process may have inherited ignored signals.
+        let mut command = Command::new("env");
+        command.arg("--default-signal").arg(get_binary_path()).args(arguments.split(' '));
+        let mut drain = command.current_dir(group.get_path()).stderr(Stdio::null()).spawn().unwrap();
         wait_until("the replica drains", || is_draining() == Some(true));
         nix::sys::signal::kill(nix::unistd::Pid::from_raw(drain.id() as i32), signal).unwrap();
-        assert_eq!(drain.wait().unwrap().code(), Some(1), "signal={signal}");
+        assert_eq!(drain.wait().unwrap().signal(), Some(signal as i32), "signal={signal}");
         wait_until("the drain is undone", || is_draining() == Some(false));
     }
 }
