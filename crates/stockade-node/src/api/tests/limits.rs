@@ -151,6 +151,29 @@ async fn flooding_client_leaves_part_of_the_lane_window_to_others() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "stalled subscribers starve a reading one")]
+async fn subscriber_receives_pages_beside_stalled_ones_of_its_address() {
+    let server = TestServer::start(ApiConfig::default());
+    let client = server.create_client();
+    let submit =
+        |_| client.submit_message(client.create_message(&[0; 30_000]).unwrap(), SubmitOptions::default());
+    futures_util::future::try_join_all((0..100).map(submit)).await.unwrap();
+    let endpoint = Endpoint::from_shared(format!("http://{}", server.address)).unwrap();
+    let mut reading_stub = StockadeClient::new(endpoint.connect_lazy());
+    let mut stalled_stub = StockadeClient::new(endpoint.initial_stream_window_size(1024).connect_lazy());
+    let mut subscriptions = Vec::new();
+    for _ in 0..16 {
+        subscriptions.push(stalled_stub.subscribe(proto::ReadRequest::default()).await.unwrap());
+    }
+    for _ in 0..300 {
+        let mut pages = reading_stub.subscribe(proto::ReadRequest::default()).await.unwrap().into_inner();
+        let page = tokio::time::timeout(Duration::from_secs(5), pages.message()).await;
+        assert!(page.expect("stalled subscribers starve a reading one").unwrap().is_some());
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test]
 async fn stalled_subscribers_block_no_read_and_stalled_reads_only_those_of_their_client() {
     let config =
         ApiConfig { client_max_unsent_bytes: 4 << 20, client_max_subscriptions: 8, ..ApiConfig::default() };
