@@ -6,6 +6,6 @@ Found by a model tester of the fixes, before the release. A message left a tempo
 
 **Fix.** Triggers are dropped first, and then the newest objects. A drop that violates a constraint is repeated after the others. Tables that remain form a cycle, and are dropped under `defer_foreign_keys`.
 
-**Cost.** None measured. By reading, a cycle of temporary tables whose every delete action violates another constraint, such as `SET NULL` on `NOT NULL` columns, still fails its block.
+**Cost.** None measured. The remaining cycles are the subject of `bug-service-temporary-delete-actions.md`.
 
 **Test.** `test_temporary_tables_with_foreign_keys_are_dropped_without_effect`. The tester's case passes on real processes.

@@ -753,6 +753,24 @@ def test_temporary_table_with_autoincrement_starts_at_one_in_each_message(tmp_pa
     assert state.answer_query(b"SELECT key FROM items") == b"[(1,)]"
 
 
+class SequenceReader(ScriptRunner):
+    def apply_message(self, database, message):
+        for statement in message.payload.decode().split(";"):
+            database.execute(statement)
+        return repr(database.execute("SELECT * FROM sqlite_sequence").fetchall()).encode()
+
+
+def test_temporary_sequence_table_is_empty_in_each_message_with_or_without_a_restart(tmp_path):
+    state = State(SequenceReader(), tmp_path / "state")
+    create = "CREATE TEMP TABLE ranks (rank INTEGER PRIMARY KEY AUTOINCREMENT); INSERT INTO ranks DEFAULT VALUES"
+    insert = "INSERT INTO sqlite_sequence VALUES ('ranks', 100)"
+    # The repeated `insert` is a cached statement, for which SQLite does not call the authorizer.
+    outcome = apply_statements(state, 1, create, insert, insert, create)
+    assert outcome.results == [b"[('ranks', %d)]" % sequence for sequence in (1, 100, 100, 1)]
+    assert apply_statements(state, 2, "SELECT 1").results == [b"[]"]
+    assert apply_statements(State(SequenceReader(), tmp_path / "state"), 3, "SELECT 1").results == [b"[]"]
+
+
 class QueryRunner(ScriptRunner):
     def answer_query(self, database, query):
         for statement in query.decode().split(";"):
@@ -828,6 +846,47 @@ def test_temporary_tables_with_foreign_keys_are_dropped_without_effect(tmp_path,
     outcome = apply_statements(state, 1, script, script, "INSERT INTO cards VALUES (2)")
     assert outcome.results == [b"done", b"done", b"rejected: conflict"]
     assert state.answer_query(b"SELECT * FROM owners") == b"[(1,)]"
+    check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize("table_count", [1, 2, 3])
+@pytest.mark.parametrize(
+    "constraint",
+    [
+        "NOT NULL REFERENCES {} ON DELETE SET NULL",
+        "NOT NULL REFERENCES {} ON DELETE SET DEFAULT",
+        "CHECK (other IS NOT NULL) REFERENCES {} ON DELETE SET NULL",
+        "UNIQUE DEFAULT 0 REFERENCES {} ON DELETE SET DEFAULT",
+        "REFERENCES {} ON DELETE CASCADE",
+    ],
+)
+def test_cycle_of_temporary_tables_is_dropped_with_any_delete_action(tmp_path, constraint, table_count):
+    state = State(service := ScriptRunner(CASCADE_SCHEMA), tmp_path / "state")
+    tables = [f"scratch_{index}" for index in range(table_count)]
+    script = "".join(
+        f"CREATE TEMP TABLE {table} (key PRIMARY KEY, other {constraint.format(tables[index - 1])});"
+        for index, table in enumerate(tables)
+    )
+    # The trigger inserts the rows of all tables in one statement.
+    inserts = "".join(f"INSERT INTO {table} VALUES (1, 2), (2, 1);" for table in tables)
+    script += f"CREATE TEMP TRIGGER insert_rows AFTER INSERT ON owners BEGIN {inserts} END;"
+    script += "REPLACE INTO owners VALUES (1)"
+    outcome = apply_statements(state, 1, script, script, "INSERT INTO cards VALUES (2)", "UPDATE owners SET key = 3")
+    assert outcome.results == [b"done", b"done", b"rejected: conflict", b"done"]
+    assert state.answer_query(b"SELECT * FROM owners") == b"[(3,)]"
+    check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.parametrize("parent_key", ["Roots", "roots (Key)"])
+def test_temporary_table_with_a_recursive_cascade_is_dropped_after_its_other_parent(tmp_path, parent_key):
+    state = State(service := ScriptRunner(CASCADE_SCHEMA), tmp_path / "state")
+    script = f"""
+        CREATE TEMP TABLE nodes (key PRIMARY KEY, up REFERENCES nodes ON DELETE CASCADE, root REFERENCES {parent_key});
+        CREATE TEMP TABLE roots (key PRIMARY KEY);
+        INSERT INTO roots VALUES (1);
+        INSERT INTO nodes VALUES (1, 1, NULL)
+    """
+    assert apply_statements(state, 1, script, script).results == [b"done"] * 2
     check_copies(tmp_path, service, state, 1)
 
 

@@ -97,7 +97,9 @@ class Connection(sqlite3.Connection):
         self._is_service_running = self._ignores_pragmas = self._is_query = self._has_set_query_only = False
         self._refusal: str | None = None
         self._service_cursors: weakref.WeakSet[sqlite3.Cursor] = weakref.WeakSet()
-        self._has_temporary_objects = False
+        self._has_temporary_objects = self._ignores_temporary_updates = False
+        # Never reset, because a cached statement runs without the authorizer.
+        self._can_write_sequences = False
         # The library reads TEXT as `str`, whichever `text_factory` the service has set.
         self._service_text_factory = self.text_factory
         # The count of the service's open `with` blocks.
@@ -113,6 +115,8 @@ class Connection(sqlite3.Connection):
     def _authorize_action(
         self, action: int, first: str | None, second: str | None, database_name: str | None, trigger: str | None
     ) -> int:
+        if self._ignores_temporary_updates and (action, database_name) == (sqlite3.SQLITE_UPDATE, "temp"):
+            return sqlite3.SQLITE_OK if (first or "").startswith("sqlite_") else sqlite3.SQLITE_IGNORE
         if not self._is_service_running or (trigger or "").startswith(DIGEST_TRIGGER_PREFIX):
             return sqlite3.SQLITE_OK
         if self._is_query and action == sqlite3.SQLITE_PRAGMA and (first or "").lower() == "query_only":
@@ -128,6 +132,7 @@ class Connection(sqlite3.Connection):
             self.has_refused_write = True
             return sqlite3.SQLITE_DENY
         self._has_temporary_objects |= database_name == "temp" and not is_read
+        self._can_write_sequences |= (database_name, first) == ("temp", "sqlite_sequence") and not is_read
         # BEGIN and COMMIT, which `executescript` also issues, become part of the enclosing transaction.
         return sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_TRANSACTION else sqlite3.SQLITE_OK
 
@@ -137,6 +142,11 @@ class Connection(sqlite3.Connection):
 
     def read_pragma(self, name: str) -> object:
         return self.run_statement(f"PRAGMA {name}").fetchone()[0]
+
+    def create_sequence_table(self) -> None:
+        """`temp.sqlite_sequence` cannot be dropped, so it must exist whichever messages this connection has applied."""
+        self.run_statement("CREATE TEMP TABLE stockade_sequence (id INTEGER PRIMARY KEY AUTOINCREMENT)")
+        self.run_statement("DROP TABLE temp.stockade_sequence")
 
     @contextlib.contextmanager
     def restrict_to_service(self, ignores_pragmas: bool = False, is_query: bool = False) -> Iterator[None]:
@@ -170,6 +180,13 @@ class Connection(sqlite3.Connection):
         if self._has_temporary_objects and self.in_transaction:
             self._drop_temporary_objects()
         self._has_temporary_objects = False
+        if self._can_write_sequences and self.in_transaction:
+            self._delete_sequences()
+
+    def _delete_sequences(self) -> None:
+        # A DELETE without rows would reset `changes()`, and `_can_write_sequences` differs between replicas.
+        if self.run_statement("SELECT count(*) FROM temp.sqlite_sequence").fetchone()[0]:
+            self.run_statement("DELETE FROM temp.sqlite_sequence")
 
     def _drop_temporary_objects(self) -> None:
         """With foreign keys, DROP TABLE deletes the rows first, which can fire a trigger or violate a constraint."""
@@ -183,22 +200,54 @@ class Connection(sqlite3.Connection):
         while (failed_statements := self._try_statements(statements)) != statements:
             statements = failed_statements
         if statements:
-            # The foreign keys of the remaining tables form a cycle.
+            # The foreign keys of the remaining tables form a cycle, or reference a dropped table.
             self.run_statement("PRAGMA defer_foreign_keys = ON")
+            # SET NULL and SET DEFAULT could violate a constraint that cannot be deferred.
+            self._ignores_temporary_updates = True
             try:
+                placeholders = []
                 for statement in statements:
+                    placeholders += self._create_missing_parents()
                     self.run_statement(statement)
+                for name in placeholders:
+                    self.run_statement(f"DROP TABLE temp.{quote_name(name)}")
             finally:
+                self._ignores_temporary_updates = False
                 self.run_statement("PRAGMA defer_foreign_keys = OFF")
 
+    def _create_missing_parents(self) -> list[str]:
+        """Create the absent parents of temporary tables, with only the referenced keys, and return their names.
+
+        SQLite cannot compile a delete action on a table that has a foreign key to an absent table.
+        """
+        query = """
+            SELECT lower(key."table") AS parent, child.name, key.id, lower(key."to")
+            FROM temp.sqlite_schema AS child, pragma_foreign_key_list(child.name, 'temp') AS key
+            WHERE child.type = 'table' AND parent NOT IN (SELECT lower(name) FROM temp.sqlite_schema)
+        """
+        parents: dict[str, dict[tuple[str, int], list[str | None]]] = {}
+        for parent, child, key_id, column in self.run_statement(query):
+            parents.setdefault(parent, {}).setdefault((child, key_id), []).append(column)
+        for parent, keys in parents.items():
+            columns, constraints = set(), set()
+            for key in keys.values():
+                # A foreign key without column names references the primary key.
+                names = [quote_name(f"stockade {index}" if name is None else name) for index, name in enumerate(key)]
+                columns.update(names)
+                constraints.add(f"{'PRIMARY KEY' if None in key else 'UNIQUE'} ({', '.join(names)})")
+            definition = ", ".join(sorted(columns) + sorted(constraints))
+            self.run_statement(f"CREATE TEMP TABLE {quote_name(parent)} ({definition})")
+        return list(parents)
+
     def _try_statements(self, statements: list[str]) -> list[str]:
-        """Run `statements`, and return those that violated a constraint."""
+        """Run `statements`, and return those that violated a constraint or needed an absent parent table."""
         failed_statements = []
         for statement in statements:
             try:
                 self.run_statement(statement)
-            except sqlite3.IntegrityError:
-                if not self.in_transaction:
+            except sqlite3.DatabaseError as error:
+                is_expected = isinstance(error, sqlite3.IntegrityError) or str(error).startswith("no such table")
+                if not (is_expected and self.in_transaction):
                     raise
                 failed_statements.append(statement)
         return failed_statements

@@ -73,6 +73,7 @@ def create_initial_database(service: Service, pragmas: dict[str, str]) -> Connec
     """Return a temporary database with the state before the first block."""
     database = Connection("")
     apply_pragmas(database, {name: value for name, value in pragmas.items() if name != "journal_mode"})
+    database.create_sequence_table()
     database.run_statement("BEGIN")
     initialize_database(database, service)
     return database

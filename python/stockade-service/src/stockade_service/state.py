@@ -58,6 +58,7 @@ class State:
         self._database = database = self._open_connection(is_read_only=False)
         self._committed = self._open_connection(is_read_only=True)
         install_digest(database)
+        database.create_sequence_table()
         with database:
             database.run_statement("BEGIN IMMEDIATE")
             self._create_tables()
