@@ -69,7 +69,7 @@ pub(crate) fn stage_blocks(
 
 /// Returns the summary of the newest block that is older than `retention_s`, and below which neither the snapshots nor
 /// the checkpoint need a block. `None` if no block can be omitted.
-fn find_first_retained_summary(
+pub(crate) fn find_first_retained_summary(
     backup: &Backup,
     retention_s: u64,
 ) -> Result<Option<DeliverySummary>, RecoveryError> {

@@ -13,7 +13,7 @@ use stockade_types::{
 
 use crate::{
     Backup, Recovery, RecoveryError,
-    import::{has_records_above, import_backup},
+    import::{find_first_retained_summary, has_records_above, import_backup},
     locked_disk::LockedDisk,
     plan::PlanSignature,
     snapshots::{delete_snapshots_above, verify_snapshots},
@@ -229,7 +229,11 @@ pub fn apply_plan(
         .unwrap_or(base_height);
     // The log cannot be extended past a block that is pruned in the backup, or whose record is damaged there.
     let mut missing_heights = reader.get_final_height() + 1..=base_height;
+    // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
+    let first_retained_summary =
+        member.retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
     let replaces_blocks = has_unusable_blocks
+        || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
         || has_records_above(recovered, shared_height)
         || missing_heights.any(|height| backup.read_block(height).is_err());
     let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());

@@ -91,9 +91,8 @@ pub fn merge_backups(
     let preferred_index = service_index.or(confirmed_index);
     // An archive may take no snapshots. Without any, a member that restores its log could never prune it.
     let is_pruned_further = |&index: &usize| {
-        reports[0].first_height == 1
-            && reports[index].first_height.min(reports[index].find_prunable_height())
-                > reports[0].find_prunable_height()
+        reports[index].first_height.min(reports[index].find_prunable_height())
+            > reports[0].find_prunable_height()
     };
     let pruning_index = (0..reports.len())
         .filter(is_pruned_further)

@@ -243,11 +243,32 @@ fn gives_a_disk_with_a_prefix_of_the_log_the_snapshot_above_a_damaged_block() {
 /// Recovers from the backups of an archive without snapshots and of a member that has pruned below `snapshot_heights`.
 /// Returns the first height of a member with `retention_s` that has lost its disk.
 fn recover_from_archive(snapshot_heights: &[usize], retention_s: Option<u64>) -> u64 {
+    recover_prefix_from_archive(snapshot_heights, retention_s, 0, 0)
+}
+
+/// Like [`recover_from_archive`], but the archive has joined by a state sync to `sync_height` unless that is 0, and the
+/// member's disk has the blocks up to `stored_height`.
+fn recover_prefix_from_archive(
+    snapshot_heights: &[usize],
+    retention_s: Option<u64>,
+    sync_height: usize,
+    stored_height: usize,
+) -> u64 {
     let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
     let chain = fixture.build_expiring_chain(12);
     let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain[..10]).into());
     let records = [list_records(&chain[..10], &[]), vec![checkpoint], list_records(&chain[10..], &[])];
-    let mut backups = vec![fixture.write_disk(0, records.concat(), None)];
+    if sync_height == 0 {
+        fixture.write_disk(0, records.concat(), None);
+    } else {
+        std::fs::remove_dir_all(fixture.write_pruned_disk(0, &chain[..10], sync_height).directory).unwrap();
+        let directory = fixture.write_disk(0, records[1..].concat(), None).directory;
+        fixture.certify_snapshot(&fixture.write_snapshot(&directory, &chain[..sync_height]), 2);
+    }
+    if stored_height > 0 {
+        fixture.write_disk(2, list_records(&chain[..stored_height], &[]), None);
+    }
+    let mut backups = vec![fixture.open_backup(0)];
     if !snapshot_heights.is_empty() {
         let directory = fixture.write_pruned_disk(1, &chain, 5).directory;
         for &height in snapshot_heights {
@@ -262,8 +283,8 @@ fn recover_from_archive(snapshot_heights: &[usize], retention_s: Option<u64>) ->
     for _repetition in 0..2 {
         assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
     }
-    create_backup(&member.storage, &fixture.get_backup_directory(2)).unwrap();
-    let report = fixture.open_backup(2).verify().unwrap();
+    create_backup(&member.storage, &fixture.get_backup_directory(6)).unwrap();
+    let report = fixture.open_backup(6).verify().unwrap();
     assert!(
         report.is_state_verified && !report.lacks_snapshot && report.damaged_heights.is_empty(),
         "{report:?}"
@@ -285,6 +306,23 @@ fn gives_a_pruning_member_only_the_retained_blocks_of_an_archive() {
         let first_height = recover_from_archive(snapshot_heights, retention_s);
         assert_eq!(first_height, expected_height, "{snapshot_heights:?}, {retention_s:?}");
     }
+}
+
+#[test]
+fn gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive() {
+    // A log that reaches the retained blocks is extended, as is that of a member without `retention_s`.
+    for (stored_height, retention_s, expected_height) in
+        [(2, Some(0), 7), (5, Some(0), 7), (6, Some(0), 1), (2, None, 1), (2, Some(3_600), 1)]
+    {
+        let first_height = recover_prefix_from_archive(&[6, 8], retention_s, 0, stored_height);
+        assert_eq!(first_height, expected_height, "{stored_height}, {retention_s:?}");
+    }
+}
+
+#[test]
+fn gives_a_pruning_member_only_the_retained_blocks_of_a_state_synced_archive() {
+    assert_eq!(recover_prefix_from_archive(&[6, 8], Some(0), 3, 0), 7);
+    assert_eq!(recover_prefix_from_archive(&[6, 8], None, 3, 0), 3);
 }
 
 /// Open, see `journal/bug-recovered-archive-fills-members.md`.
