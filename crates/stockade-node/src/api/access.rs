@@ -53,6 +53,10 @@ impl Api {
             let message = "the replica is a learner, and serves no messages until an epoch lists its key";
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
+        // A duplicate submission would be answered from that log.
+        if required == ClientRole::Write && self.is_learner() {
+            return Err(ApiError::from_unready_snapshot(&self.node.get_snapshot()));
+        }
         Ok(())
     }
 

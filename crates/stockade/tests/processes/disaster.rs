@@ -639,6 +639,12 @@ fn learner_serves_no_message_that_a_recovery_abandoned() {
     });
     recover_three_replicas(&mut group, "");
     assert!(!serves_message(&group, 3, &lost));
+    let mut retry = create_request(b"lost");
+    for field in ["nonce", "expires_at_ms"] {
+        retry[field] = lost[field].clone();
+    }
+    let (status, reply) = group.post_message(3, &retry);
+    assert_eq!(status, 503, "{reply}");
 
     wait_until("drain reports that the learner has no links", || {
         let output = create_command(&path, "drain --config replica-3/config.toml --timeout-s 1").output();
