@@ -4,7 +4,7 @@ Found by a model tester of the fixes, before the release. After `apply_message` 
 
 **Cause.** The library read table names through the service's `text_factory`, and bound them again as BLOBs, which matched no row.
 
-**Fix.** The service's `text_factory` is in effect only while its code runs. It persists between messages, as in 66b9789. The `text_factory` and `row_factory` of a query that writes no longer apply to later messages.
+**Fix.** The service's `text_factory` is in effect only while its code runs. It persists between messages, as in 66b9789. The `text_factory` and `row_factory` of a query that writes no longer apply to later messages (`bug-service-connection-state.md`).
 
 **Cost.** None.
 

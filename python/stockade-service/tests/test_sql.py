@@ -890,6 +890,49 @@ def test_temporary_table_with_a_recursive_cascade_is_dropped_after_its_other_par
     check_copies(tmp_path, service, state, 1)
 
 
+class RowIdReader(ScriptRunner):
+    def apply_message(self, database, message):
+        return b"%d" % database.executescript(message.payload.decode()).execute("SELECT 1").lastrowid
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        "INSERT INTO items VALUES (1, 1); UPDATE items SET value = 2",
+        "CREATE TABLE other (key PRIMARY KEY) WITHOUT ROWID",
+        "CREATE TEMP TABLE scratch (id INTEGER PRIMARY KEY); INSERT INTO scratch VALUES (7)",
+    ],
+)
+def test_last_row_id_does_not_depend_on_earlier_blocks_or_a_restart(tmp_path, script):
+    state = State(RowIdReader(), tmp_path / "state")
+    apply_statements(state, 1, script)
+    assert apply_statements(state, 2, "SELECT 1").results == [b"1"]
+    assert apply_statements(State(RowIdReader(), tmp_path / "state"), 3, "SELECT 1").results == [b"1"]
+
+
+class ConnectionConfigurer(ScriptRunner):
+    def __init__(self):
+        super().__init__()
+        self.configured_connections = set()
+
+    def apply_message(self, database, message):
+        return self.answer_query(database, message.payload)
+
+    def answer_query(self, database, query):
+        if database not in self.configured_connections:
+            database.row_factory = sqlite3.Row
+            self.configured_connections.add(database)
+        database.execute(query.decode())
+        return b"%d" % database.execute("SELECT count(*) AS row_count FROM items").fetchone()["row_count"]
+
+
+def test_row_factory_that_is_set_once_per_connection_outlasts_a_writing_query(tmp_path):
+    state, insert = State(ConnectionConfigurer(), tmp_path / "state"), "INSERT INTO items VALUES (1, 1)"
+    assert [state.answer_query(insert.encode()) for _ in range(2)] == [b"1"] * 2
+    assert apply_statements(state, 1, insert).results == [b"1"]
+    assert state.answer_query(b"INSERT INTO items VALUES (2, 2)") == b"2"
+
+
 class QueryFactoryRunner(TextFactoryRunner):
     def answer_query(self, database, query):
         database.text_factory, database.row_factory = bytes, lambda cursor, row: [row]

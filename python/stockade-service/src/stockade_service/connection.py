@@ -156,7 +156,6 @@ class Connection(sqlite3.Connection):
         self._is_service_running, self._ignores_pragmas = True, ignores_pragmas
         self._refusal, self.rollback_cause, self.has_refused_write = None, None, False
         self.text_factory, self._block_depth = self._service_text_factory, 0
-        previous_factories = self.text_factory, self.row_factory
         try:
             yield
         except sqlite3.Error as error:
@@ -166,9 +165,6 @@ class Connection(sqlite3.Connection):
         finally:
             self._is_service_running = False
             self._service_text_factory, self.text_factory = self.text_factory, str
-            if is_query and not self._is_read_only:
-                # Only some replicas run a query, so it must not affect their messages.
-                self._service_text_factory, self.row_factory = previous_factories
             self._release_service_objects()
 
     def _release_service_objects(self) -> None:

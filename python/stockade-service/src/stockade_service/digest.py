@@ -97,6 +97,11 @@ def install_digest(database: Connection) -> None:
     database.run_statement(f'CREATE INDEX temp."{DIGEST_TRIGGER_PREFIX}keys" ON {WRITTEN_KEYS_TABLE} (name)')
 
 
+def reset_last_row_id(database: Connection) -> None:
+    """Set `last_insert_rowid()` to 1, its value in release 66b9789. The inserted row names no table."""
+    database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} (rowid) VALUES (1)")
+
+
 def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[str]:
     """Return the definitions in `kept` that have no trigger."""
     missing = set(kept)

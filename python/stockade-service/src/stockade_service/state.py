@@ -18,7 +18,7 @@ from typing import IO, NamedTuple
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
-from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, update_digest
+from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
 from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -55,7 +55,7 @@ class State:
         self._lock = threading.Lock()
         # The objects at a committed `PRAGMA schema_version`.
         self._listed_objects: tuple[object, schema.SchemaRows] = None, {}
-        self._database = database = self._open_connection(is_read_only=False)
+        self._database = database = self._open_connection(is_read_only=False, stores_pragmas=True)
         self._committed = self._open_connection(is_read_only=True)
         install_digest(database)
         database.create_sequence_table()
@@ -69,13 +69,15 @@ class State:
             refresh_digest(database)
             update_digest(database, self._committed)
             self._data_version = database.read_pragma("data_version")
+        # Only some replicas run a query, so even one that writes must not use the connection of the messages.
+        self._query_writer = self._open_connection(is_read_only=False)
         self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
         for _ in range(MAX_QUERY_COUNT):
             self._readers.put(self._open_connection(is_read_only=True))
 
-    def _open_connection(self, is_read_only: bool) -> Connection:
+    def _open_connection(self, is_read_only: bool, stores_pragmas: bool = False) -> Connection:
         database = Connection(self._path, is_read_only)
-        names = self._pragmas.keys() - schema.STORED_PRAGMAS if is_read_only else self._pragmas
+        names = self._pragmas if stores_pragmas else self._pragmas.keys() - schema.STORED_PRAGMAS
         schema.apply_pragmas(database, {name: value for name, value in self._pragmas.items() if name in names})
         if database.read_pragma("journal_mode") != "wal":
             raise ValueError(f"database_path {self._path} must be a file, because snapshots read it beside the writer")
@@ -171,6 +173,7 @@ class State:
             schema_version, trigger_version = map(database.read_pragma, ["schema_version", "temp.schema_version"])
             if schema_version != self._listed_objects[0]:
                 self._listed_objects = schema_version, schema.read_schema_rows(database)
+            reset_last_row_id(database)
             outcomes = []
             for position in positions:
                 result = rejections.get(position) or self._apply_message(messages[position])
@@ -236,8 +239,9 @@ class State:
                 raise
         finally:
             self._readers.put(reader)
-        with self._lock, self._open_transaction() as database:
-            return self._run_query(database, query, is_active)
+        with self._lock:
+            self._query_writer.run_statement("BEGIN IMMEDIATE")
+            return self._run_query(self._query_writer, query, is_active)
 
     def _run_query(self, database: Connection, query: bytes, is_active: Callable[[], bool]) -> bytes:
         database.set_progress_handler(lambda: not is_active(), CANCELLATION_INTERVAL_INSTRUCTIONS)
