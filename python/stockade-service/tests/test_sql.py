@@ -933,6 +933,39 @@ def test_row_factory_that_is_set_once_per_connection_outlasts_a_writing_query(tm
     assert state.answer_query(b"INSERT INTO items VALUES (2, 2)") == b"2"
 
 
+def test_rows_of_a_rejected_message_are_not_hashed(tmp_path, monkeypatch):
+    service = ScriptRunner("CREATE TABLE items (key PRIMARY KEY, value CHECK (value < 4)) WITHOUT ROWID")
+    state, hashed_rows = State(service, tmp_path / "state"), []
+    apply_statements(state, 1, "INSERT INTO items VALUES (1, 1), (2, 2), (3, 3)")
+    monkeypatch.setattr("stockade_service.digest.hash_row", lambda row: hashed_rows.append(row) or hash_row(row))
+    increment = "UPDATE items SET value = value + 1"
+    assert apply_statements(state, 2, increment).results == [b"rejected: conflict"]
+    assert apply_statements(state, 3, f"{increment} WHERE key = 1", increment).results[0] == b"done"
+    assert sorted(hashed_rows) == [b'["items", 1, 1]', b'["items", 1, 2]']
+    check_copies(tmp_path, service, state, 3)
+
+
+class ConflictIgnorer(ScriptRunner):
+    def apply_message(self, database, message):
+        for statement in message.payload.decode().splitlines():
+            with contextlib.suppress(sqlite3.IntegrityError):
+                database.execute(statement)
+        return b"done"
+
+
+@pytest.mark.parametrize("prefix", ["TEMP TRIGGER ", "TRIGGER temp."])
+@pytest.mark.parametrize("body", ["SELECT raise(IGNORE)", "INSERT OR FAIL INTO items VALUES (NULL)"])
+def test_digest_covers_a_row_whose_temporary_trigger_skips_the_later_triggers(tmp_path, prefix, body):
+    tables = ["items", "accounts", "cards", "orders", "users"]
+    service = ConflictIgnorer("".join(f"CREATE TABLE {table} (key PRIMARY KEY) WITHOUT ROWID;" for table in tables))
+    state, control = State(service, tmp_path / "state"), State(service, tmp_path / "control")
+    # The firing order of temporary triggers depends on their names.
+    for height, table in enumerate(tables * 8, 1):
+        create = f"CREATE {prefix}after_{height} AFTER INSERT ON {table.upper()} BEGIN {body}; END"
+        insert = f"INSERT INTO {table} VALUES ({height})"
+        assert apply_statements(state, height, f"{create}\n{insert}") == apply_statements(control, height, insert)
+
+
 class QueryFactoryRunner(TextFactoryRunner):
     def answer_query(self, database, query):
         database.text_factory, database.row_factory = bytes, lambda cursor, row: [row]

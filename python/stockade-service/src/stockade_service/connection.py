@@ -6,7 +6,7 @@ Invariant: every statement of the service runs inside the library's transaction,
 import contextlib
 import sqlite3
 import weakref
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -108,8 +108,12 @@ class Connection(sqlite3.Connection):
         self.rollback_cause: sqlite3.Error | None = None
         # Whether the service tried to write although `is_read_only` is set.
         self.has_refused_write = False
-        # The encoded keys that the digest's BEFORE triggers have logged in this transaction, by table.
-        self.attempted_keys: dict[str, set[bytes]] = {}
+        # The encoded keys that the digest's BEFORE triggers have logged in this transaction, by table and in order.
+        self.attempted_keys: dict[str, dict[bytes, None]] = {}
+        # The tables on which the running message has created a trigger.
+        self._trigger_tables: set[str] = set()
+        # The tables for which SQLite may have skipped the digest's AFTER triggers in this transaction.
+        self.unlogged_tables: set[str] = set()
         self.set_authorizer(self._authorize_action)
 
     def _authorize_action(
@@ -133,6 +137,8 @@ class Connection(sqlite3.Connection):
             return sqlite3.SQLITE_DENY
         self._has_temporary_objects |= database_name == "temp" and not is_read
         self._can_write_sequences |= (database_name, first) == ("temp", "sqlite_sequence") and not is_read
+        if action in (sqlite3.SQLITE_CREATE_TRIGGER, sqlite3.SQLITE_CREATE_TEMP_TRIGGER) and not self._is_query:
+            self._trigger_tables.add(second or "")
         # BEGIN and COMMIT, which `executescript` also issues, become part of the enclosing transaction.
         return sqlite3.SQLITE_IGNORE if action == sqlite3.SQLITE_TRANSACTION else sqlite3.SQLITE_OK
 
@@ -176,6 +182,7 @@ class Connection(sqlite3.Connection):
         if self._has_temporary_objects and self.in_transaction:
             self._drop_temporary_objects()
         self._has_temporary_objects = False
+        self._trigger_tables.clear()
         if self._can_write_sequences and self.in_transaction:
             self._delete_sequences()
 
@@ -274,7 +281,7 @@ class Connection(sqlite3.Connection):
             self.execute("RELEASE service_block")
         return False
 
-    def run_in_transaction(self, cursor: Cursor, method: Callable[..., object], arguments: Iterable[object]) -> None:
+    def run_in_transaction(self, cursor: Cursor, method: Callable[..., object], arguments: Sequence[object]) -> None:
         self._service_cursors.add(cursor)
         if not self.in_transaction:
             raise sqlite3.OperationalError(f"SQLite has rolled the transaction back: {self.rollback_cause}")
@@ -283,7 +290,15 @@ class Connection(sqlite3.Connection):
         except sqlite3.Error as error:
             if not self.in_transaction:
                 self.rollback_cause = error
+            self._mark_unlogged_tables()
             raise
+        if self._trigger_tables and "raise" in str(arguments[0]).lower():
+            self._mark_unlogged_tables()
+
+    def _mark_unlogged_tables(self) -> None:
+        """A temporary trigger can precede the digest's. RAISE(IGNORE) or FAIL then skips those, and keeps the row."""
+        if self._has_temporary_objects:
+            self.unlogged_tables |= self._trigger_tables
 
     def cursor(self, factory: Any = Cursor) -> Any:
         return super().cursor(factory if issubclass(factory, Cursor) else type(factory.__name__, (Cursor, factory), {}))

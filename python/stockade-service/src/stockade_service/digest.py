@@ -87,8 +87,8 @@ def install_digest(database: Connection) -> None:
     attempted_keys = database.attempted_keys
 
     def log_attempted_key(table: str, *values: bytes | float | None) -> None:
-        if len(keys := attempted_keys.setdefault(table, set())) <= MAX_KEY_COUNT:
-            keys.add(marshal.dumps(values))
+        if len(keys := attempted_keys.setdefault(table, {})) <= MAX_KEY_COUNT:
+            keys[marshal.dumps(values)] = None
 
     database.create_function("stockade_log_attempted_key", -1, log_attempted_key)
     database.create_function("stockade_encode_key", -1, lambda *values: marshal.dumps(values), deterministic=True)
@@ -100,6 +100,15 @@ def install_digest(database: Connection) -> None:
 def reset_last_row_id(database: Connection) -> None:
     """Set `last_insert_rowid()` to 1, its value in release 66b9789. The inserted row names no table."""
     database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} (rowid) VALUES (1)")
+
+
+def truncate_attempted_keys(database: Connection, key_counts: dict[str, int]) -> None:
+    """Keep the first `key_counts` keys of each table. The writes of the later ones have been rolled back."""
+    for table, keys in list(database.attempted_keys.items()):
+        while len(keys) > key_counts.get(table, 0):
+            keys.popitem()
+        if not keys:
+            del database.attempted_keys[table]
 
 
 def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[str]:
@@ -146,13 +155,16 @@ def update_digest(database: Connection, committed: Connection) -> None:
         f"SELECT * FROM {DIGEST_TABLE} WHERE digest IS NULL OR name IN (SELECT name FROM {WRITTEN_KEYS_TABLE})"
     )
     columns: dict[str, list[str]] = {}
+    while database.unlogged_tables:
+        table = database.unlogged_tables.pop()
+        database.run_statement(f"UPDATE {DIGEST_TABLE} SET digest = NULL WHERE name = ?", table)
     # One key suffices for `tables_query` to select the table.
-    for table, encoded_keys in database.attempted_keys.items():
-        database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES (?, ?)", table, next(iter(encoded_keys)))
+    for table, attempted in database.attempted_keys.items():
+        database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} VALUES (?, ?)", table, next(iter(attempted)))
     with committed:
         committed.run_statement("BEGIN")
         for table, digest, lookup in database.run_statement(tables_query).fetchall():
-            encoded_keys = database.attempted_keys.pop(table, set())
+            encoded_keys = set(database.attempted_keys.pop(table, {}))
             encoded_keys.update(key for (key,) in database.run_statement(keys_query, table))
             keys = [marshal.loads(key) for key in encoded_keys]
             if digest is None or len(keys) > MAX_KEY_COUNT:

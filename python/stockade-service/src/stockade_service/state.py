@@ -18,7 +18,15 @@ from typing import IO, NamedTuple
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
-from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
+from .digest import (
+    drop_digest_triggers,
+    get_digest,
+    install_digest,
+    refresh_digest,
+    reset_last_row_id,
+    truncate_attempted_keys,
+    update_digest,
+)
 from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -202,6 +210,7 @@ class State:
     def _apply_message(self, message: Message) -> bytes | RejectionError:
         database = self._database
         database.run_statement(f"SAVEPOINT {MESSAGE_SAVEPOINT}")
+        key_counts = {table: len(keys) for table, keys in database.attempted_keys.items()}
         result: bytes | RejectionError
         try:
             with database.restrict_to_service():
@@ -219,6 +228,7 @@ class State:
             return result if isinstance(result, RejectionError) else RejectionError(str(cause))
         if isinstance(result, RejectionError):
             database.run_statement(f"ROLLBACK TO {MESSAGE_SAVEPOINT}")
+            truncate_attempted_keys(database, key_counts)
         elif not isinstance(result, bytes):
             raise TypeError(f"apply_message returned {type(result).__name__} instead of bytes")
         database.run_statement(f"RELEASE {MESSAGE_SAVEPOINT}")
