@@ -33,6 +33,8 @@ pub struct LocalMember {
     pub storage: StorageConfig,
     /// The member's `snapshots.retention_s`, which permits the removal of old blocks from its log.
     pub retention_s: Option<u64>,
+    /// Whether the member has a `service.socket_path`.
+    pub has_service: bool,
     /// The epochs of the member's group file.
     pub known_epochs: EpochChain,
     /// The time of the member's host, in milliseconds since the Unix epoch.
@@ -232,8 +234,12 @@ pub fn apply_plan(
     // Extending a log that ends below the retained blocks could exceed `max_disk_bytes` by the size of an archive.
     let first_retained_summary =
         member.retention_s.map_or(Ok(None), |seconds| find_first_retained_summary(backup, seconds))?;
+    let report = backup.verify()?;
+    // Without a snapshot of its state, a service must replay every block above its height.
+    let needs_replay = member.has_service && report.find_service_snapshot_height().is_none();
     let replaces_blocks = has_unusable_blocks
-        || first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1)
+        || (!needs_replay
+            && first_retained_summary.is_some_and(|summary| summary.height > stored_height + 1))
         || has_records_above(recovered, shared_height)
         || missing_heights.any(|height| backup.read_block(height).is_err());
     let (first_height, backup_first_height) = (reader.get_first_height(), backup.reader.get_first_height());
@@ -241,7 +247,6 @@ pub fn apply_plan(
     if replaces_blocks && member.retention_s.is_none() && !omitted_heights.is_empty() {
         return Err(RecoveryError::OmittedHistory { directory: disk.directory, heights: omitted_heights });
     }
-    let report = backup.verify()?;
     let is_snapshot_kept = |snapshot: &_| report.keeps_snapshot(snapshot);
     if replaces_blocks || (stored_height == 0 && base_height > 0) {
         drop(disk);
