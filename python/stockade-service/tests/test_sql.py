@@ -966,6 +966,83 @@ def test_digest_covers_a_row_whose_temporary_trigger_skips_the_later_triggers(tm
         assert apply_statements(state, height, f"{create}\n{insert}") == apply_statements(control, height, insert)
 
 
+@pytest.fixture
+def hashed_rows(monkeypatch):
+    rows = []
+    monkeypatch.setattr("stockade_service.digest.hash_row", lambda row: rows.append(row) or hash_row(row))
+    return rows
+
+
+def test_query_that_writes_more_than_the_page_cache_causes_no_hashing(tmp_path, hashed_rows):
+    state = State(ScriptRunner(), tmp_path / "state")
+    # This commit exceeds `wal_autocheckpoint`, so the next write to the WAL restarts it.
+    apply_statements(state, 1, "INSERT INTO items VALUES (1, zeroblob(5000000))")
+    hashed_rows.clear()
+    state.answer_query(b"INSERT INTO items VALUES (2, zeroblob(5000000))")
+    apply_statements(state, 2, "SELECT 1")
+    assert len(hashed_rows) == 0
+
+
+CHECKED_SCHEMA = """
+    CREATE TABLE items (key PRIMARY KEY, value CHECK (value < 4)) WITHOUT ROWID;
+    INSERT INTO items VALUES (1, 1), (2, 2), (3, 3)
+"""
+GUARD_TRIGGER = "CREATE TEMP TRIGGER guard BEFORE UPDATE ON items WHEN NEW.value > 9 BEGIN SELECT {}; END"
+HASHES_UNCHANGED_ROWS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="unchanged rows are hashed")
+
+
+@pytest.mark.parametrize(
+    "script",
+    [
+        GUARD_TRIGGER.format("RAISE(ABORT, 'check failed')"),
+        "CREATE TEMP TRIGGER audit AFTER UPDATE ON items BEGIN SELECT 1; END\nUPDATE items SET value = 4",
+        "UPDATE items SET value = value + 1",
+        pytest.param(GUARD_TRIGGER.format("RAISE(IGNORE)"), marks=HASHES_UNCHANGED_ROWS),
+        pytest.param("SAVEPOINT bulk\nUPDATE items SET value = 0\nROLLBACK TO bulk", marks=HASHES_UNCHANGED_ROWS),
+    ],
+)
+def test_message_with_a_result_hashes_only_its_changed_rows(tmp_path, hashed_rows, script):
+    state = State(service := ConflictIgnorer(CHECKED_SCHEMA), tmp_path / "state")
+    hashed_rows.clear()
+    apply_statements(state, 1, f"{script}\nUPDATE items SET value = 2 WHERE key = 1")
+    assert sorted(hashed_rows) == [b'["items", 1, 1]', b'["items", 1, 2]']
+    check_copies(tmp_path, service, state, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="SQLite corrupts the table")
+def test_update_keeps_the_table_intact_if_a_trigger_ignores_the_delete_of_a_replace(tmp_path):
+    service = ConflictIgnorer("""
+        PRAGMA recursive_triggers = ON;
+        CREATE TABLE items (
+            key NUMERIC, doubled REAL AS (value * 2), value TEXT UNIQUE ON CONFLICT REPLACE, owner TEXT UNIQUE,
+            PRIMARY KEY (owner, key)
+        ) WITHOUT ROWID;
+        CREATE TRIGGER keep_rows BEFORE DELETE ON items BEGIN SELECT RAISE(IGNORE); END;
+        INSERT INTO items VALUES (2, 3, 1), (2, 2.5, 3)
+    """)
+    state = State(service, tmp_path / "state")
+    apply_statements(state, 1, "UPDATE items SET value = key + 1", "UPDATE items SET key = 9")
+    assert state.answer_query(b"PRAGMA integrity_check") == b"[('ok',)]"
+
+
+class ErrorReporter(ScriptRunner):
+    def apply_message(self, database, message):
+        try:
+            return super().apply_message(database, message)
+        except sqlite3.OperationalError as error:
+            return str(error).encode()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restore changes the order of views")
+def test_error_of_a_rename_names_the_same_invalid_view_after_a_restore(tmp_path):
+    state, copy = State(ErrorReporter(), tmp_path / "state"), State(ErrorReporter(), tmp_path / "copy")
+    for height, name in enumerate(["second_view", "first_view"], 1):
+        apply_statements(state, height, f"CREATE VIEW {name} AS SELECT * FROM absent")
+    copy.restore_snapshot(2, io.BytesIO(encode_snapshot(state)))
+    rename = "ALTER TABLE items RENAME TO renamed"
+    assert apply_statements(copy, 3, rename).results == apply_statements(state, 3, rename).results
+
+
 class QueryFactoryRunner(TextFactoryRunner):
     def answer_query(self, database, query):
         database.text_factory, database.row_factory = bytes, lambda cursor, row: [row]

@@ -4,6 +4,7 @@ Invariant: every statement of the service runs inside the library's transaction,
 """
 
 import contextlib
+import re
 import sqlite3
 import weakref
 from collections.abc import Callable, Iterator, Sequence
@@ -19,6 +20,8 @@ WRITTEN_KEYS_TABLE = "stockade_written_keys"
 QUERY_SAVEPOINT = "stockade_query"
 MESSAGE_SAVEPOINT = "stockade_message"
 DIGEST_TRIGGER_PREFIX = "stockade "
+# Also matches any RAISE with a comment before its first argument.
+RAISE_IGNORE_PATTERN = re.compile(r"raise\W*(ignore|--|/\*)", re.IGNORECASE)
 
 RESERVED_NAMES = {
     PROGRESS_TABLE,
@@ -110,6 +113,8 @@ class Connection(sqlite3.Connection):
         self.has_refused_write = False
         # The encoded keys that the digest's BEFORE triggers have logged in this transaction, by table and in order.
         self.attempted_keys: dict[str, dict[bytes, None]] = {}
+        # Counts the calls of `run_in_transaction`, which a user-defined function can nest.
+        self._call_count = 0
         # The tables on which the running message has created a trigger.
         self._trigger_tables: set[str] = set()
         # The tables for which SQLite may have skipped the digest's AFTER triggers in this transaction.
@@ -285,15 +290,42 @@ class Connection(sqlite3.Connection):
         self._service_cursors.add(cursor)
         if not self.in_transaction:
             raise sqlite3.OperationalError(f"SQLite has rolled the transaction back: {self.rollback_cause}")
+        self._call_count += 1
+        call_count, key_counts = self._call_count, self.count_attempted_keys()
         try:
             method(*arguments)
         except sqlite3.Error as error:
             if not self.in_transaction:
                 self.rollback_cause = error
-            self._mark_unlogged_tables()
+            elif (self._trigger_tables or self.attempted_keys) and self._has_fail_keyword(str(arguments[0])):
+                self._mark_unlogged_tables()
+            elif method.__name__ == "execute" and call_count == self._call_count:
+                # Exactly one statement ran, and SQLite has rolled it back.
+                self.truncate_attempted_keys(key_counts)
             raise
-        if self._trigger_tables and "raise" in str(arguments[0]).lower():
-            self._mark_unlogged_tables()
+        finally:
+            if self._trigger_tables and arguments and RAISE_IGNORE_PATTERN.search(str(arguments[0])):
+                self._mark_unlogged_tables()
+
+    def _has_fail_keyword(self, statement: str) -> bool:
+        """Search `statement` and the schema for FAIL, the only resolution that keeps a failed statement's writes."""
+        query = """
+            SELECT count(*)
+            FROM (SELECT sql FROM main.sqlite_schema UNION ALL SELECT sql FROM temp.sqlite_schema UNION ALL SELECT ?)
+            WHERE instr(lower(sql), 'fail') AND lower(sql) || ' ' GLOB '*[^a-z_]fail[^a-z_]*'
+        """
+        return bool(self.run_statement(query, statement).fetchone()[0])
+
+    def count_attempted_keys(self) -> dict[str, int]:
+        return {table: len(keys) for table, keys in self.attempted_keys.items()}
+
+    def truncate_attempted_keys(self, key_counts: dict[str, int]) -> None:
+        """Keep the first `key_counts` keys of each table. The writes of the later ones have been rolled back."""
+        for table, keys in list(self.attempted_keys.items()):
+            while len(keys) > key_counts.get(table, 0):
+                keys.popitem()
+            if not keys:
+                del self.attempted_keys[table]
 
     def _mark_unlogged_tables(self) -> None:
         """A temporary trigger can precede the digest's. RAISE(IGNORE) or FAIL then skips those, and keeps the row."""

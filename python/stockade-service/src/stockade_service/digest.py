@@ -102,15 +102,6 @@ def reset_last_row_id(database: Connection) -> None:
     database.run_statement(f"INSERT INTO {WRITTEN_KEYS_TABLE} (rowid) VALUES (1)")
 
 
-def truncate_attempted_keys(database: Connection, key_counts: dict[str, int]) -> None:
-    """Keep the first `key_counts` keys of each table. The writes of the later ones have been rolled back."""
-    for table, keys in list(database.attempted_keys.items()):
-        while len(keys) > key_counts.get(table, 0):
-            keys.popitem()
-        if not keys:
-            del database.attempted_keys[table]
-
-
 def drop_digest_triggers(database: Connection, kept: Iterable[str] = ()) -> set[str]:
     """Return the definitions in `kept` that have no trigger."""
     missing = set(kept)

@@ -18,15 +18,7 @@ from typing import IO, NamedTuple
 from . import schema
 from .column_defaults import KEPT_INTEGERS_ROW, has_kept_integers, insert_snapshot_rows, store_boolean_defaults
 from .connection import MESSAGE_SAVEPOINT, PARTIAL_BLOCK_TABLE, PROGRESS_TABLE, SCHEMA_TABLE, Connection
-from .digest import (
-    drop_digest_triggers,
-    get_digest,
-    install_digest,
-    refresh_digest,
-    reset_last_row_id,
-    truncate_attempted_keys,
-    update_digest,
-)
+from .digest import drop_digest_triggers, get_digest, install_digest, refresh_digest, reset_last_row_id, update_digest
 from .rows import decode_row, encode_table, read_columns
 from .service import REJECTION_PREFIX, InadmissibleError, Message, RejectionError, Service
 
@@ -34,6 +26,7 @@ SNAPSHOT_HEADER = b"stockade-service snapshot 1\n"
 MAX_RESULT_BYTES = 64 << 10
 # The replica sends one query at a time. The others are queries that it has abandoned, and that have not yet returned.
 MAX_QUERY_COUNT = 4
+MAX_SPILL_THRESHOLD_PAGES = (1 << 31) - 1
 CANCELLATION_INTERVAL_INSTRUCTIONS = 100_000
 # Like a constraint, and unlike a disk, endless recursion fails on every replica. It has no error code of its own.
 TRIGGER_DEPTH_ERROR = "too many levels of trigger recursion"
@@ -79,6 +72,8 @@ class State:
             self._data_version = database.read_pragma("data_version")
         # Only some replicas run a query, so even one that writes must not use the connection of the messages.
         self._query_writer = self._open_connection(is_read_only=False)
+        # A cache spill can restart the WAL, which changes `data_version` like the write of another process.
+        self._query_writer.run_statement(f"PRAGMA main.cache_spill = {MAX_SPILL_THRESHOLD_PAGES}")
         self._readers: queue.LifoQueue[Connection] = queue.LifoQueue()
         for _ in range(MAX_QUERY_COUNT):
             self._readers.put(self._open_connection(is_read_only=True))
@@ -210,7 +205,7 @@ class State:
     def _apply_message(self, message: Message) -> bytes | RejectionError:
         database = self._database
         database.run_statement(f"SAVEPOINT {MESSAGE_SAVEPOINT}")
-        key_counts = {table: len(keys) for table, keys in database.attempted_keys.items()}
+        key_counts = database.count_attempted_keys()
         result: bytes | RejectionError
         try:
             with database.restrict_to_service():
@@ -228,7 +223,7 @@ class State:
             return result if isinstance(result, RejectionError) else RejectionError(str(cause))
         if isinstance(result, RejectionError):
             database.run_statement(f"ROLLBACK TO {MESSAGE_SAVEPOINT}")
-            truncate_attempted_keys(database, key_counts)
+            database.truncate_attempted_keys(key_counts)
         elif not isinstance(result, bytes):
             raise TypeError(f"apply_message returned {type(result).__name__} instead of bytes")
         database.run_statement(f"RELEASE {MESSAGE_SAVEPOINT}")
