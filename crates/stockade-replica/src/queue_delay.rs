@@ -5,6 +5,7 @@
 //! refusal. From then on the lane may hold what was proposed during the last target delay, which keeps its share in use
 //! and the delay near the target.
 //! Load that has not risen did not cause the delay, so it may queue for [`MAX_STEADY_QUEUE`] while other lanes do.
+//! A refusal ends that exemption, until the load has been measured again without a limit.
 //! Memory: one sample per [`MIN_SAMPLE_INTERVAL`] of the target delay.
 
 use std::{collections::VecDeque, time::Duration};
@@ -119,7 +120,12 @@ impl QueueDelay {
         let is_steady = self.offered_rate <= MAX_STEADY_RATIO * self.steady_rate
             && (waiting_bytes as f64) < self.steady_rate * MAX_STEADY_QUEUE.as_secs_f64();
         let is_refused = now < self.limited_until && waiting_bytes >= self.limit_bytes && !is_steady;
-        !is_refused && waiting_bytes < self.limit_bytes.max(unmeasured_bytes)
+        let is_admitted = !is_refused && waiting_bytes < self.limit_bytes.max(unmeasured_bytes);
+        if !is_admitted {
+            // A refused client pauses, so `offered_rate` understates the load from now on.
+            self.steady_rate = 0.0;
+        }
+        is_admitted
     }
 }
 

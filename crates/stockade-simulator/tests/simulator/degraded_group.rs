@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use stockade_replica::wire::Frame;
+use stockade_replica::{Admission, wire::Frame};
 use stockade_simulator::{Config, Fault, FrameKind, adversaries::find_strategy, measure_latency};
 use stockade_types::{Batch, BatchContent, MemberSet};
 
@@ -125,5 +125,45 @@ fn restarted_voter_accepts_the_blocks_of_a_burst() -> TestResult {
     }
     save_message(&mut simulation, 2)?;
     assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+/// Like the real clients, this one sends nothing to a busy member for `retry_after`, so the load that each member
+/// observes is far below the offered load. The times are simulated.
+#[test]
+fn overload_has_a_short_queue_although_refused_clients_pause() -> TestResult {
+    const MEMBER_COUNT: usize = 13;
+    const PAYLOAD_BYTES: usize = 4_000;
+    const CAPACITY_PER_S: u64 = 750;
+    let mut config = create_wide_area_config(MEMBER_COUNT);
+    config.parameters.capacity_bytes_per_s = CAPACITY_PER_S * PAYLOAD_BYTES as u64;
+    let mut simulation = start_steady_group(config)?;
+    let (mut busy_until, mut entries) = ([Duration::ZERO; MEMBER_COUNT], (0..MEMBER_COUNT).cycle());
+    let (mut admitted_count, mut saved_counts, mut queued_counts) = (0, Vec::new(), Vec::new());
+    // Steps of 10 ms: 3 s at 0.4 times the capacity, then 9 s at 3 times, of which the last 5 s are measured.
+    for step in 0..1_200 {
+        let now = simulation.get_elapsed();
+        for _ in 0..if step < 300 { 3 } else { 23 } {
+            let entry = entries.by_ref().take(MEMBER_COUNT).find(|&entry| now >= busy_until[entry]);
+            let Some(entry) = entry else { break };
+            match offer_payload(&mut simulation, entry, PAYLOAD_BYTES) {
+                Admission::Admitted => admitted_count += 1,
+                Admission::Busy { retry_after } => busy_until[entry] = now + retry_after,
+                admission => panic!("entry {entry} replied {admission:?}"),
+            }
+        }
+        simulation.run_for(Duration::from_millis(10))?;
+        if step >= 700 {
+            let saved_count = simulation.get_status(0).unwrap().message_count;
+            saved_counts.push(saved_count);
+            queued_counts.push(admitted_count - saved_count);
+        }
+    }
+    let saved_per_s = (saved_counts[saved_counts.len() - 1] - saved_counts[0]) / 5;
+    // Little's law.
+    let mean_latency_ms =
+        1_000 * queued_counts.iter().sum::<u64>() / queued_counts.len() as u64 / saved_per_s;
+    assert!(saved_per_s > CAPACITY_PER_S * 9 / 10, "saved_per_s={saved_per_s}");
+    assert!(mean_latency_ms < 700, "mean_latency_ms={mean_latency_ms}");
     Ok(())
 }
