@@ -10,4 +10,4 @@ Found by a model tester of the fixes, on real processes. Only one member ran a s
 
 **Scope.** The configuration does not show a service that is linked into the replica, so its log is still replaced. An empty disk still gets only the retained blocks. Both matter only if the other members run no service.
 
-**Test.** `keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state`.
+**Test.** `keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state`. The embedded service is the expected failure `keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot`; no fix was attempted.

@@ -319,29 +319,40 @@ fn gives_a_lagging_pruning_member_only_the_retained_blocks_of_an_archive() {
     }
 }
 
+/// Returns the first height that a member at height 2 stores after a recovery from an archive of 10 blocks.
+fn recover_lagging_service(has_service: bool, has_service_state: bool) -> u64 {
+    let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
+    let chain = fixture.build_expiring_chain(10);
+    let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
+    let directory =
+        fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None).directory;
+    for height in [6, 8] {
+        let path = fixture.write_snapshot(&directory, &chain[..height]);
+        let path = if has_service_state { append_service_state(&path, b"state") } else { path };
+        fixture.confirm_snapshot(&path);
+    }
+    fixture.write_disk(2, list_records(&chain[..2], &[]), None);
+    let backups = [fixture.open_backup(0)];
+    let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
+    fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
+    let member = LocalMember { retention_s: Some(0), has_service, ..fixture.get_member(2) };
+    assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
+    create_backup(&member.storage, &fixture.get_backup_directory(6)).unwrap();
+    fixture.open_backup(6).verify().unwrap().first_height
+}
+
 #[test]
 fn keeps_the_log_of_a_lagging_service_unless_a_snapshot_has_service_state() {
-    for (has_service_state, expected_height) in [(true, 7), (false, 1)] {
-        let fixture = Fixture { header_version: RULES_VERSION, ..Fixture::new() };
-        let chain = fixture.build_expiring_chain(10);
-        let checkpoint = LogRecord::Checkpoint(fixture.create_checkpoint(&chain).into());
-        let directory =
-            fixture.write_disk(0, [list_records(&chain, &[]), vec![checkpoint]].concat(), None).directory;
-        for height in [6, 8] {
-            let path = fixture.write_snapshot(&directory, &chain[..height]);
-            let path = if has_service_state { append_service_state(&path, b"state") } else { path };
-            fixture.confirm_snapshot(&path);
-        }
-        fixture.write_disk(2, list_records(&chain[..2], &[]), None);
-        let backups = [fixture.open_backup(0)];
-        let (mut recovery, backup) = fixture.plan_recovery(&backups, 0);
-        fixture.sign_as(&TWO_ROUNDS, &mut recovery, backup).unwrap();
-        let member = LocalMember { retention_s: Some(0), has_service: true, ..fixture.get_member(2) };
-        assert_eq!(apply_plan(&recovery, backup, &member).unwrap(), ApplyOutcome::Recovered);
-        create_backup(&member.storage, &fixture.get_backup_directory(6)).unwrap();
-        let first_height = fixture.open_backup(6).verify().unwrap().first_height;
-        assert_eq!(first_height, expected_height, "has_service_state={has_service_state}");
-    }
+    assert_eq!(recover_lagging_service(true, true), 7);
+    assert_eq!(recover_lagging_service(true, false), 1);
+}
+
+/// The configuration does not show an embedded service, so `has_service` is false.
+#[test]
+#[should_panic(expected = "the service cannot replay")]
+fn keeps_the_log_of_a_lagging_embedded_service_without_a_snapshot() {
+    let first_height = recover_lagging_service(false, false);
+    assert!(first_height <= 3, "the service cannot replay height 3, since first_height is {first_height}");
 }
 
 #[test]
