@@ -35,12 +35,12 @@ byte quota, so its highest packet rate is unchanged. A throttled member gets non
 | p99 with 50 duplicates on one path | 473 ms | 225 ms |
 | Saved of 32,000, with 8 duplicates on every path | 19,462, with a p50 of 36 s | all, with a p50 of 2.1 s; the emulated switch dropped packets |
 
-**Cost.** Hostile members together can send 40,000 more duplicates per second. In the first case the receiver used 22% of a core instead of 19%. They can also use the quota
-up, and a duplicating path is then throttled as before.
+**Cost.** Hostile members together can send 40,000 more duplicates per second. In the first case the receiver used 22% of a core instead of 19%.
 
-**Open.** No receiver can tell a hostile member from such a path, so it cannot guarantee the path more than `1 / (f + 1)` of the quota. A model reviewer noted that it could
-guarantee that much, or 2,850/s in a group of 40, by max-min fairness. The quota is granted in the order of arrival, and guarantees nothing. Fair shares were not built.
-The expected failure is `member_keeps_a_share_of_the_extra_duplicates_beside_a_hostile_one`.
+**Shares.** A model's review noted that the quota was granted in the order of arrival, so one hostile member could use it up. A member now gets a token only while it has
+recently taken fewer than remain. Beside 13 hostile members that are always read first, a path gets 2,430/s, where an equal share is 2,860/s. No receiver can guarantee more than
+the latter, since it cannot tell those members from the path. A single member still gets the whole rate, but half of the burst. The tests are
+`member_keeps_a_share_of_the_extra_duplicates_beside_a_hostile_one` and `last_member_of_each_read_pass_gets_four_fifths_of_an_equal_share_of_the_extra_duplicates`.
 
 **Tests.** `fifty_duplicates_of_each_packet_do_not_throttle_the_sender` and `members_share_the_extra_duplicates_and_throttled_ones_get_none`.
 `further_duplicates_count_toward_the_packet_quota` asserted the opposite of the first for the same traffic, so it now runs with a shared quota of 100/s.

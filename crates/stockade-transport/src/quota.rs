@@ -7,7 +7,8 @@
 //! reaches the application refunds one, except in small plain datagrams. Useful traffic is then limited by bytes,
 //! while padding, retransmissions, tiny frames and incomplete shards are limited to `peer_packets_per_s`.
 //! A sender cannot know that the network duplicates its packets, so [`MAX_DUPLICATES_PER_PACKET`] cost only bytes.
-//! So do further ones within `extra_duplicates_per_s`, which all members share.
+//! So do further ones within `extra_duplicates_per_s`, which all members share. A member gets a token only while it has
+//! recently taken fewer than remain. That divides the rate about equally, and leaves part of the burst to the others.
 
 use std::time::{Duration, Instant};
 
@@ -27,6 +28,8 @@ const MAX_READ_COST: f64 = 128.0 * PACKET_COST;
 const MAX_DUPLICATES_PER_PACKET: usize = 3;
 /// Covers the duplicates of the packets that are in flight at once.
 const MAX_DUPLICATE_CREDIT: usize = 8192;
+/// Time constant of a member's recent extra duplicates. Below [`READ_BURST`], a single member can use the whole rate.
+const EXTRA_DUPLICATE_DECAY: Duration = Duration::from_secs(1);
 /// A flood is then read in batches, which costs less per packet.
 const MIN_READ_PAUSE: Duration = Duration::from_millis(25);
 const READ_BURST: Duration = Duration::from_secs(2);
@@ -59,6 +62,9 @@ pub(crate) struct ReadQuota {
     duplicate_credit: usize,
     /// The size of the packet that is being handled, if it is a duplicate beyond that credit.
     extra_duplicate_bytes: Option<usize>,
+    /// The tokens taken from the shared quota, decayed exponentially up to `decayed_at`.
+    recent_extra_duplicates: f64,
+    decayed_at: Instant,
     is_throttled: bool,
 }
 
@@ -70,6 +76,8 @@ impl ReadQuota {
             datagrams: create_full_bucket(now),
             duplicate_credit: 0,
             extra_duplicate_bytes: None,
+            recent_extra_duplicates: 0.0,
+            decayed_at: now,
             is_throttled,
         };
         quota.apply_limits(limits);
@@ -133,11 +141,16 @@ impl ReadQuota {
         }
     }
 
-    /// Refunds a duplicate beyond the member's credit, if `shared_quota` has a token. Call it after each packet.
+    /// Refunds a duplicate beyond the member's credit, within its share of `shared_quota`. Call it after each packet.
     pub fn refund_extra_duplicate(&mut self, shared_quota: &mut TokenBucket, now: Instant) {
-        if let Some(size_bytes) = self.extra_duplicate_bytes.take()
-            && shared_quota.try_charge_one(now)
-        {
+        let Some(size_bytes) = self.extra_duplicate_bytes.take() else { return };
+        if now > self.decayed_at {
+            self.recent_extra_duplicates /=
+                (now - self.decayed_at).div_duration_f64(EXTRA_DUPLICATE_DECAY).exp();
+            self.decayed_at = now;
+        }
+        if self.recent_extra_duplicates < shared_quota.get_tokens(now) && shared_quota.try_charge_one(now) {
+            self.recent_extra_duplicates += 1.0;
             self.convert_work_to_bytes(size_bytes);
         }
     }
@@ -292,9 +305,37 @@ mod tests {
         );
     }
 
+    #[test]
+    fn last_member_of_each_read_pass_gets_four_fifths_of_an_equal_share_of_the_extra_duplicates() {
+        let limits = Limits::default();
+        for member_count in [1, 2, 14] {
+            let start = Instant::now();
+            let mut shared_quota = create_duplicate_quota(&limits, start);
+            let mut quotas: Vec<_> =
+                (0..member_count).map(|_| ReadQuota::new(&limits, false, start)).collect();
+            let mut last_second_count = 0;
+            for elapsed_ms in (0..15_000).step_by(25) {
+                let now = start + Duration::from_millis(elapsed_ms);
+                for (index, quota) in quotas.iter_mut().enumerate() {
+                    while quota.is_available(now) {
+                        quota.charge_packets(1, 100);
+                        quota.refund_duplicate(100);
+                        quota.refund_extra_duplicate(&mut shared_quota, now);
+                        last_second_count += u64::from(index + 1 == member_count && elapsed_ms >= 14_000);
+                    }
+                }
+            }
+            let expected =
+                limits.extra_duplicates_per_s / member_count as u64 * 4 / 5 + limits.peer_packets_per_s;
+            assert!(
+                last_second_count >= expected,
+                "member_count={member_count}, last_second_count={last_second_count}, expected={expected}"
+            );
+        }
+    }
+
     /// The first member is hostile, and the second is behind a duplicating path.
     #[test]
-    #[should_panic(expected = "one member used the whole shared quota")]
     fn member_keeps_a_share_of_the_extra_duplicates_beside_a_hostile_one() {
         let [lower_count, higher_count] = [1, 1_001].map(|extra_duplicates_per_s| {
             let limits = Limits { extra_duplicates_per_s, ..Limits::default() };
