@@ -64,7 +64,8 @@ pub struct Limits {
     pub peer_packets_per_s: u64,
     /// [`Channel::Datagram`] and [`Channel::Duplicated`] frames below 512 bytes from one member. The excess is dropped.
     pub peer_datagrams_per_s: u64,
-    /// Handshakes accepted from one member. All unadvertised addresses together get five times as many.
+    /// Handshakes accepted from one member's address, and again from its other addresses. Unidentified dialers together get
+    /// five times as many.
     pub peer_handshakes_per_s: u64,
     /// Duplicates beyond three per packet, from all members together, that do not count toward `peer_packets_per_s`.
     pub extra_duplicates_per_s: u64,

@@ -23,6 +23,7 @@ use crate::{
     cipher::is_datagram_packet,
     context::{Account, Context},
     link::{Link, LinkError},
+    listen_filter::{ListenQuota, MemberRule},
     quic::{PeerEndpoint, Session},
     quota::{ReadQuota, SendQuota, create_handshake_quota},
     resolver::Resolver,
@@ -63,6 +64,8 @@ struct Handshake {
     session: Session,
     started_at: Instant,
     timeout_factor: u32,
+    /// Whether it was accepted with the member's dial tag.
+    has_tag: bool,
 }
 
 impl Handshake {
@@ -87,6 +90,7 @@ pub(crate) struct Peer {
     pub resume_reading_at: Option<Instant>,
     /// The route of a new link, which the socket must serve.
     pub authenticated_route: Option<Route>,
+    pub listen_quota: ListenQuota,
     public_key: [u8; 32],
     endpoint: PeerEndpoint,
     resolver: Resolver,
@@ -96,6 +100,8 @@ pub(crate) struct Peer {
     dial_count: usize,
     handshakes: [Option<Box<Handshake>>; HANDSHAKE_SLOT_COUNT],
     handshake_quota: TokenBucket,
+    /// For dials with the member's tag from unadvertised addresses.
+    tagged_handshake_quota: TokenBucket,
     next_dial_at: Instant,
     dial_timeout_factor: u32,
     /// The probes since the link started or the address changed. `None` once the member has answered at the address.
@@ -118,6 +124,7 @@ impl Peer {
             link: None,
             resume_reading_at: None,
             authenticated_route: None,
+            listen_quota: ListenQuota::new(&context.limits, now),
             public_key: config.public_key,
             endpoint: PeerEndpoint::new(identity, context.local_id, config),
             resolver: Resolver::new(config.address.clone()),
@@ -125,6 +132,7 @@ impl Peer {
             dial_count: 0,
             handshakes: Default::default(),
             handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
+            tagged_handshake_quota: create_handshake_quota(context.limits.peer_handshakes_per_s, now),
             next_dial_at: now,
             dial_timeout_factor: 1,
             probe_count: Some(0),
@@ -155,6 +163,34 @@ impl Peer {
                 .iter()
                 .map(|&address| EarlierAddress { resolver: Resolver::new(address.into()), dialed_at: None })
                 .collect();
+        }
+    }
+
+    /// Returns the remote addresses of the link, the dial and the tagged handshake, if they use the listen socket.
+    fn list_listen_addresses(&self) -> impl Iterator<Item = SocketAddr> {
+        let dialed = self.handshakes[Origin::Dialed as usize].iter();
+        let tagged =
+            self.handshakes[Origin::Unadvertised as usize].iter().filter(|handshake| handshake.has_tag);
+        (dialed.chain(tagged).map(|handshake| handshake.session.get_route()))
+            .chain(self.link.as_ref().map(Link::get_route))
+            .filter(|&route| self.account.get_socket_for(route).is_none())
+            .map(|route| route.remote)
+    }
+
+    /// Returns whether [`Self::create_listen_rule`] covers a `packet` in this member's name.
+    pub fn matches_listen_rule(&self, source: SocketAddr, packet: &[u8]) -> bool {
+        self.endpoint.peer_tag.matches_packet(packet)
+            || self.list_listen_addresses().any(|address| {
+                (address.ip().to_canonical(), address.port()) == (source.ip().to_canonical(), source.port())
+            })
+    }
+
+    pub fn create_listen_rule(&self) -> MemberRule {
+        MemberRule {
+            id: self.account.id,
+            tag: self.endpoint.peer_tag,
+            addresses: self.list_listen_addresses().collect(),
+            is_admitted: self.listen_quota.is_admitted(),
         }
     }
 
@@ -224,16 +260,21 @@ impl Peer {
         let route_payload_bytes =
             self.account.get_socket_for(route).and_then(Socket::get_route_payload_bytes);
         match self.endpoint.dial_peer(route.remote, &context.limits, route_payload_bytes, now) {
-            Ok(session) => self.start_handshake(Origin::Dialed, session, context, now),
+            Ok(session) => self.start_handshake(Origin::Dialed, session, false, context, now),
             Err(error) => self.log_failure("cannot dial", &error, now),
         }
     }
 
-    fn accept(&mut self, incoming: Incoming, context: &mut Context, now: Instant) {
+    fn accept(&mut self, incoming: Incoming, has_tag: bool, context: &mut Context, now: Instant) {
         let route = Route { local_ip: incoming.local_ip(), remote: incoming.remote_address() };
         let socket = self.account.get_socket_for(route);
+        let unadvertised = self.handshakes[Origin::Unadvertised as usize].as_ref();
         let (origin, quota) = match socket {
             Some(_) => (Origin::Advertised, &mut self.handshake_quota),
+            None if has_tag => (Origin::Unadvertised, &mut self.tagged_handshake_quota),
+            None if unadvertised.is_some_and(|handshake| handshake.has_tag) => {
+                return self.endpoint.ignore_incoming(incoming);
+            }
             None => (Origin::Unadvertised, &mut context.unadvertised_handshakes),
         };
         if !quota.try_charge_one(now) {
@@ -248,7 +289,7 @@ impl Peer {
             now,
             &mut context.packet_buffer,
         ) {
-            Ok(session) => self.start_handshake(origin, session, context, now),
+            Ok(session) => self.start_handshake(origin, session, has_tag, context, now),
             // Without a response, the packet was only a late one of a closed connection.
             Err(_) if context.packet_buffer.is_empty() => {}
             Err(error) => {
@@ -258,7 +299,14 @@ impl Peer {
         }
     }
 
-    fn start_handshake(&mut self, origin: Origin, session: Session, context: &mut Context, now: Instant) {
+    fn start_handshake(
+        &mut self,
+        origin: Origin,
+        session: Session,
+        has_tag: bool,
+        context: &mut Context,
+        now: Instant,
+    ) {
         self.close_handshake(origin as usize, context, now);
         let timeout_factor = match origin {
             // A probe allows for the round trip that the link has measured.
@@ -270,7 +318,7 @@ impl Peer {
             // An accepted handshake delays nothing, since the dialer's next attempt replaces it.
             _ => MAX_TIMEOUT_FACTOR,
         };
-        let handshake = Handshake { session, started_at: now, timeout_factor };
+        let handshake = Handshake { session, started_at: now, timeout_factor, has_tag };
         self.handshakes[origin as usize] = Some(Box::new(handshake));
     }
 
@@ -353,7 +401,9 @@ impl Peer {
                     }
                 }
             }
-            Some(DatagramEvent::NewConnection(incoming)) => self.accept(incoming, context, now),
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.accept(incoming, self.endpoint.peer_tag.matches_packet(packet), context, now)
+            }
             // Stateless resets are unnecessary: a side without a link dials.
             Some(DatagramEvent::Response(_)) | None => {}
         }

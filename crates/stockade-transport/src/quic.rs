@@ -29,6 +29,7 @@ use stockade_types::ReplicaId;
 use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
+    dial_tag::{DIAL_TAG_BYTES, DialTag},
     link::{LinkError, check_limit},
     sequencer::SEQUENCE_BYTES,
     socket::Route,
@@ -44,17 +45,26 @@ const MAX_STREAM_FRAMES_PER_READ: usize = 1024;
 /// The sender, three random bytes and the space for a sequence number. quinn accepts no dial to an id below 8 bytes,
 /// so a late reply to an abandoned dial spends no handshake quota.
 pub(crate) const CONNECTION_ID_BYTES: usize = 4 + SEQUENCE_BYTES;
-const INITIAL_CONNECTION_ID_BYTES: usize = 16;
+/// The sender, its [`DialTag`] and eight random bytes.
+const INITIAL_CONNECTION_ID_BYTES: usize = 1 + DIAL_TAG_BYTES + 8;
+pub(crate) const LONG_HEADER_BIT: u8 = 0x80;
+pub(crate) const LONG_HEADER_SENDER_OFFSET: usize = 6;
+/// Also that of a datagram packet.
+pub(crate) const SHORT_HEADER_SENDER_OFFSET: usize = 1;
 /// A gap is acknowledged at once, so this delays only the recovery of the last packet before a silence.
 const MAX_ACK_DELAY: Duration = Duration::from_millis(50);
 
 pub(crate) fn has_long_header(packet: &[u8]) -> bool {
-    packet.first().is_some_and(|byte| byte & 0x80 != 0)
+    packet.first().is_some_and(|byte| byte & LONG_HEADER_BIT != 0)
 }
 
 /// Returns the member that `packet` claims to come from.
 pub(crate) fn parse_sender(packet: &[u8]) -> Option<ReplicaId> {
-    let id_byte = packet.get(if has_long_header(packet) { 6 } else { 1 })?;
+    let id_byte = packet.get(if has_long_header(packet) {
+        LONG_HEADER_SENDER_OFFSET
+    } else {
+        SHORT_HEADER_SENDER_OFFSET
+    })?;
     ReplicaId::try_from(u64::from(*id_byte)).ok()
 }
 
@@ -120,6 +130,8 @@ impl Session {
 pub(crate) struct PeerEndpoint {
     endpoint: Endpoint,
     local_id: ReplicaId,
+    local_tag: DialTag,
+    pub peer_tag: DialTag,
     client_tls: Arc<QuicClientConfig>,
     server_tls: Arc<QuicServerConfig>,
     offered_version: Arc<OfferedVersion>,
@@ -141,7 +153,8 @@ impl PeerEndpoint {
         config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("the size is a valid UDP payload");
         let server_config = Arc::new(ServerConfig::with_crypto(server_tls.clone()));
         let endpoint = Endpoint::new(Arc::new(config), Some(server_config), true, None);
-        Self { endpoint, local_id, client_tls, server_tls, offered_version }
+        let [local_tag, peer_tag] = identity.dial_tag_key.derive_tags(&peer.public_key, [local_id, peer.id]);
+        Self { endpoint, local_id, local_tag, peer_tag, client_tls, server_tls, offered_version }
     }
 
     /// Returns the wire version of the last dial that named this group but another version.
@@ -157,11 +170,13 @@ impl PeerEndpoint {
         now: Instant,
     ) -> Result<Session, ConnectError> {
         let (transport, counters) = create_transport_config(limits, route_payload_bytes);
-        let local_id = self.local_id;
+        let mut connection_id = generate_connection_id(self.local_id, INITIAL_CONNECTION_ID_BYTES);
+        connection_id[1..][..DIAL_TAG_BYTES].copy_from_slice(&self.local_tag.0);
         let mut config = ClientConfig::new(self.client_tls.clone());
-        config.transport_config(transport).token_store(Arc::new(NoneTokenStore)).initial_dst_cid_provider(
-            Arc::new(move || generate_connection_id(local_id, INITIAL_CONNECTION_ID_BYTES)),
-        );
+        config
+            .transport_config(transport)
+            .token_store(Arc::new(NoneTokenStore))
+            .initial_dst_cid_provider(Arc::new(move || connection_id));
         let (handle, connection) = self.endpoint.connect(now, config, address, "stockade")?;
         Ok(Session { handle, connection, counters, checked_stream_frame_count: 0 })
     }

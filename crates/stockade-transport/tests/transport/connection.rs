@@ -88,9 +88,7 @@ fn packets_of_an_ended_link_do_not_delay_a_dial_from_an_unadvertised_address() {
     assert!(stats.sent_packets < 35, "{stats:?}");
 }
 
-/// A known bug: all unadvertised addresses share the listen socket and its quota.
 #[test]
-#[should_panic(expected = "the flood blocked the dials")]
 fn flood_from_a_stranger_does_not_block_a_dial_from_an_unadvertised_address() {
     let [stranger, silent_socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
     let mut group = create_unconnected_pair();
@@ -103,6 +101,67 @@ fn flood_from_a_stranger_does_not_block_a_dial_from_an_unadvertised_address() {
     group.replicas.iter_mut().for_each(|replica| replica.transport.set_peers(&group.members));
     group.run_for(Duration::from_secs(3), send_flood);
     assert!(group.is_connected(), "the flood blocked the dials");
+}
+
+/// Returns the first packets of `count` dials of the replica with `config` to member `index`.
+fn capture_dials(config: TransportConfig, index: usize, count: usize) -> Vec<Vec<u8>> {
+    let mut transport = Transport::bind(config).unwrap();
+    let capture_dial = |_| {
+        let socket = UdpSocket::bind("127.0.0.1:0").unwrap();
+        socket.connect(transport.get_local_address()).unwrap();
+        socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+        transport.set_peers(&create_members(&[socket.local_addr().unwrap(); 2])[index..=index]);
+        transport.flush(Instant::now());
+        let mut packet = [0; 1500];
+        let size_bytes = socket.recv(&mut packet).unwrap();
+        transport.set_peers(&[]);
+        packet[..size_bytes].to_vec()
+    };
+    (0..count).map(capture_dial).collect()
+}
+
+/// Checks that members 0 and 1 link while `packets` flood the only one of them that advertises its address.
+fn check_dial_during_flood(reachable: usize, packets: &[Vec<u8>]) {
+    let sources: Vec<_> = (0..100).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()).collect();
+    let mut group = create_unconnected_pair();
+    let address = group.replicas[reachable].transport.get_local_address();
+    let silent_sockets = [(); 3].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    group.members = create_members(&silent_sockets.each_ref().map(|socket| socket.local_addr().unwrap()));
+    group.members[reachable].address = address.to_string();
+    let mut packets = packets.iter().cycle();
+    let mut send_flood = || {
+        sources.iter().zip(&mut packets).for_each(|(source, packet)| drop(source.send_to(packet, address)))
+    };
+    group.replicas[reachable].transport.set_peers(&group.members);
+    group.run_for(Duration::from_millis(500), |_| send_flood());
+    group.replicas[1 - reachable].transport.set_peers(&group.members);
+    group.run_until(|group| {
+        send_flood();
+        group.is_connected()
+    });
+    // Dials send three packets per second, and the handshake about ten.
+    let stats = group.get_stats(1 - reachable, reachable);
+    assert!(stats.sent_packets < 35, "{stats:?}");
+    group.exchange_frames(0, 1);
+}
+
+#[test]
+fn dials_in_a_members_name_from_many_ports_do_not_block_its_dial_from_an_unadvertised_address() {
+    for reachable in [0, 1] {
+        let impostor =
+            TransportConfig { secret_key: [99; 32], ..create_config(1 - reachable, &Limits::default()) };
+        check_dial_during_flood(reachable, &capture_dials(impostor, reachable, 31));
+    }
+}
+
+#[test]
+fn flood_from_a_member_does_not_block_another_members_dial_from_an_unadvertised_address() {
+    for reachable in [0, 1] {
+        check_dial_during_flood(
+            reachable,
+            &capture_dials(create_config(2, &Limits::default()), reachable, 31),
+        );
+    }
 }
 
 #[test]

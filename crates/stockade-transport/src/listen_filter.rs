@@ -1,0 +1,276 @@
+//! Divides the listen socket among its sources, with a socket filter.
+//!
+//! A packet belongs to the member that it names if it has that member's [`DialTag`], or comes from the address of a
+//! connection that was dialed, tagged or authenticated. Each member has a quota, and all other packets share one.
+//! Invariant: the kernel drops the packets of an exhausted quota before they are queued, so they displace no others.
+//! No filter is attached while every quota is available.
+//! Memory: one rule per member.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    time::{Duration, Instant},
+};
+
+use nix::libc::{
+    BPF_ABS, BPF_ALU, BPF_B, BPF_H, BPF_IMM, BPF_JA, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MEM, BPF_RET,
+    BPF_RSH, BPF_ST, BPF_W, SKF_NET_OFF,
+};
+use socket2::{SockFilter, SockRef};
+use stockade_types::ReplicaId;
+
+use crate::{
+    Limits,
+    dial_tag::{DIAL_TAG_OFFSET, DialTag},
+    quic::{LONG_HEADER_BIT, LONG_HEADER_SENDER_OFFSET, SHORT_HEADER_SENDER_OFFSET},
+    quota::ReadQuota,
+    socket::{Received, Socket},
+};
+
+/// A filter's offsets count from the UDP header.
+const UDP_HEADER_BYTES: usize = 8;
+const IP_HEADER_OFFSET: u32 = SKF_NET_OFF as u32;
+/// The scratch memory holds the source's IPv6 or IPv4-mapped address, its port, and the bytes at the tag's offset.
+const PORT_INDEX: u32 = 4;
+const TAG_INDEX: u32 = 5;
+/// The kernel compiles a program for each change of the filter, so this bounds what a flooding source costs.
+const MIN_PAUSE: Duration = Duration::from_millis(500);
+
+/// What one source may send to the listen socket.
+pub(crate) struct ListenQuota {
+    pub read_quota: ReadQuota,
+    /// Set while the filter drops the source's packets.
+    resume_at: Option<Instant>,
+}
+
+impl ListenQuota {
+    pub fn new(limits: &Limits, now: Instant) -> Self {
+        Self { read_quota: ReadQuota::new(limits, true, now), resume_at: None }
+    }
+
+    pub fn charge_read(&mut self, received: &Received) {
+        self.read_quota.charge_packets(received.get_packet_count(), received.size_bytes);
+    }
+
+    /// Pauses or resumes the source, and returns the end of its pause.
+    pub fn poll_resume_time(&mut self, now: Instant) -> Option<Instant> {
+        if self.resume_at.is_none_or(|time| time <= now) {
+            let quota = &mut self.read_quota;
+            self.resume_at = (!quota.is_available(now)).then(|| quota.get_resume_time(now).max(now + MIN_PAUSE));
+        }
+        self.resume_at
+    }
+
+    pub fn is_admitted(&self) -> bool {
+        self.resume_at.is_none()
+    }
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) struct MemberRule {
+    pub id: ReplicaId,
+    pub tag: DialTag,
+    pub addresses: Vec<SocketAddr>,
+    pub is_admitted: bool,
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) struct FilterRules {
+    pub members: Vec<MemberRule>,
+    pub admits_others: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct ListenFilter {
+    attached_rules: Option<FilterRules>,
+}
+
+impl ListenFilter {
+    /// `None` admits every packet. So does the socket after an error.
+    pub fn apply_rules(&mut self, socket: &Socket, rules: Option<FilterRules>) -> io::Result<()> {
+        if rules == self.attached_rules {
+            return Ok(());
+        }
+        match &rules {
+            None => SockRef::from(socket).detach_filter()?,
+            Some(rules) => {
+                if let Err(error) = SockRef::from(socket).attach_filter(&compile_rules(rules)) {
+                    return self.apply_rules(socket, None).and(Err(error));
+                }
+            }
+        }
+        self.attached_rules = rules;
+        Ok(())
+    }
+}
+
+fn create_statement(code: u32, operand: u32) -> SockFilter {
+    SockFilter::new(code as u16, 0, 0, operand)
+}
+
+/// Skips `skipped_count` instructions unless `comparison` holds. No block has 256, since a member has three addresses at most.
+fn create_guard(comparison: u32, operand: u32, skipped_count: usize) -> SockFilter {
+    SockFilter::new((BPF_JMP | comparison) as u16, 0, skipped_count as u8, operand)
+}
+
+fn create_verdict(is_admitted: bool) -> SockFilter {
+    create_statement(BPF_RET, if is_admitted { u32::MAX } else { 0 })
+}
+
+/// The kernel drops a packet that ends before the loaded bytes.
+fn create_load(size: u32, offset: u32) -> SockFilter {
+    create_statement(BPF_LD | BPF_ABS | size, offset)
+}
+
+fn create_payload_load(size: u32, offset: usize) -> SockFilter {
+    create_load(size, (UDP_HEADER_BYTES + offset) as u32)
+}
+
+fn compile_branch(
+    comparison: u32,
+    operand: u32,
+    mut if_true: Vec<SockFilter>,
+    if_false: Vec<SockFilter>,
+) -> impl Iterator<Item = SockFilter> {
+    if_true.push(create_statement(BPF_JMP | BPF_JA, if_false.len() as u32));
+    [create_guard(comparison, operand, if_true.len())].into_iter().chain(if_true).chain(if_false)
+}
+
+/// Stores the results of `loads` in the scratch memory, from `first_index` on.
+fn compile_stores<const N: usize>(first_index: u32, loads: [SockFilter; N]) -> Vec<SockFilter> {
+    (first_index..).zip(loads).flat_map(|(index, load)| [load, create_statement(BPF_ST, index)]).collect()
+}
+
+/// Ends the program if the scratch memory has `words` from `first_index` on.
+fn compile_match(first_index: u32, words: &[u32], is_admitted: bool) -> Vec<SockFilter> {
+    let comparisons = words.iter().enumerate().flat_map(|(index, &word)| {
+        let load = create_statement(BPF_LD | BPF_MEM, first_index + index as u32);
+        [load, create_guard(BPF_JEQ, word, 2 * (words.len() - index) - 1)]
+    });
+    comparisons.chain([create_verdict(is_admitted)]).collect()
+}
+
+fn split_words(bytes: &[u8]) -> Vec<u32> {
+    bytes.as_chunks().0.iter().copied().map(u32::from_be_bytes).collect()
+}
+
+fn compile_rules(rules: &FilterRules) -> Vec<SockFilter> {
+    let load_constant = |value| create_statement(BPF_LD | BPF_IMM, value);
+    let load_ip_word = |offset| create_load(BPF_W, IP_HEADER_OFFSET + offset);
+    let mut program = vec![create_load(BPF_B, IP_HEADER_OFFSET), create_statement(BPF_ALU | BPF_RSH, 4)];
+    program.extend(compile_branch(
+        BPF_JEQ,
+        4,
+        compile_stores(0, [load_constant(0), load_constant(0), load_constant(0xffff), load_ip_word(12)]),
+        compile_stores(0, [8, 12, 16, 20].map(load_ip_word)),
+    ));
+    program.extend(compile_stores(PORT_INDEX, [create_load(BPF_H, 0)]));
+    let tag_loads = [0, 4].map(|offset| create_payload_load(BPF_W, DIAL_TAG_OFFSET + offset));
+    program.extend(compile_stores(TAG_INDEX, tag_loads));
+    program.push(create_payload_load(BPF_B, 0));
+    program.extend(compile_branch(
+        BPF_JSET,
+        LONG_HEADER_BIT.into(),
+        vec![create_payload_load(BPF_B, LONG_HEADER_SENDER_OFFSET)],
+        vec![create_payload_load(BPF_B, SHORT_HEADER_SENDER_OFFSET)],
+    ));
+    for member in rules.members.iter().filter(|member| member.is_admitted != rules.admits_others) {
+        let mut block = compile_match(TAG_INDEX, &split_words(&member.tag.0), member.is_admitted);
+        for address in &member.addresses {
+            let ip = match address.ip() {
+                IpAddr::V4(ip) => ip.to_ipv6_mapped(),
+                IpAddr::V6(ip) => ip,
+            };
+            let mut words = split_words(&ip.octets());
+            words.push(address.port().into());
+            block.extend(compile_match(0, &words, member.is_admitted));
+        }
+        block.push(create_verdict(rules.admits_others));
+        program.push(create_guard(BPF_JEQ, member.id.to_index() as u32, block.len()));
+        program.extend(block);
+    }
+    program.push(create_verdict(rules.admits_others));
+    program
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::UdpSocket;
+
+    use super::*;
+    use crate::socket::ReadBatch;
+
+    /// Returns the indexes of the `packets` that `socket` receives. It must admit the last one.
+    fn list_admitted(socket: &mut Socket, packets: &[(&UdpSocket, Vec<u8>)]) -> Vec<usize> {
+        let port = socket.get_local_address().unwrap().port();
+        for (index, (source, packet)) in packets.iter().enumerate() {
+            let destination = (source.local_addr().unwrap().ip(), port);
+            source.send_to(&[packet, &[index as u8][..]].concat(), destination).unwrap();
+        }
+        let (mut batch, mut indexes) = (ReadBatch::new(), Vec::new());
+        let deadline = Instant::now() + Duration::from_secs(60);
+        while !indexes.contains(&(packets.len() - 1)) {
+            assert!(Instant::now() < deadline, "the last packet was dropped, indexes={indexes:?}");
+            socket.receive_batch(&mut batch);
+            indexes.extend(batch.list_reads().map(|(_, packet)| usize::from(packet[packet.len() - 1])));
+        }
+        indexes
+    }
+
+    fn create_dial(sender: u8, tag: [u8; 8]) -> Vec<u8> {
+        [&[0xc0, 0, 0, 0, 1, 16, sender][..], &tag].concat()
+    }
+
+    fn create_short_packet(sender: u8) -> Vec<u8> {
+        [&[0x40, sender][..], &[0; 20]].concat()
+    }
+
+    fn create_rule(index: u8, addresses: Vec<SocketAddr>, is_admitted: bool) -> MemberRule {
+        MemberRule { id: ReplicaId::from_index(index.into()), tag: DialTag([index; 8]), addresses, is_admitted }
+    }
+
+    #[test]
+    fn selects_a_members_packets_by_tag_or_address() {
+        for (listen_ip, source_ip) in [("0.0.0.0", "127.0.0.1"), ("::", "127.0.0.1"), ("::", "::1")] {
+            if listen_ip == "::" && UdpSocket::bind("[::1]:0").is_err() {
+                continue;
+            }
+            let mut socket = Socket::listen(SocketAddr::new(listen_ip.parse().unwrap(), 0), 1 << 17).unwrap();
+            let [member, stranger] = [(); 2].map(|()| UdpSocket::bind((source_ip, 0)).unwrap());
+            let packets = [
+                (&stranger, create_dial(1, [1; 8])),
+                (&member, create_dial(1, [0; 8])),
+                (&member, create_short_packet(1)),
+                (&stranger, create_dial(1, [1, 1, 1, 1, 1, 1, 1, 0])),
+                (&stranger, create_dial(1, [2; 8])),
+                (&stranger, create_short_packet(1)),
+                (&member, create_short_packet(3)),
+                (&stranger, create_dial(2, [2; 8])),
+            ];
+            let mut filter = ListenFilter::default();
+            for (admits_others, expected) in [(false, &[0, 1, 2, 7][..]), (true, &[3, 4, 5, 6, 7])] {
+                let members = vec![
+                    create_rule(1, vec![member.local_addr().unwrap()], !admits_others),
+                    create_rule(2, Vec::new(), true),
+                ];
+                filter.apply_rules(&socket, Some(FilterRules { members, admits_others })).unwrap();
+                assert_eq!(list_admitted(&mut socket, &packets), expected, "{source_ip} to {listen_ip}");
+            }
+            filter.apply_rules(&socket, None).unwrap();
+            assert_eq!(list_admitted(&mut socket, &packets).len(), packets.len());
+        }
+    }
+
+    #[test]
+    fn refused_program_leaves_no_earlier_one_attached() {
+        let mut socket = Socket::listen("127.0.0.1:0".parse().unwrap(), 1 << 17).unwrap();
+        let (stranger, mut filter) = (UdpSocket::bind("127.0.0.1:0").unwrap(), ListenFilter::default());
+        // 1,000 rules exceed the kernel's limit of 4,096 instructions.
+        for (rule_count, expected) in [(1, true), (1_000, false)] {
+            let members = (0..rule_count).map(|_| create_rule(1, Vec::new(), true)).collect();
+            let result = filter.apply_rules(&socket, Some(FilterRules { members, admits_others: false }));
+            assert_eq!(result.is_ok(), expected);
+        }
+        assert_eq!(list_admitted(&mut socket, &[(&stranger, create_short_packet(1))]), [0]);
+    }
+}
