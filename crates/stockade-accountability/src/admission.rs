@@ -7,7 +7,10 @@ use stockade_types::{
     Membership, PublicKey, Record, ReplicaId,
 };
 
-use crate::{ChangeError, Governance, apply_changes, schedule::check_proposal_is_current};
+use crate::{
+    ChangeError, Governance, apply_changes, rejoin_quota::MAX_EXCESS_REJOINS,
+    schedule::check_proposal_is_current,
+};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RecordError {
@@ -17,6 +20,10 @@ pub enum RecordError {
     Convicted(ReplicaId),
     #[error("rejoin request is for epoch {epoch}, but the current epoch is {current_epoch}")]
     OutdatedRejoin { epoch: u64, current_epoch: u64 },
+    #[error(
+        "replica {0} has rejoined {MAX_EXCESS_REJOINS} times more than the other members; run `stockade member propose --reinstate {0}`"
+    )]
+    RejoinQuota(ReplicaId),
     #[error(
         "proposal has base_epoch {base_epoch}, but operators changed the group in epoch {operator_epoch}"
     )]

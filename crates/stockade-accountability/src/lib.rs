@@ -36,6 +36,7 @@ mod encoding;
 mod governance;
 mod join_requests;
 mod rate_limit;
+mod rejoin_quota;
 mod report;
 mod reporter;
 mod sanctions;

@@ -24,6 +24,7 @@ use crate::{
     changes::{apply_changes, create_successor, remove_member},
     join_requests::JoinRequests,
     rate_limit::RateLimit,
+    rejoin_quota::RejoinQuota,
     sanctions::Sanctions,
 };
 
@@ -33,7 +34,7 @@ const REJOIN_COALESCING_MS: u64 = 500;
 const REMOVAL_COALESCING_MS: u64 = 2_000;
 /// Minimum time from a member's rejoin to its next one. It doubles with each repeat.
 const BASE_REJOIN_BACKOFF_MS: u64 = 5_000;
-/// Every epoch is kept for good, so the longest backoff, of 23 hours, bounds what a hostile member adds.
+/// The longest backoff is 23 hours.
 const MAX_REJOIN_DOUBLINGS: u32 = 14;
 /// A rejoin that follows the member's last by more than this time counts as a first one.
 const REJOIN_MEMORY_MS: u64 = 7 * 24 * 3_600_000;
@@ -112,12 +113,15 @@ pub(crate) struct Schedule {
     pub removal_budget: u64,
     automatic_epochs: AutomaticEpochLimit,
     /// Under the current rules these replace `rejoin_requests` and the learners' approvals. [`crate::encoding`] stores this
-    /// field and the next.
+    /// field and the following ones.
     #[borsh(skip)]
     pub joins: JoinRequests,
     /// Of the proposals with learners that a quorum has approved since the last operator change.
     #[borsh(skip)]
     pub newest_learner_proposal: Option<ProposalRank>,
+    /// Counts only under the current rules.
+    #[borsh(skip)]
+    pub rejoin_quota: RejoinQuota,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -179,6 +183,7 @@ impl Schedule {
             automatic_epochs: AutomaticEpochLimit::default(),
             joins: JoinRequests::default(),
             newest_learner_proposal: None,
+            rejoin_quota: RejoinQuota::default(),
         }
     }
 
@@ -256,7 +261,8 @@ impl Schedule {
         let is_useful = self.pending.is_none()
             && member.is_none_or(|member| nonce.is_some() && nonce != member.rejoin_nonce)
             && self.joins.is_useful(statement, self.get_earliest_confirmation_ms(membership, replica));
-        is_useful.then_some(()).ok_or(RecordError::Redundant)
+        is_useful.then_some(()).ok_or(RecordError::Redundant)?;
+        self.rejoin_quota.check_member(replica)
     }
 
     pub fn insert_join(&mut self, statement: JoinStatement, public_key: PublicKey, time_ms: u64) {
@@ -419,6 +425,9 @@ impl Schedule {
             }
         }
         self.rejoin_requests.retain(|&replica, _| !departed.contains(replica));
+        if has_current_rules {
+            self.rejoin_quota.enter_epoch(next);
+        }
         let memory_ms = if has_current_rules { REJOIN_MEMORY_MS } else { VERSION_1_REJOIN_MEMORY_MS };
         for member in next.epoch.members.iter().filter(|member| member.incarnation == next.epoch.number) {
             self.rejoin_requests.remove(&member.replica);

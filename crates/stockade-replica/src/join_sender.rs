@@ -4,6 +4,7 @@
 //! Invariant: a request leaves only once its nonce is synced, and only while the replica has caught up, so the replica can
 //! vote as soon as the next epoch begins. Each request states the newest final block's time, and ends unless it is repeated.
 
+use stockade_accountability::RecordError;
 use stockade_consensus::Orderer;
 use stockade_types::{Digest, Instant, JoinStatement, MemberSet, Record, encode};
 
@@ -17,11 +18,13 @@ pub(crate) struct JoinSender {
     synced_nonce: Option<Digest>,
     next_request_at: Instant,
     sent_count: usize,
+    /// The last epoch in which an exhausted rejoin quota was logged.
+    refused_epoch: Option<u64>,
 }
 
 impl JoinSender {
     pub fn new(synced_nonce: Option<Digest>) -> Self {
-        Self { synced_nonce, next_request_at: Instant::default(), sent_count: 0 }
+        Self { synced_nonce, next_request_at: Instant::default(), sent_count: 0, refused_epoch: None }
     }
 
     pub fn record_synced_nonce(&mut self, nonce: Digest) {
@@ -40,7 +43,14 @@ impl JoinSender {
             nonce,
             block_time_ms: orderer.get_ledger().get_head().timestamp_ms,
         };
-        group.governance.check_join(&group.delivered_epochs, &statement).ok()?;
+        if let Err(error) = group.governance.check_join(&group.delivered_epochs, &statement) {
+            if matches!(error, RecordError::RejoinQuota(_))
+                && self.refused_epoch.replace(statement.epoch) != Some(statement.epoch)
+            {
+                tracing::error!(%error, "the replica cannot rejoin");
+            }
+            return None;
+        }
         let voters = group.peers.select_members(|peer| peer.is_responsive(now) && peer.position.is_voter);
         let is_able = match group.get_own_member() {
             Some(_) => !voters.is_empty(),

@@ -270,7 +270,6 @@ fn removal_cancels_a_proposal_whose_approvals_would_be_a_quorum_of_the_smaller_g
 
 /// Every epoch is kept, so that any old group file leads to the newest one.
 #[test]
-#[should_panic(expected = "one member's rejoins grow the epoch chain without bound")]
 fn epoch_chain_stops_growing_while_one_member_rejoins() {
     let mut log = Log::new(4);
     let [first_count, second_count] = [(); 2].map(|()| {
@@ -282,6 +281,45 @@ fn epoch_chain_stops_growing_while_one_member_rejoins() {
         log.epochs.get_proofs().len()
     });
     assert_eq!(first_count, second_count, "one member's rejoins grow the epoch chain without bound");
+}
+
+/// Lets the members with `indexes` request a rejoin after their backoffs were reset, and returns those that got one.
+fn request_rejoins(log: &mut Log, indexes: &[usize]) -> Vec<usize> {
+    log.time_ms += 8 * 86_400_000;
+    let nonce = Some(Digest::of_value("test", &log.time_ms));
+    run_processes(log, &indexes.iter().map(|&index| (index, nonce)).collect::<Vec<_>>(), 1_000);
+    indexes.iter().copied().filter(|&index| log.get_member(index).rejoin_nonce == nonce).collect()
+}
+
+fn count_rejoins(log: &mut Log, indexes: &[usize], round_count: usize) -> usize {
+    (0..round_count).flat_map(|_| indexes).map(|&index| request_rejoins(log, &[index]).len()).sum()
+}
+
+#[test]
+fn colluders_beyond_their_quota_rejoin_once_per_rejoin_of_another_member() {
+    let mut log = Log::new(7);
+    assert_eq!(count_rejoins(&mut log, &[0, 1], 40), 60);
+    assert_eq!(
+        log.check_record(&create_join(&log, (0, NONCE))),
+        Err(RecordError::RejoinQuota(to_replica(0)))
+    );
+    assert_eq!(request_rejoins(&mut log, &[0, 1, 2]), [2]);
+    assert_eq!(count_rejoins(&mut log, &[0, 1], 5), 2);
+}
+
+#[test]
+fn rejoin_quota_refuses_none_of_more_than_f_members_that_rejoin_in_turn() {
+    for indexes in [&[0, 1][..], &[0, 1, 2, 3], &[0, 0, 0, 1, 2, 3]] {
+        assert_eq!(count_rejoins(&mut Log::new(4), indexes, 40), 40 * indexes.len());
+    }
+}
+
+#[test]
+fn reinstatement_resets_the_rejoin_quota_of_its_member_only() {
+    let mut log = Log::new(7);
+    count_rejoins(&mut log, &[0, 1], 30);
+    log.adopt_changes(vec![Change::Reinstate { replica: to_replica(1) }]);
+    assert_eq!([0, 1].map(|index| count_rejoins(&mut log, &[index], 40)), [0, 30]);
 }
 
 /// An honest start from an old copy of the disk signs the same pair.
