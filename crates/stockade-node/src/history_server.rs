@@ -200,8 +200,16 @@ mod tests {
             })
             .unzip();
         let (mut server, peer) = (HistoryServer { queues }, ReplicaId::from_index(1));
-        server.queue_request(peer, 0, SyncRequest::RecordDigests { last_height: 1, holder: peer });
-        server.queue_request(peer, 1, SyncRequest::RetainedBlocks { height: 1, first_item: 0 });
+        server.queue_request(
+            peer,
+            0,
+            SyncRequest::RecordDigests { last_height: 1, holder: peer, allows_unconfirmed: false },
+        );
+        server.queue_request(
+            peer,
+            1,
+            SyncRequest::RetainedBlocks { height: 1, first_item: 0, allows_unconfirmed: false },
+        );
         server.queues.iter_mut().for_each(|queue| _ = queue.start_due_reads(Instant::default(), |_| 0, 0));
         let request_ids: Vec<_> =
             receivers.iter().map(|receiver| receiver.try_recv().unwrap().request_id).collect();
@@ -214,7 +222,8 @@ mod tests {
         let (reads, receiver) = mpsc::channel();
         let mut now = Instant::default();
         let mut server = ReadQueue::new(reads, pause_factor, 1);
-        let (request, mut honest_count) = (SyncRequest::RetainedBlocks { height: 1, first_item: 0 }, 0);
+        let (request, mut honest_count) =
+            (SyncRequest::RetainedBlocks { height: 1, first_item: 0, allows_unconfirmed: false }, 0);
         while now - Instant::default() < Duration::from_secs(60) {
             for peer in (0..5).map(ReplicaId::from_index) {
                 if server.peers.get(&peer).is_none_or(|state| !state.is_reading && now >= state.next_read) {

@@ -45,7 +45,9 @@ pub(crate) fn stage_blocks(
         .or(starts.min())
         .expect("the caller passes a source");
     let read_block = |height| {
-        let whole_block = sources.iter().find_map(|source| source.read_whole_block(height).ok());
+        let read_copies = || sources.iter().filter_map(|source| source.read_whole_block(height).ok());
+        let whole_block =
+            read_copies().find(|(block, _)| !block.is_unconfirmed()).or_else(|| read_copies().next());
         let block =
             whole_block.or_else(|| sources.iter().find_map(|source| source.read_intact_parts(height).ok()));
         Some(list_block_records(block?).collect())

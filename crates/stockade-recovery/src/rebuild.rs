@@ -78,7 +78,7 @@ impl Backup {
                 let rebuilt = rebuild_block(&mut state, &candidates, digest)?;
                 Arc::clone(&unproven_blocks.entry(height).or_insert(rebuilt).0)
             };
-            (block.summary.previous == previous_summary).then_some(())?;
+            (block.summary.previous == previous_summary && !block.is_unconfirmed()).then_some(())?;
             state.apply_governance(&block).ok()?;
             if let Some(certificate) = block.certificate.as_deref().cloned() {
                 BlockProof { summaries: vec![block.summary], certificate }.verify(&state.epochs).ok()?;

@@ -1,7 +1,7 @@
 //! Verifies the state that no block certificate covers: the governance state, lane tips and deduplication table.
 //!
 //! Invariant: the state that a restored replica derives from its checkpoint equals the state that the certified blocks
-//! yield from the genesis and from each usable snapshot, unless a damaged block interrupts that replay.
+//! yield from the genesis and from each usable snapshot, unless a damaged or unconfirmed block interrupts that replay.
 //! Memory: two deduplication tables.
 
 use std::sync::Arc;
@@ -33,7 +33,9 @@ impl Backup {
             epoch_proofs: self.epochs.get_proofs().to_vec(),
             ..RecoveredState::default()
         };
-        let blocks = (start_height + 1..=height).map_while(|height| self.read_block(height).ok());
+        let blocks = (start_height + 1..=height)
+            .map_while(|height| self.read_block(height).ok())
+            .take_while(|block| !block.is_unconfirmed());
         let expected = ChainState::replay(self.epochs.get_genesis(), &recovered, blocks)
             .map_err(|cause| self.report_invalid(start_height, cause))?;
         let is_equal = expected.ledger.get_state() == state.ledger.get_state()

@@ -5,7 +5,6 @@
 //! Memory: one block with its batches.
 
 use std::{
-    collections::BTreeMap,
     ops::RangeInclusive,
     path::{Path, PathBuf},
     sync::Arc,
@@ -13,7 +12,7 @@ use std::{
 
 use serde::Serialize;
 use stockade_sync::SnapshotId;
-use stockade_types::{Batch, BatchKind, BlockProof, Digest, FinalBlock, MerkleTree, Record};
+use stockade_types::{BlockProof, FinalBlock};
 
 use crate::{
     Backup, RecoveryError,
@@ -108,41 +107,12 @@ impl BackupReport {
     }
 }
 
-/// Checks everything that the block's summary implies.
-fn verify_content(block: &FinalBlock, batches: &[Arc<Batch>], group_id: Digest) -> Result<(), &'static str> {
-    let FinalBlock { header, summary, messages, .. } = block;
-    let root = MerkleTree::from_leaves(messages.iter().map(|message| message.id).collect()).get_root();
-    if (header.group_id, header.compute_digest(), messages.len(), root)
-        != (group_id, summary.block, summary.message_count as usize, summary.root)
-    {
-        return Err("the header or the message ids differ from the summary");
-    }
-    let mut expected_digests: BTreeMap<_, _> = header.cut.iter().map(|tip| (tip.lane, tip.digest)).collect();
-    let is_linked = |batch: &Arc<Batch>| {
-        expected_digests.insert(batch.header.lane, batch.header.parent) == Some(batch.digest)
-    };
-    let records = batches.iter().filter(|batch| batch.header.kind == BatchKind::Record);
-    if !batches.iter().rev().all(is_linked)
-        || !batches.iter().map(|batch| batch.to_tip()).eq(block.batches.iter().copied())
-        || !header.cut.iter().all(|tip| block.batches.contains(tip))
-        || !records
-            .map(|batch| {
-                let entry =
-                    Record::create_block_entry(batch.get_body(), batch.header.start_id, summary.block);
-                (batch.header.lane.get_owner(), entry)
-            })
-            .eq(block.records.iter().cloned())
-    {
-        return Err("the batches or the records differ from the header");
-    }
-    Ok(())
-}
-
 impl Backup {
     /// Returns the block at `height`, or `None` if part of it is unreadable.
     fn read_checked_block(&self, height: u64) -> Result<Option<Arc<FinalBlock>>, RecoveryError> {
         let Ok((block, batches)) = self.read_whole_block(height) else { return Ok(None) };
-        verify_content(&block, &batches, self.epochs.get_group_id())
+        block
+            .verify_content(&batches, self.epochs.get_group_id())
             .map_err(|cause| self.report_invalid(height, cause))?;
         if self.rebuilt_blocks.contains_key(&height) {
             return Ok(Some(block));

@@ -135,12 +135,21 @@ impl Disk {
         (self.installed_epoch_proofs, self.synced_record_count) = (epoch_proofs, self.records.len());
     }
 
-    /// Syncs, and stores `retained` if it is the block below the first height.
+    pub fn count_unconfirmed_blocks(&self) -> u64 {
+        let blocks = self.final_blocks.range(self.get_first_height()..);
+        blocks.take_while(|(_, block)| block.is_unconfirmed()).count() as u64
+    }
+
+    /// Syncs, and stores `retained` if it is the block below the first height, or confirms the newest unconfirmed one.
     pub(crate) fn prepend_block(&mut self, retained: stockade_replica::RepairedBlock) {
-        if retained.block.header.height == self.pruned_height {
+        let height = retained.block.header.height;
+        let replaceable_count =
+            if retained.block.is_unconfirmed() { 0 } else { self.count_unconfirmed_blocks() };
+        if height == self.pruned_height + replaceable_count {
             retained.batches.into_iter().for_each(|batch| self.append_record(LogRecord::Batch(batch)));
             self.append_record(LogRecord::Final(retained.block));
-            (self.pruned_height, self.synced_record_count) = (self.pruned_height - 1, self.records.len());
+            (self.pruned_height, self.synced_record_count) =
+                (self.pruned_height.min(height - 1), self.records.len());
         }
     }
 

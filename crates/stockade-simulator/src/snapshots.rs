@@ -210,6 +210,8 @@ impl Simulation {
         let (first_height, final_height) = (host.disk.get_first_height(), host.disk.get_height());
         let stored = StoredHistory {
             first_height,
+            unconfirmed_count: host.disk.count_unconfirmed_blocks(),
+            parent_summary: host.disk.read_final_block(first_height).map(|block| block.summary.previous),
             final_height,
             stored_height: final_height,
             expired_height,

@@ -182,6 +182,30 @@ impl Appender {
         {
             return Ok(());
         }
+        // The unconfirmed records stay a prefix of the log.
+        let is_unconfirmed = block.header.height <= self.blocks.get_extent().unconfirmed_height;
+        self.replace_block(if is_unconfirmed { Arc::new(block.to_unconfirmed()) } else { block }, batches)
+    }
+
+    /// See [`crate::Writer::prepend_block`].
+    pub fn prepend_block(
+        &mut self,
+        block: Arc<FinalBlock>,
+        batches: &[Arc<Batch>],
+    ) -> Result<(), StorageError> {
+        if !block.is_unconfirmed() && self.earlier_log.has_unpublished_unconfirmed_block() {
+            self.earlier_log.publish_blocks()?;
+        }
+        let (extent, height) = (self.blocks.get_extent(), block.header.height);
+        if block.is_unconfirmed() || !(extent.first_height..=extent.unconfirmed_height).contains(&height) {
+            return self.earlier_log.prepend_block(block, batches);
+        }
+        let has_batches =
+            self.blocks.read_block(height).is_ok_and(|stored| stored.block.batches == block.batches);
+        self.replace_block(block, if has_batches { &[] } else { batches })
+    }
+
+    fn replace_block(&mut self, block: Arc<FinalBlock>, batches: &[Arc<Batch>]) -> Result<(), StorageError> {
         let expected_batches: BTreeSet<_> = block.batches.iter().collect();
         for batch in batches.iter().filter(|batch| expected_batches.contains(&batch.to_tip())) {
             self.append_batch(batch)?;
@@ -207,6 +231,7 @@ impl Appender {
             self.blocks.summaries.write_summary(&block.summary);
             self.blocks.clear_damage(height);
             self.blocks.update_extent(|extent| {
+                extent.record_block(block);
                 if !is_repair {
                     extent.final_height = extent.final_height.max(height);
                     extent.stored_height = extent.stored_height.max(height);
@@ -366,6 +391,7 @@ impl Appender {
                 message_count: first_index,
                 certified_height: 0,
                 stored_height: final_height,
+                ..Extent::default()
             };
         });
         self.delete_pruned_data(self.blocks.segments.count_segments_below(first_position))

@@ -14,7 +14,7 @@ use std::{
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex};
-use stockade_types::{DeliverySummary, FinalBlock, SigningState};
+use stockade_types::{DeliverySummary, Digest, FinalBlock, SigningState};
 
 use crate::{
     ReadError, StorageError,
@@ -55,6 +55,10 @@ pub struct Extent {
     pub certified_height: u64,
     /// Exceeds `final_height` while the replica catches up after a start that damage has set back.
     pub stored_height: u64,
+    /// The greatest height with an unconfirmed record, or a height below `first_height`.
+    pub unconfirmed_height: u64,
+    /// A height that is or was the first one, and `summary.previous` of its block.
+    pub first_parent: Option<(u64, Digest)>,
 }
 
 impl Extent {
@@ -62,6 +66,19 @@ impl Extent {
     pub fn lower_start(&mut self, height: u64, first_index: u64) {
         (self.first_height, self.first_index) =
             (height, first_index).min((self.first_height, self.first_index));
+    }
+
+    /// Call it for each block that becomes readable.
+    pub fn record_block(&mut self, block: &FinalBlock) {
+        let height = block.header.height;
+        if height == self.first_height {
+            self.first_parent = Some((height, block.summary.previous));
+        }
+        if block.is_unconfirmed() {
+            self.unconfirmed_height = self.unconfirmed_height.max(height);
+        } else if height == self.unconfirmed_height {
+            self.unconfirmed_height = height.saturating_sub(1);
+        }
     }
 
     fn to_pruned_error(self) -> ReadError {
@@ -286,6 +303,24 @@ impl BlockStore {
     /// Reads from the disk, for sequential passes that would only displace the cache's content.
     pub fn read_uncached_block(&self, height: u64) -> Result<StoredBlock, ReadError> {
         self.read_block_at(height, self.read_entry(height)?.location)
+    }
+
+    /// Reads the first block, and finds the end of the unconfirmed records, which are a prefix of the log.
+    pub fn recover_unconfirmed_height(&self) {
+        let Extent { first_height, final_height, .. } = self.get_extent();
+        let (mut candidates, mut middle) = (first_height..final_height + 1, first_height);
+        while !candidates.is_empty() {
+            // Doubling steps pass a damaged range with few reads.
+            let probes = (0..u32::BITS).map(|exponent| middle + (1 << exponent) - 1);
+            let stored = (probes.take_while(|height| candidates.contains(height)))
+                .find_map(|height| self.read_uncached_block(height).ok())
+                .inspect(|stored| self.update_extent(|extent| extent.record_block(&stored.block)));
+            match stored.filter(|stored| stored.block.is_unconfirmed()) {
+                Some(stored) => candidates.start = stored.block.header.height + 1,
+                None => candidates.end = middle,
+            }
+            middle = candidates.start.midpoint(candidates.end);
+        }
     }
 
     pub fn read_block(&self, height: u64) -> Result<Arc<StoredBlock>, ReadError> {

@@ -70,7 +70,11 @@ impl EarlierLog {
         Ok(log)
     }
 
-    /// See [`crate::Writer::prepend_block`].
+    pub fn has_unpublished_unconfirmed_block(&self) -> bool {
+        self.unpublished_blocks.last().is_some_and(|(block, _)| block.is_unconfirmed())
+    }
+
+    /// Stores the block directly below the first height, and ignores any other.
     pub fn prepend_block(
         &mut self,
         block: Arc<FinalBlock>,
@@ -122,6 +126,7 @@ impl EarlierLog {
             self.blocks.summaries.write_summary(&block.summary);
             self.blocks.update_extent(|extent| {
                 extent.lower_start(height, entry.first_index);
+                extent.record_block(&block);
                 if block.certificate.is_some() {
                     extent.certified_height = extent.certified_height.max(height);
                 }

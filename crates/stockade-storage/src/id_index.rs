@@ -2,8 +2,8 @@
 //!
 //! Each run, and the in-memory table of the newest blocks, covers a range of heights completely. A damaged run is
 //! deleted, and any uncovered range is indexed again from the log.
-//! Invariant: a lookup answers [`IdLookup::Absent`] only if intact runs and the table cover every retained height,
-//! and [`IdLookup::Found`] only after comparing the whole id with the block's.
+//! Invariant: a lookup answers [`IdLookup::Absent`] only if intact runs and the table cover every retained height
+//! that can deliver the message, and [`IdLookup::Found`] only after comparing the whole id with the block's.
 //! Memory: two tables of [`TABLE_ENTRIES`] entries plus one block, and O(log messages) open runs.
 
 use std::{
@@ -174,7 +174,8 @@ impl IdIndex {
         drop(self.advance_table(self.blocks.get_extent().final_height, should_stop));
     }
 
-    pub fn find_message(&self, message_id: Digest) -> IdLookup {
+    /// See [`crate::Reader::find_recent_message`].
+    pub fn find_message(&self, message_id: Digest, is_later: &dyn Fn(u64) -> bool) -> IdLookup {
         let (key, Extent { first_height, final_height, .. }) =
             (self.compute_key(message_id), self.blocks.get_extent());
         let deadline = Instant::now() + CATCH_UP_TIMEOUT;
@@ -204,7 +205,8 @@ impl IdIndex {
         // Blocks that were pruned or prepended during the search were not searched.
         let first_height = first_height.max(self.blocks.get_extent().first_height);
         let older_heights = first_height..table_heights.start.min(final_height + 1);
-        if is_complete && find_uncovered_ranges(&runs, older_heights).is_empty() {
+        let newest_gap = find_uncovered_ranges(&runs, older_heights).pop();
+        if is_complete && newest_gap.is_none_or(|heights| is_later(heights.end)) {
             IdLookup::Absent { first_height, final_height }
         } else {
             IdLookup::Incomplete

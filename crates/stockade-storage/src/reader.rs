@@ -69,6 +69,15 @@ impl Reader {
         self.shared.blocks.get_extent().first_height
     }
 
+    /// Returns the first height, the number of blocks from it on that are [`FinalBlock::is_unconfirmed`], and
+    /// `summary.previous` of the first block. That is `None` after pruning, and while the block is damaged.
+    pub fn get_log_start(&self) -> (u64, u64, Option<Digest>) {
+        let extent = self.shared.blocks.get_extent();
+        let parent = extent.first_parent.filter(|&(height, _)| height == extent.first_height);
+        let unconfirmed_count = (extent.unconfirmed_height + 1).saturating_sub(extent.first_height);
+        (extent.first_height, unconfirmed_count, parent.map(|(_, digest)| digest))
+    }
+
     /// Returns the lowest message index that is not pruned.
     pub fn get_first_index(&self) -> u64 {
         self.shared.blocks.get_extent().first_index
@@ -221,7 +230,13 @@ impl Reader {
 
     /// Searches the retained history, up to at least the final height at the time of the call.
     pub fn find_message(&self, message_id: Digest) -> IdLookup {
-        self.shared.ids.find_message(message_id)
+        self.find_recent_message(message_id, &|_| false)
+    }
+
+    /// Like [`Self::find_message`], but needs no index of the blocks below a height for which `is_later` holds. It must
+    /// hold only if none of those blocks can deliver the message.
+    pub fn find_recent_message(&self, message_id: Digest, is_later: &dyn Fn(u64) -> bool) -> IdLookup {
+        self.shared.ids.find_message(message_id, is_later)
     }
 }
 

@@ -87,7 +87,7 @@ pub fn recover_log_with_snapshots(
 
     let (mut checkpoint, mut final_height) = choose_replay_range(blocks, &manifest);
     if checkpoint.is_none()
-        && first_height > 1
+        && (first_height > 1 || is_unconfirmed(blocks, final_height + 1))
         && let Some(snapshot) = read_snapshot(first_height - 1..=stored_height)
             .add_context("read the snapshots in", &config.directory)?
         && !lacks_epoch_proof(blocks, &manifest, snapshot.height)
@@ -233,11 +233,15 @@ fn is_certified(blocks: &BlockStore, height: u64) -> bool {
     blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.certificate.is_some())
 }
 
-/// Returns whether the block at `height` is intact, and the proofs up to its epoch are stored.
+fn is_unconfirmed(blocks: &BlockStore, height: u64) -> bool {
+    blocks.read_uncached_block(height).is_ok_and(|stored| stored.block.is_unconfirmed())
+}
+
+/// Returns whether the block at `height` is intact and confirmed, and the proofs up to its epoch are stored.
 fn is_replayable(blocks: &BlockStore, manifest: &Manifest, height: u64) -> bool {
-    blocks
-        .read_uncached_block(height)
-        .is_ok_and(|stored| has_epoch_proofs(manifest, stored.block.header.epoch))
+    blocks.read_uncached_block(height).is_ok_and(|stored| {
+        !stored.block.is_unconfirmed() && has_epoch_proofs(manifest, stored.block.header.epoch)
+    })
 }
 
 /// Returns whether a start from the state at `height` would be in an epoch whose proof is lost.
@@ -331,6 +335,7 @@ fn publish_extent(blocks: &BlockStore, final_height: u64) {
             message_count,
             certified_height,
             stored_height,
+            ..Extent::default()
         };
     });
 }

@@ -171,8 +171,9 @@ impl Writer {
         self.queue.push_command(Command::Repair { block, batches });
     }
 
-    /// Stores the verified block directly below the first height, and ignores any other. `batches` is parallel to
-    /// `block.batches`. [`crate::Reader::get_first_height`] decreases once the block is durable.
+    /// Stores the verified block directly below the first height, or a confirmed block in place of the newest
+    /// unconfirmed one, and ignores any other. `batches` is parallel to `block.batches`.
+    /// [`crate::Reader::get_first_height`] decreases once the block is durable.
     pub fn prepend_block(&self, block: Arc<FinalBlock>, batches: Vec<Arc<Batch>>) {
         self.queue.push_command(Command::Prepend { block, batches });
     }
@@ -237,7 +238,7 @@ fn drain_queue(queue: &Queue, shared: &Shared, mut appender: Appender) -> Result
                     appender.zero_fill_ahead()?;
                 }
                 Command::Repair { block, batches } => appender.repair_block(block, &batches)?,
-                Command::Prepend { block, batches } => appender.earlier_log.prepend_block(block, &batches)?,
+                Command::Prepend { block, batches } => appender.prepend_block(block, &batches)?,
                 Command::Prune { height } => {
                     appender.prune_below(height, shared.space.get_usage().is_space_low)?
                 }

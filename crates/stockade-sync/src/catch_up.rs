@@ -339,11 +339,8 @@ impl CatchUp {
                 .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
                 .unwrap_or(Outcome::Missing),
-            SyncRequest::RecordDigests { last_height, .. } => {
-                self.backfill.handle_digests(context, peer, last_height, &body)
-            }
-            SyncRequest::RetainedBlocks { height, first_item } => {
-                self.backfill.handle_blocks(context, peer, (height, first_item), &body)
+            SyncRequest::RecordDigests { .. } | SyncRequest::RetainedBlocks { .. } => {
+                self.backfill.handle_response(context, peer, request, &body)
             }
             SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, peer, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
@@ -405,7 +402,9 @@ impl CatchUp {
             self.events.push_back(SyncEvent::HistoryAbandoned);
         }
 
-        self.certifier.set_first_height(self.backfill.get_first_height());
+        let first_confirmed_height = self.backfill.get_first_confirmed_height();
+        self.certifier.set_first_height(first_confirmed_height);
+        self.certifier.set_unconfirmed_count(first_confirmed_height - self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
@@ -424,13 +423,13 @@ impl CatchUp {
         let availability = self.certifier.get_availability(self.backfill.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
         let holders = if self.certifier.is_unused() {
-            self.linked - availability.non_holders
+            self.linked - availability.pruners
         } else {
-            availability.holders
+            availability.get_all_holders()
         };
         holders.iter().any(|peer| {
             let next_height = self.peers[peer.to_index()].height.saturating_add(1);
-            self.certifier.get_availability(next_height).non_holders.is_empty()
+            self.certifier.get_availability(next_height).pruners.is_empty()
         })
     }
 

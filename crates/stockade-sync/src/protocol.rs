@@ -61,12 +61,25 @@ pub enum SyncRequest {
     RecordDigests {
         last_height: u64,
         holder: ReplicaId,
+        allows_unconfirmed: bool,
     },
     /// Records and batches from `height` down, without the first `first_item` of them.
     RetainedBlocks {
         height: u64,
         first_item: u32,
+        allows_unconfirmed: bool,
     },
+}
+
+impl SyncRequest {
+    /// Returns whether the response may use a record that [`stockade_types::FinalBlock::is_unconfirmed`].
+    pub(crate) fn allows_unconfirmed(self) -> bool {
+        matches!(
+            self,
+            Self::RecordDigests { allows_unconfirmed: true, .. }
+                | Self::RetainedBlocks { allows_unconfirmed: true, .. }
+        )
+    }
 }
 
 impl From<HistoryRequest> for SyncRequest {

@@ -217,6 +217,8 @@ mod tests {
         ] {
             let stored = StoredHistory {
                 first_height: 1,
+                unconfirmed_count: 0,
+                parent_summary: None,
                 final_height: height,
                 stored_height: height,
                 expired_height,

@@ -1,13 +1,13 @@
 //! What a replica stores: log records and the signing state. Storage and the simulator share these types.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Batch, BlockHeader, BlockRef, Certificate, DeliverySummary, Digest, Epoch, EpochProof, LaneId, LaneTip,
-    MerkleTree, PrepareCertificate, Proposal, ReplicaId,
+    Batch, BatchKind, BlockHeader, BlockRef, Certificate, DeliverySummary, Digest, Epoch, EpochProof, LaneId,
+    LaneTip, MerkleTree, PrepareCertificate, Proposal, Record, ReplicaId,
 };
 
 /// Covers every statement that the replica has signed. It is synced before the statement is sent.
@@ -52,13 +52,64 @@ pub struct FinalBlock {
     pub batches: Vec<LaneTip>,
     /// In index order, from `summary.first_index`.
     pub messages: Vec<DeliveredMessage>,
-    /// The governance records that the block orders, each with the owner of its lane.
+    /// The governance records that the block orders, each with the owner of its lane. See also
+    /// [`Self::is_unconfirmed`].
     pub records: Vec<(ReplicaId, Bytes)>,
     /// The epoch that `header.next_epoch` names.
     pub next_epoch: Option<Epoch>,
 }
 
 impl FinalBlock {
+    /// Returns whether the record came from a single holder. Its header and messages are proven. Where a lane's batches
+    /// start, and which copy of a message was delivered, are not: derive no state from it, and vouch for it to no peer.
+    ///
+    /// The mark is a last entry in `records` that equals the block's digest, which no batch of the block can contain.
+    /// Every copy of the record therefore keeps it.
+    pub fn is_unconfirmed(&self) -> bool {
+        self.records.last().is_some_and(|(_, entry)| entry[..] == self.summary.block.0)
+    }
+
+    pub fn to_unconfirmed(&self) -> Self {
+        let mark = (ReplicaId::from_index(0), Bytes::copy_from_slice(&self.summary.block.0));
+        Self { records: [self.get_ordered_records(), &[mark]].concat(), ..self.clone() }
+    }
+
+    fn get_ordered_records(&self) -> &[(ReplicaId, Bytes)] {
+        &self.records[..self.records.len() - usize::from(self.is_unconfirmed())]
+    }
+
+    /// Checks everything that the block's summary implies.
+    pub fn verify_content(&self, batches: &[Arc<Batch>], group_id: Digest) -> Result<(), &'static str> {
+        let FinalBlock { header, summary, messages, .. } = self;
+        let root = MerkleTree::from_leaves(messages.iter().map(|message| message.id).collect()).get_root();
+        if (header.group_id, header.compute_digest(), messages.len(), root)
+            != (group_id, summary.block, summary.message_count as usize, summary.root)
+            || header.next_epoch != self.next_epoch.as_ref().map(Epoch::compute_digest)
+        {
+            return Err("the header or the message ids differ from the summary");
+        }
+        let mut expected_digests: BTreeMap<_, _> =
+            header.cut.iter().map(|tip| (tip.lane, tip.digest)).collect();
+        let is_linked = |batch: &Arc<Batch>| {
+            expected_digests.insert(batch.header.lane, batch.header.parent) == Some(batch.digest)
+        };
+        let records = batches.iter().filter(|batch| batch.header.kind == BatchKind::Record);
+        if !batches.iter().rev().all(is_linked)
+            || !batches.iter().map(|batch| batch.to_tip()).eq(self.batches.iter().copied())
+            || !header.cut.iter().all(|tip| self.batches.contains(tip))
+            || !records
+                .map(|batch| {
+                    let entry =
+                        Record::create_block_entry(batch.get_body(), batch.header.start_id, summary.block);
+                    (batch.header.lane.get_owner(), entry)
+                })
+                .eq(self.get_ordered_records().iter().cloned())
+        {
+            return Err("the batches or the records differ from the header");
+        }
+        Ok(())
+    }
+
     pub fn get_message_lane(&self, message: &DeliveredMessage) -> Option<LaneId> {
         self.batches.get(message.batch_index as usize).map(|batch| batch.lane)
     }

@@ -124,7 +124,16 @@ impl History {
         message_id: Digest,
         expires_at_ms: Option<u64>,
     ) -> Result<Location, ApiError> {
-        let (first_height, final_height) = match self.reader.find_message(message_id) {
+        let find_remembered =
+            || lock(&self.expiries).iter().find(|(id, _)| *id == message_id).map(|entry| entry.1);
+        let expiry_ms = expires_at_ms.or_else(find_remembered);
+        // The oldest blocks are not indexed while a ready archive fetches them.
+        let is_later = |height| {
+            expiry_ms.zip(self.reader.read_block(height).ok()).is_some_and(|(expiry_ms, block)| {
+                compute_max_expiry_ms(&self.node.get_snapshot().epochs, block.header.timestamp_ms) < expiry_ms
+            })
+        };
+        let (first_height, final_height) = match self.reader.find_recent_message(message_id, &is_later) {
             IdLookup::Found { height, index } => return Ok(Location::Saved { height, index }),
             IdLookup::Absent { first_height, final_height } => (first_height, final_height),
             IdLookup::Incomplete => {
@@ -134,9 +143,6 @@ impl History {
                 ));
             }
         };
-        let find_remembered =
-            || lock(&self.expiries).iter().find(|(id, _)| *id == message_id).map(|entry| entry.1);
-        let expiry_ms = expires_at_ms.or_else(find_remembered);
         let read_timestamp_ms = |height: u64| {
             let is_stored = (first_height.max(1)..=final_height).contains(&height);
             is_stored

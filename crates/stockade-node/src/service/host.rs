@@ -210,9 +210,12 @@ impl ServiceHost {
 
     fn describe_history(&self) -> StoredHistory {
         // In this order, a first height from before a snapshot was installed has a final height from before it too.
-        let (final_height, first_height) = (self.reader.get_final_height(), self.reader.get_first_height());
+        let final_height = self.reader.get_final_height();
+        let (first_height, unconfirmed_count, parent_summary) = self.reader.get_log_start();
         StoredHistory {
             first_height,
+            unconfirmed_count,
+            parent_summary,
             final_height,
             stored_height: self.reader.get_stored_height(),
             expired_height: self.retention.as_ref().map_or(0, Retention::get_expired_height),

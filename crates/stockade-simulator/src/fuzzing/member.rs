@@ -349,8 +349,16 @@ impl HostileMember {
             Artifact::Sync(HistoryRequest::Batches { height, first_entry, entry_count }.into()),
             Artifact::Sync(HistoryRequest::FinalBlock { height }.into()),
             Artifact::Sync(SyncRequest::EpochProof { epoch: draw_near(input, 1)? }),
-            Artifact::Sync(SyncRequest::RecordDigests { last_height: height, holder: self.get_identity().0 }),
-            Artifact::Sync(SyncRequest::RetainedBlocks { height, first_item: draw_near(input, 0)? as u32 }),
+            Artifact::Sync(SyncRequest::RecordDigests {
+                last_height: height,
+                holder: self.get_identity().0,
+                allows_unconfirmed: false,
+            }),
+            Artifact::Sync(SyncRequest::RetainedBlocks {
+                height,
+                first_item: draw_near(input, 0)? as u32,
+                allows_unconfirmed: false,
+            }),
         ];
         input.choose(&artifacts).cloned()
     }

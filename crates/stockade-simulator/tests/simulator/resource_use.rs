@@ -42,6 +42,7 @@ fn changes_the_view_while_other_frames_exhaust_a_voters_signature_quota() -> Tes
     let offer = SnapshotOffer { id, signatures: vec![(to_replica(3), Signature([0; 64])); 128] };
     let inventory = SyncFrame::Inventory(Inventory {
         first_height: 1,
+        unconfirmed_count: 0,
         takes_snapshots: true,
         is_space_low: false,
         space_report: Default::default(),

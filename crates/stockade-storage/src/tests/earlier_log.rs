@@ -4,10 +4,10 @@ use std::{fs, sync::Arc};
 
 use bytes::Bytes;
 use fastrand::Rng;
-use stockade_types::{Checkpoint, LogRecord};
+use stockade_types::{Checkpoint, Digest, LogRecord};
 
 use super::{crash::PowerLoss, fixture::*, history::History, remove_fault_hooks, run_seeds};
-use crate::{ReadError, StorageConfig, StorageError};
+use crate::{IdLookup, ReadError, StorageConfig, StorageError};
 
 const SNAPSHOT_HEIGHT: u64 = 80;
 
@@ -149,4 +149,62 @@ fn keeps_every_readable_prepended_block_across_power_losses() {
         assert_eq!(fixture.reader.get_first_height(), 1);
         fixture.check_all_reads(&history);
     });
+}
+
+#[test]
+fn keeps_records_unconfirmed_across_restarts_and_repairs_until_they_are_replaced() {
+    let (history, directory) = (History::generate(3, 120), create_directory());
+    let config = create_config(directory.path(), &history);
+    let mut fixture = restore_snapshot(&config, &history, SNAPSHOT_HEIGHT);
+    prepend_blocks(&fixture, &history, 70).unwrap();
+    for (heights, is_unconfirmed, first_height, unconfirmed_count) in
+        [(20..70, true, 20, 50), (45..70, false, 20, 25), (10..45, false, 10, 0)]
+    {
+        for model in heights.rev().map(|height| history.get_block(height)) {
+            let block =
+                if is_unconfirmed { model.block.to_unconfirmed().into() } else { model.block.clone() };
+            fixture.writer.prepend_block(block, model.batches.clone());
+        }
+        let first = history.get_block(first_height);
+        let expected = (first_height, unconfirmed_count, Some(first.block.summary.previous));
+        wait_until("the blocks are stored", || fixture.reader.get_log_start() == expected);
+        fixture.writer.repair_block(first.block.clone(), first.batches.clone());
+        drop(fixture);
+        fixture = Fixture::open(&config).unwrap();
+        assert_eq!(fixture.reader.get_log_start(), expected);
+    }
+    fixture.check_all_reads(&history);
+}
+
+#[test]
+fn replays_no_unconfirmed_record() {
+    let (history, directory) = (History::generate(3, 6), create_directory());
+    let config = create_config(directory.path(), &history);
+    let fixture = Fixture::open(&config).unwrap();
+    for model in &history.blocks {
+        let is_unconfirmed = model.block.header.height <= 4;
+        let block = if is_unconfirmed { model.block.to_unconfirmed().into() } else { model.block.clone() };
+        fixture.writer.append(LogRecord::Final(block));
+    }
+    drop(fixture);
+    let snapshot = Checkpoint { height: 4, replay_from_height: 5, state: Bytes::new() };
+    for (snapshot, expected) in [(None, vec![]), (Some(snapshot), vec![5, 6])] {
+        let storage = crate::open_with_snapshots(&config, |_| Ok(snapshot), drop).unwrap();
+        assert_eq!(storage.replay.map(|block| block.header.height).collect::<Vec<_>>(), expected);
+    }
+}
+
+#[test]
+fn calls_a_recent_message_absent_although_an_earlier_block_is_not_indexed() {
+    let (history, directory) = (History::generate(3, 120), create_directory());
+    let config = create_config(directory.path(), &history);
+    prepend_blocks(&restore_snapshot(&config, &history, SNAPSHOT_HEIGHT), &history, 1).unwrap();
+    damage_pattern(directory.path(), &stockade_types::encode(&history.get_block(60).block.summary));
+    fs::remove_dir_all(directory.path().join("ids")).unwrap();
+    let fixture = Fixture::open(&config).unwrap();
+    let find_message =
+        |min_height| fixture.reader.find_recent_message(Digest::ZERO, &|height| height <= min_height);
+    let absent = IdLookup::Absent { first_height: 1, final_height: SNAPSHOT_HEIGHT };
+    wait_until("the later blocks are indexed", || find_message(61) == absent);
+    assert_eq!(find_message(60), IdLookup::Incomplete);
 }

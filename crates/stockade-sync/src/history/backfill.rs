@@ -3,6 +3,7 @@
 //! Invariant: a block's record has the digest that `f + 1` members returned, and its batches are those that the record
 //! lists. No certificate covers where a lane's range starts, or which of two copies of a message was delivered.
 //! A batch is omitted only if its copy is damaged at `q - 1` members.
+//! While that makes no progress, [`SingleHolderBackfill`] fetches unconfirmed records, which such blocks later replace.
 //! Rationale: without this, replacing the members one at a time would delete the history from all of them.
 //! Memory: [`MAX_BUFFERED_BYTES`] plus [`MAX_CHUNKS`] responses and one block; one [`RecordDigests`] per member.
 
@@ -13,37 +14,48 @@ use std::{
 
 use bytes::Bytes;
 use stockade_gossip::{FetchSpec, Outcome, Urgency};
-use stockade_types::{Batch, Certificate, Digest, EpochChain, FinalBlock, Instant, MemberSet, ReplicaId};
+use stockade_types::{
+    Batch, BlockHeader, Certificate, DeliverySummary, Digest, EpochChain, FinalBlock, Instant, MemberSet,
+    ReplicaId,
+};
 
 use super::encoding::{
     BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, MAX_CHUNK_BYTES, MAX_RECORD_DIGESTS,
     RETAINED_BLOCKS_PER_CHUNK, RecordDigests, RetainedItem, get_chunk_heights,
 };
-use super::record_parts::RecordAssembler;
+use super::{record_parts::RecordAssembler, single_holder::SingleHolderBackfill};
 use crate::tuning::backfill::{
     DIGEST_TIMEOUT, EXPECTED_DIGEST_BYTES, MAX_BUFFERED_BYTES, MAX_CHUNKS, MAX_UNSTORED_BYTES,
     MIN_BLOCK_CHARGE_BYTES, PROGRESS_TIMEOUT,
 };
 use crate::{RepairedBlock, StoredHistory, SyncContext, SyncRequest};
 
-/// The linked peers that claim to store a block, and those that claim not to.
+/// The linked peers that claim to store a block's confirmed record, and those that claim not to.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Availability {
     pub holders: MemberSet,
     pub non_holders: MemberSet,
+    /// Those of `non_holders` that have no unconfirmed record either.
+    pub pruners: MemberSet,
+}
+
+impl Availability {
+    pub fn get_all_holders(self) -> MemberSet {
+        (self.holders | self.non_holders) - self.pruners
+    }
 }
 
 #[derive(Debug)]
-struct PendingBlock {
-    height: u64,
+pub(super) struct PendingBlock {
+    pub height: u64,
     assembler: RecordAssembler,
-    certificate: Option<Arc<Certificate>>,
-    record: Option<FinalBlock>,
+    pub certificate: Option<Arc<Certificate>>,
+    pub record: Option<FinalBlock>,
     /// `None` for a lost batch.
-    batches: Vec<Option<Arc<Batch>>>,
+    pub batches: Vec<Option<Arc<Batch>>>,
     /// The peers that have stated that their copy of the next batch is damaged.
     damaged_holders: MemberSet,
-    size_bytes: u64,
+    pub size_bytes: u64,
 }
 
 impl PendingBlock {
@@ -51,7 +63,12 @@ impl PendingBlock {
         self.assembler.get_part_count() + self.batches.len() as u32
     }
 
-    fn is_complete(&self) -> bool {
+    pub fn read_header(&self) -> Option<(BlockHeader, DeliverySummary)> {
+        let complete = self.record.as_ref().map(|record| (record.header.clone(), record.summary));
+        complete.or_else(|| self.assembler.read_header())
+    }
+
+    pub fn is_complete(&self) -> bool {
         self.record.as_ref().is_some_and(|record| record.batches.len() == self.batches.len())
     }
 
@@ -74,12 +91,14 @@ impl PendingBlock {
 
 /// The state of fetching, which is derived and can be dropped at any time.
 #[derive(Debug)]
-struct Transfer {
+pub(super) struct Transfer {
+    /// Whether the digests of one member suffice.
+    allows_unconfirmed: bool,
     started_at: Instant,
     /// The heights and sizes of the blocks that the driver has not reported as stored, in descending order.
     unstored_blocks: VecDeque<(u64, u64)>,
     /// In descending order, down to `digest_height + 1`.
-    blocks: VecDeque<PendingBlock>,
+    pub blocks: VecDeque<PendingBlock>,
     /// The newest height without an agreed digest.
     digest_height: u64,
     digests: BTreeMap<ReplicaId, RecordDigests>,
@@ -87,14 +106,23 @@ struct Transfer {
 }
 
 impl Transfer {
-    fn new(now: Instant, digest_height: u64) -> Self {
+    pub fn new(now: Instant, digest_height: u64, allows_unconfirmed: bool) -> Self {
         let (unstored_blocks, blocks, digests) = Default::default();
-        Self { started_at: now, unstored_blocks, blocks, digest_height, digests, digests_received_at: now }
+        Self {
+            allows_unconfirmed,
+            started_at: now,
+            unstored_blocks,
+            blocks,
+            digest_height,
+            digests,
+            digests_received_at: now,
+        }
     }
 
     /// Returns the longest prefix that `f + 1` current members returned.
     fn find_agreed_digests(&self, context: &SyncContext) -> Vec<Digest> {
-        let threshold = context.position.epochs.get_newest().thresholds.one_honest;
+        let one_honest = context.position.epochs.get_newest().thresholds.one_honest;
+        let threshold = if self.allows_unconfirmed { 1 } else { one_honest };
         let find_agreed_digest = |index| {
             let mut counts = BTreeMap::new();
             let responses = self.digests.iter().filter(|(peer, _)| context.peers.contains(**peer));
@@ -149,10 +177,7 @@ impl Transfer {
         certificates
     }
 
-    fn get_chunk_needs(
-        &self,
-        get_availability: impl Fn(u64) -> Availability,
-    ) -> Vec<(SyncRequest, FetchSpec)> {
+    fn get_chunk_needs(&self, get_holders: impl Fn(u64) -> MemberSet) -> Vec<(SyncRequest, FetchSpec)> {
         let is_full = self.blocks.iter().map(|block| block.size_bytes).sum::<u64>() >= MAX_BUFFERED_BYTES;
         let (mut needs, mut requested_height) = (Vec::new(), u64::MAX);
         for block in self.blocks.iter().filter(|block| !block.is_complete()) {
@@ -161,12 +186,148 @@ impl Transfer {
             }
             if block.height < requested_height {
                 requested_height = *get_chunk_heights(block.height).start();
-                let request =
-                    SyncRequest::RetainedBlocks { height: block.height, first_item: block.count_items() };
-                needs.push((request, create_spec(get_availability(block.height).holders, MAX_CHUNK_BYTES)));
+                let request = SyncRequest::RetainedBlocks {
+                    height: block.height,
+                    first_item: block.count_items(),
+                    allows_unconfirmed: self.allows_unconfirmed,
+                };
+                needs.push((request, create_spec(get_holders(block.height), MAX_CHUNK_BYTES)));
             }
         }
         needs
+    }
+
+    pub fn record_stored_blocks(&mut self, first_height: u64) {
+        self.unstored_blocks.retain(|&(height, _)| height < first_height);
+    }
+
+    pub fn has_driver_room(&self) -> bool {
+        self.unstored_blocks.iter().map(|block| block.1).sum::<u64>() < MAX_UNSTORED_BYTES
+    }
+
+    pub fn handle_response(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        request: SyncRequest,
+        body: &[u8],
+    ) -> Outcome {
+        match request {
+            SyncRequest::RecordDigests { last_height, .. } => {
+                self.handle_digests(context, peer, last_height, body)
+            }
+            SyncRequest::RetainedBlocks { height, first_item, .. } => {
+                self.handle_blocks(context, peer, (height, first_item), body)
+            }
+            _ => Outcome::Missing,
+        }
+    }
+
+    pub fn collect_needs(
+        &mut self,
+        context: &SyncContext,
+        get_holders: impl Fn(u64) -> MemberSet,
+    ) -> Vec<(SyncRequest, FetchSpec)> {
+        if !self.digests.is_empty() && context.now - self.digests_received_at >= DIGEST_TIMEOUT {
+            self.plan_blocks(context, true);
+        }
+        let mut needs = self.get_chunk_needs(&get_holders);
+        let last_height = self.digest_height;
+        if last_height > 0 && self.blocks.len() <= MAX_CHUNKS * RETAINED_BLOCKS_PER_CHUNK as usize {
+            let unasked = get_holders(last_height) - self.digests.keys().copied().collect();
+            needs.extend(unasked.iter().map(|holder| {
+                let spec = create_spec(MemberSet::EMPTY.with(holder), EXPECTED_DIGEST_BYTES);
+                (
+                    SyncRequest::RecordDigests {
+                        last_height,
+                        holder,
+                        allows_unconfirmed: self.allows_unconfirmed,
+                    },
+                    spec,
+                )
+            }));
+        }
+        needs
+    }
+
+    /// No response is blamable, since the digests cannot be verified and the certificates may be of an unknown epoch.
+    fn handle_digests(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        last_height: u64,
+        body: &[u8],
+    ) -> Outcome {
+        if self.digest_height != last_height {
+            return Outcome::Missing;
+        }
+        let Some(response) = RecordDigests::decode(body) else { return Outcome::Missing };
+        if self.digests.is_empty() {
+            self.digests_received_at = context.now;
+        }
+        self.digests.insert(peer, response);
+        self.plan_blocks(context, false);
+        Outcome::Delivered
+    }
+
+    fn record_damage(&mut self, context: &SyncContext, peer: ReplicaId, height: u64, item_index: u32) {
+        let mut blocks = self.blocks.iter_mut();
+        let block = blocks.find(|block| (block.height, block.count_items()) == (height, item_index));
+        let Some(block) = block.filter(|block| block.record.is_some() && !block.is_complete()) else {
+            return;
+        };
+        let membership = context.position.epochs.get_newest();
+        block.damaged_holders.insert(peer);
+        if (block.damaged_holders & membership.members).len() + 1 >= membership.thresholds.quorum {
+            block.batches.push(None);
+            block.damaged_holders = MemberSet::EMPTY;
+        }
+    }
+
+    /// Items that the replica has, or no longer needs, are skipped.
+    fn handle_blocks(
+        &mut self,
+        context: &SyncContext,
+        peer: ReplicaId,
+        (height, first_item): (u64, u32),
+        body: &[u8],
+    ) -> Outcome {
+        if body == DAMAGED_ENTRY_BODY {
+            self.record_damage(context, peer, height, first_item);
+            return Outcome::Missing;
+        }
+        // Blamable: `append_retained_blocks` writes this encoding or no body.
+        let Ok(items) = borsh::from_slice::<Vec<RetainedItem>>(body) else { return Outcome::Invalid };
+        let (heights, mut stored_bytes) = (get_chunk_heights(height), 0);
+        let mut blocks: BTreeMap<_, _> = (self.blocks.iter_mut())
+            .filter(|block| heights.contains(&block.height))
+            .map(|block| (block.height, block))
+            .collect();
+        for RetainedItem { height, index, encoding } in items {
+            if let Some(block) = blocks.get_mut(&height).filter(|block| block.count_items() == index) {
+                stored_bytes += encoding.len() as u64;
+                // Blamable: a record is a function of the log, so every correct member stores the agreed one, with
+                // the batches that it lists, and storage verifies their checksums when it reads them.
+                let Some(()) = block.append_item(encoding) else { return Outcome::Invalid };
+            }
+        }
+        let is_useful =
+            stored_bytes >= MAX_CHUNK_BYTES / 4 || blocks.values().all(|block| block.is_complete());
+        if is_useful { Outcome::Delivered } else { Outcome::Missing }
+    }
+
+    /// Returns the block below the previous one, if it is complete and the driver has room for it.
+    pub fn poll_block(&mut self, epochs: &EpochChain) -> Option<RepairedBlock> {
+        let has_room = self.has_driver_room();
+        let block = self.blocks.pop_front_if(|block| has_room && block.is_complete())?;
+        self.unstored_blocks.push_back((block.height, block.size_bytes.max(MIN_BLOCK_CHARGE_BYTES)));
+        let record = block.record?;
+        let closing_proof =
+            record.header.next_epoch.and(epochs.get_proofs().get(record.header.epoch as usize));
+        let certificate =
+            block.certificate.or(closing_proof.map(|proof| Arc::new(proof.certificate.clone())));
+        let batches = block.batches.into_iter().flatten().collect();
+        Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches })
     }
 }
 
@@ -180,11 +341,12 @@ pub(crate) struct Backfill {
     stored: Option<StoredHistory>,
     /// Reports from before the driver installed the snapshot of this height are obsolete.
     restored_height: u64,
-    /// When the first height last changed, or fetching was last impossible for a reason of this replica's own.
+    /// When the first confirmed height last changed, or fetching was last impossible for a reason of this replica's own.
     progressed_at: Option<Instant>,
     /// Whether a correct member is known to have pruned the block below the first height.
     is_exhausted: bool,
     transfer: Option<Transfer>,
+    single_holder: SingleHolderBackfill,
 }
 
 impl Backfill {
@@ -194,6 +356,10 @@ impl Backfill {
 
     pub fn get_first_height(&self) -> u64 {
         self.stored.map_or(1, |stored| stored.first_height)
+    }
+
+    pub fn get_first_confirmed_height(&self) -> u64 {
+        self.stored.map_or(1, |stored| stored.get_first_confirmed_height())
     }
 
     /// Returns whether the disk has a block, given that the replica has delivered up to `delivered_height`.
@@ -213,6 +379,8 @@ impl Backfill {
     pub fn record_restore(&mut self, height: u64) {
         let stored = StoredHistory {
             first_height: height + 1,
+            unconfirmed_count: 0,
+            parent_summary: None,
             final_height: height,
             stored_height: height,
             expired_height: 0,
@@ -225,15 +393,17 @@ impl Backfill {
         if stored.final_height < self.restored_height {
             return;
         }
-        let previous_height = self.get_first_height();
+        let (previous_first_height, previous_height) =
+            (self.get_first_height(), self.get_first_confirmed_height());
+        let height = stored.get_first_confirmed_height();
         self.stored = Some(stored);
-        if stored.first_height != previous_height {
-            (self.progressed_at, self.is_exhausted) = (None, false);
+        // A single holder may be hostile, so its blocks do not make a ready replica wait for more.
+        if height != previous_height {
+            self.progressed_at = None;
+            self.is_exhausted &= stored.first_height == previous_first_height;
         }
-        self.transfer.take_if(|_| stored.first_height > previous_height);
-        if let Some(transfer) = &mut self.transfer {
-            transfer.unstored_blocks.retain(|&(height, _)| height < stored.first_height);
-        }
+        self.transfer.take_if(|_| height > previous_height);
+        self.transfer.iter_mut().for_each(|transfer| transfer.record_stored_blocks(height));
     }
 
     pub fn reset_member(&mut self, peer: ReplicaId) {
@@ -247,13 +417,37 @@ impl Backfill {
         is_paused: bool,
         get_availability: impl Fn(u64) -> Availability,
     ) -> Vec<(SyncRequest, FetchSpec)> {
-        let Some(stored) = self.stored.filter(|_| self.is_active()) else {
+        let mut needs = self.collect_confirmed_needs(context, is_paused, &get_availability);
+        let is_stalled = self.progressed_at.is_some_and(|at| context.now - at >= PROGRESS_TIMEOUT);
+        match self
+            .stored
+            .filter(|stored| self.is_active() && is_stalled && !is_paused && !stored.is_space_low)
+        {
+            Some(stored) => {
+                let get_holders = |height| get_availability(height).get_all_holders();
+                needs.extend(
+                    self.single_holder.collect_needs(context, stored, get_holders).unwrap_or_default(),
+                );
+            }
+            None => self.single_holder.stop_transfer(),
+        }
+        needs
+    }
+
+    fn collect_confirmed_needs(
+        &mut self,
+        context: &SyncContext,
+        is_paused: bool,
+        get_availability: impl Fn(u64) -> Availability,
+    ) -> Vec<(SyncRequest, FetchSpec)> {
+        let height = self.get_first_confirmed_height().saturating_sub(1);
+        let Some(stored) = self.stored.filter(|stored| height >= stored.expired_height.max(1)) else {
             (self.transfer, self.progressed_at) = (None, None);
             return Vec::new();
         };
         let (now, thresholds) = (context.now, context.position.epochs.get_newest().thresholds);
-        let Availability { holders, non_holders } = get_availability(stored.first_height - 1);
-        let can_fetch = holders.len() >= thresholds.one_honest;
+        let pruners = get_availability(stored.first_height - 1).pruners;
+        let can_fetch = get_availability(height).holders.len() >= thresholds.one_honest;
         if can_fetch && (is_paused || stored.is_space_low) {
             self.progressed_at = None;
             return Vec::new();
@@ -261,8 +455,8 @@ impl Backfill {
         let progressed_at = *self.progressed_at.get_or_insert(now);
         // If a quorum lacks the block, it has too few holders. Otherwise `f + 1` claims show that a correct member
         // has pruned it, so it is past its retention, and silent holders get only the timeout.
-        self.is_exhausted |= (!can_fetch && non_holders.len() + 1 >= thresholds.quorum)
-            || (now - progressed_at >= PROGRESS_TIMEOUT && non_holders.len() >= thresholds.one_honest);
+        self.is_exhausted |= (!can_fetch && pruners.len() + 1 >= thresholds.quorum)
+            || (now - progressed_at >= PROGRESS_TIMEOUT && pruners.len() >= thresholds.one_honest);
         if !can_fetch {
             self.transfer = None;
             return Vec::new();
@@ -272,102 +466,27 @@ impl Backfill {
             now - progressed_at.max(transfer.started_at) >= PROGRESS_TIMEOUT
                 && (transfer.blocks.is_empty() || !transfer.unstored_blocks.is_empty())
         });
-        let transfer = self.transfer.get_or_insert_with(|| Transfer::new(now, stored.first_height - 1));
-        if !transfer.digests.is_empty() && now - transfer.digests_received_at >= DIGEST_TIMEOUT {
-            transfer.plan_blocks(context, true);
-        }
-        let mut needs = transfer.get_chunk_needs(&get_availability);
-        let last_height = transfer.digest_height;
-        if last_height > 0 && transfer.blocks.len() <= MAX_CHUNKS * RETAINED_BLOCKS_PER_CHUNK as usize {
-            let unasked = get_availability(last_height).holders - transfer.digests.keys().copied().collect();
-            needs.extend(unasked.iter().map(|holder| {
-                let spec = create_spec(MemberSet::EMPTY.with(holder), EXPECTED_DIGEST_BYTES);
-                (SyncRequest::RecordDigests { last_height, holder }, spec)
-            }));
-        }
-        needs
+        let transfer = self.transfer.get_or_insert_with(|| Transfer::new(now, height, false));
+        transfer.collect_needs(context, |height| get_availability(height).holders)
     }
 
-    /// No response is blamable, since the digests cannot be verified and the certificates may be of an unknown epoch.
-    pub fn handle_digests(
+    pub fn handle_response(
         &mut self,
         context: &SyncContext,
         peer: ReplicaId,
-        last_height: u64,
+        request: SyncRequest,
         body: &[u8],
     ) -> Outcome {
-        let Some(transfer) = self.transfer.as_mut().filter(|transfer| transfer.digest_height == last_height)
-        else {
-            return Outcome::Missing;
+        let outcome = if request.allows_unconfirmed() {
+            self.single_holder.handle_response(context, peer, request, body)
+        } else {
+            self.transfer.as_mut().map(|transfer| transfer.handle_response(context, peer, request, body))
         };
-        let Some(response) = RecordDigests::decode(body) else { return Outcome::Missing };
-        if transfer.digests.is_empty() {
-            transfer.digests_received_at = context.now;
-        }
-        transfer.digests.insert(peer, response);
-        transfer.plan_blocks(context, false);
-        Outcome::Delivered
+        outcome.unwrap_or(Outcome::Missing)
     }
 
-    fn record_damage(&mut self, context: &SyncContext, peer: ReplicaId, height: u64, item_index: u32) {
-        let mut blocks = self.transfer.iter_mut().flat_map(|transfer| &mut transfer.blocks);
-        let block = blocks.find(|block| (block.height, block.count_items()) == (height, item_index));
-        let Some(block) = block.filter(|block| block.record.is_some() && !block.is_complete()) else {
-            return;
-        };
-        let membership = context.position.epochs.get_newest();
-        block.damaged_holders.insert(peer);
-        if (block.damaged_holders & membership.members).len() + 1 >= membership.thresholds.quorum {
-            block.batches.push(None);
-            block.damaged_holders = MemberSet::EMPTY;
-        }
-    }
-
-    /// Items that the replica has, or no longer needs, are skipped.
-    pub fn handle_blocks(
-        &mut self,
-        context: &SyncContext,
-        peer: ReplicaId,
-        (height, first_item): (u64, u32),
-        body: &[u8],
-    ) -> Outcome {
-        if body == DAMAGED_ENTRY_BODY {
-            self.record_damage(context, peer, height, first_item);
-            return Outcome::Missing;
-        }
-        // Blamable: `append_retained_blocks` writes this encoding or no body.
-        let Ok(items) = borsh::from_slice::<Vec<RetainedItem>>(body) else { return Outcome::Invalid };
-        let Some(transfer) = &mut self.transfer else { return Outcome::Missing };
-        let (heights, mut stored_bytes) = (get_chunk_heights(height), 0);
-        let mut blocks: BTreeMap<_, _> = (transfer.blocks.iter_mut())
-            .filter(|block| heights.contains(&block.height))
-            .map(|block| (block.height, block))
-            .collect();
-        for RetainedItem { height, index, encoding } in items {
-            if let Some(block) = blocks.get_mut(&height).filter(|block| block.count_items() == index) {
-                stored_bytes += encoding.len() as u64;
-                // Blamable: a record is a function of the log, so every correct member stores the agreed one, with
-                // the batches that it lists, and storage verifies their checksums when it reads them.
-                let Some(()) = block.append_item(encoding) else { return Outcome::Invalid };
-            }
-        }
-        let is_useful =
-            stored_bytes >= MAX_CHUNK_BYTES / 4 || blocks.values().all(|block| block.is_complete());
-        if is_useful { Outcome::Delivered } else { Outcome::Missing }
-    }
-
-    /// Returns the block below the previous one, if it is complete and the driver has room for it.
     pub fn poll_block(&mut self, epochs: &EpochChain) -> Option<RepairedBlock> {
-        let transfer = self.transfer.as_mut()?;
-        let has_room = transfer.unstored_blocks.iter().map(|block| block.1).sum::<u64>() < MAX_UNSTORED_BYTES;
-        let block = transfer.blocks.pop_front_if(|block| has_room && block.is_complete())?;
-        transfer.unstored_blocks.push_back((block.height, block.size_bytes.max(MIN_BLOCK_CHARGE_BYTES)));
-        let record = block.record?;
-        let closing_proof =
-            record.header.next_epoch.and(epochs.get_proofs().get(record.header.epoch as usize));
-        let certificate =
-            block.certificate.or(closing_proof.map(|proof| Arc::new(proof.certificate.clone())));
-        let batches = block.batches.into_iter().flatten().collect();
-        Some(RepairedBlock { block: Arc::new(FinalBlock { certificate, ..record }), batches })
+        let confirmed = self.transfer.as_mut().and_then(|transfer| transfer.poll_block(epochs));
+        confirmed.or_else(|| self.single_holder.poll_block(epochs))
     }
 }

@@ -23,6 +23,7 @@ mod headers;
 mod record_parts;
 mod repair;
 mod serving;
+mod single_holder;
 #[cfg(test)]
 mod tests;
 

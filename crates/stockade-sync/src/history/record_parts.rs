@@ -6,7 +6,7 @@
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use stockade_types::{Digest, FinalBlock, encode};
+use stockade_types::{BlockHeader, DeliverySummary, Digest, FinalBlock, encode};
 
 use super::encoding::MAX_CHUNK_BYTES;
 
@@ -69,6 +69,11 @@ impl RecordAssembler {
 
     pub fn get_part_count(&self) -> u32 {
         self.part_count
+    }
+
+    /// Returns the first two fields of an incomplete record.
+    pub fn read_header(&self) -> Option<(BlockHeader, DeliverySummary)> {
+        BorshDeserialize::deserialize(&mut &self.encoding[..]).ok()
     }
 
     /// Returns the record after its last part. An error changes nothing.

@@ -3,10 +3,10 @@
 //! Bound for any request: `MAX_HEADERS_PER_RESPONSE` final blocks, or `MAX_BLOCKS_PER_CHUNK` final blocks and
 //! `MAX_CHUNK_BYTES` of batches plus one entry, or twice that size plus one record part or batch.
 
-use std::rc::Rc;
+use std::{ops::Range, rc::Rc, sync::Arc};
 
 use bytes::Bytes;
-use stockade_types::{HistoryReader, HistoryRequest, encode};
+use stockade_types::{Digest, FinalBlock, HistoryReader, HistoryRequest, encode};
 
 use super::encoding::{
     BLOCKS_PER_CERTIFICATE, DAMAGED_ENTRY_BODY, EntryId, HEADERS_PER_RANGE, MAX_BLOCKS_PER_CHUNK,
@@ -20,6 +20,23 @@ const RESPONSE_FRAME_TAG: u8 = 2;
 /// The tag, the request id, and the byte that is 1 if a body follows.
 pub(super) const RESPONSE_PREFIX_BYTES: usize = 10;
 
+/// Treats an unconfirmed record as absent, since a requester would count it toward `f + 1`, or blame its sender.
+struct ConfirmedHistory<'a>(&'a dyn HistoryReader);
+
+impl HistoryReader for ConfirmedHistory<'_> {
+    fn read_final_block(&self, height: u64) -> Option<Arc<FinalBlock>> {
+        self.0.read_final_block(height).filter(|block| !block.is_unconfirmed())
+    }
+
+    fn read_batches(&self, height: u64, batch_indexes: Range<usize>) -> Option<Vec<Bytes>> {
+        self.0.read_batches(height, batch_indexes)
+    }
+
+    fn read_snapshot_part(&self, digest: Digest, chunk_index: Option<u32>) -> Option<Vec<u8>> {
+        self.0.read_snapshot_part(digest, chunk_index)
+    }
+}
+
 /// Returns a complete response frame of at most `max_frame_bytes`. It says `Missing` if the data is unavailable.
 pub fn build_history_response(
     reader: &dyn HistoryReader,
@@ -28,7 +45,9 @@ pub fn build_history_response(
     max_frame_bytes: usize,
 ) -> Bytes {
     let mut frame = encode(&(RESPONSE_FRAME_TAG, request_id, true));
-    match request.into() {
+    let request: SyncRequest = request.into();
+    let reader = if request.allows_unconfirmed() { reader } else { &ConfirmedHistory(reader) };
+    match request {
         SyncRequest::History(HistoryRequest::Headers { first_height }) => {
             append_headers(&mut frame, reader, first_height, max_frame_bytes);
         }
@@ -50,7 +69,7 @@ pub fn build_history_response(
         SyncRequest::RecordDigests { last_height, .. } => {
             append_record_digests(&mut frame, reader, last_height)
         }
-        SyncRequest::RetainedBlocks { height, first_item } => {
+        SyncRequest::RetainedBlocks { height, first_item, .. } => {
             append_retained_blocks(&mut frame, reader, height, first_item)
         }
         SyncRequest::EpochProof { .. } | SyncRequest::Artifact { .. } => {}

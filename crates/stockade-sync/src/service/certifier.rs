@@ -34,8 +34,10 @@ pub struct SnapshotOffer {
 /// What the sender can serve. It replaces the previous inventory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Inventory {
-    /// The lowest height that is not pruned.
+    /// The lowest height that is neither pruned nor unconfirmed.
     pub first_height: u64,
+    /// The number of blocks below `first_height` that the sender stores with unconfirmed records.
+    pub unconfirmed_count: u64,
     /// `false` if the sender is configured to take none.
     pub takes_snapshots: bool,
     /// Whether the sender has only its reserve of disk space left.
@@ -88,6 +90,7 @@ pub(crate) struct Certifier {
     /// Loaded at the start, and not yet verified under `epoch`.
     loaded_offers: Vec<SnapshotOffer>,
     first_height: u64,
+    unconfirmed_count: u64,
     takes_snapshots: bool,
     is_space_low: bool,
     space_report: SpaceReport,
@@ -111,6 +114,12 @@ impl Certifier {
 
     pub fn set_first_height(&mut self, first_height: u64) {
         if std::mem::replace(&mut self.first_height, first_height) != first_height {
+            self.informed = MemberSet::EMPTY;
+        }
+    }
+
+    pub fn set_unconfirmed_count(&mut self, unconfirmed_count: u64) {
+        if std::mem::replace(&mut self.unconfirmed_count, unconfirmed_count) != unconfirmed_count {
             self.informed = MemberSet::EMPTY;
         }
     }
@@ -353,6 +362,7 @@ impl Certifier {
     pub fn create_inventory(&self) -> Inventory {
         Inventory {
             first_height: self.first_height,
+            unconfirmed_count: self.unconfirmed_count,
             takes_snapshots: self.takes_snapshots,
             is_space_low: self.is_space_low,
             space_report: self.space_report,
@@ -373,6 +383,9 @@ impl Certifier {
         Availability {
             holders: self.select_peers(|inventory| inventory.first_height <= height),
             non_holders: self.select_peers(|inventory| inventory.first_height > height),
+            pruners: self.select_peers(|inventory| {
+                inventory.first_height.saturating_sub(inventory.unconfirmed_count) > height
+            }),
         }
     }
 

@@ -46,6 +46,10 @@ pub struct SnapshotSource {
 pub struct StoredHistory {
     /// The lowest height that is not pruned.
     pub first_height: u64,
+    /// The number of blocks from `first_height` on whose records are unconfirmed.
+    pub unconfirmed_count: u64,
+    /// `summary.previous` of the block at `first_height`, if it is known.
+    pub parent_summary: Option<Digest>,
     pub final_height: u64,
     /// Exceeds `final_height` after damage has set the log back.
     pub stored_height: u64,
@@ -55,6 +59,10 @@ pub struct StoredHistory {
 }
 
 impl StoredHistory {
+    pub fn get_first_confirmed_height(&self) -> u64 {
+        self.first_height + self.unconfirmed_count
+    }
+
     /// Returns whether the block at `first_height` is older than the retention period.
     pub fn covers_retention(&self) -> bool {
         self.first_height <= self.expired_height
@@ -174,7 +182,8 @@ pub enum ServiceOutput {
         epoch_proofs: Vec<Arc<EpochProof>>,
         first_index: u64,
     },
-    /// The verified block below the first stored one, or below the previous output of this kind.
+    /// The verified block below the first stored one, or below the previous output of this kind. A confirmed one may
+    /// instead replace the newest unconfirmed block.
     PrependBlock(crate::RepairedBlock),
     /// Emitted on each change.
     Status(SyncStatus),

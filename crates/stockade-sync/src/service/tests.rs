@@ -40,6 +40,7 @@ impl CertifierFixture {
         for peer in 1..=self.2 {
             let inventory = Inventory {
                 first_height: 1,
+                unconfirmed_count: 0,
                 takes_snapshots: true,
                 is_space_low: false,
                 space_report: Default::default(),

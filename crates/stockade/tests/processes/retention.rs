@@ -47,11 +47,36 @@ fn only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup() {
     let restore = "backup restore --config replica-3/config.toml --backup pruned";
     assert_command_fails(&path, restore, "has no snapshots.retention_s");
     run_command(&path, &format!("{restore} --allow-pruned"));
+    // With retention it fetches no earlier block.
+    let config_path = path.join("replica-3/config.toml");
+    let archive_config = fs::read_to_string(&config_path).unwrap();
+    fs::write(&config_path, archive_config.replace("[snapshots]", "[snapshots]\nretention_s = 0")).unwrap();
     group.start_replica(3);
     group.wait_until_ready();
     let output = run_command(&path, "drain --config replica-2/config.toml");
     assert!(output.contains("Do not discard its disk"), "{output}");
     assert!(!is_only_archive(0));
+    assert!(is_only_archive(2));
+
+    // Each archive in turn gets the whole log from the other one.
+    assert!(group.stop_replica(3, Signal::SIGTERM));
+    fs::write(&config_path, archive_config).unwrap();
+    group.start_replica(3);
+    wait_until("replica 3 has fetched the earlier blocks", || !is_only_archive(2));
+    group.wait_until_ready();
+    let fetch_first_message =
+        |group: &Group| group.get(2, "/v1/messages?from_index=0&limit=1").1["messages"][0].clone();
+    let expected = fetch_first_message(&group);
+    assert!(expected.is_object());
+    run_command(&path, "backup create --config replica-3/config.toml --output-directory fetched");
+    for restore in [None, Some("backup restore --config replica-2/config.toml --backup fetched")] {
+        assert!(group.stop_replica(2, Signal::SIGTERM));
+        fs::remove_dir_all(path.join("replica-2/data")).unwrap();
+        restore.map(|command| run_command(&path, command));
+        group.start_replica(2);
+        group.wait_until_ready();
+        wait_until("replica 2 serves the first message", || fetch_first_message(&group) == expected);
+    }
 }
 
 #[test]

@@ -9,7 +9,8 @@ use stockade_types::*;
 use super::fixture::{History, MAX_FRAME_BYTES};
 use crate::{
     history::{
-        encoding::{BLOCKS_PER_CERTIFICATE, RecordDigests},
+        encoding::{BLOCKS_PER_CERTIFICATE, RecordDigests, RetainedItem},
+        record_parts,
         serving::RESPONSE_PREFIX_BYTES,
     },
     *,
@@ -84,6 +85,13 @@ impl Fixture {
             let first_height = height + 1 - self.prepended.len() as u64;
             let stored = StoredHistory {
                 first_height,
+                unconfirmed_count: self
+                    .prepended
+                    .iter()
+                    .filter(|stored| stored.block.is_unconfirmed())
+                    .count() as u64,
+                parent_summary: (self.history.read_final_block(first_height - 1))
+                    .map(|block| block.summary.compute_digest()),
                 final_height: height,
                 stored_height: height,
                 expired_height: 0,
@@ -105,7 +113,12 @@ impl Fixture {
             }
             while let Some(event) = self.catch_up.poll_event() {
                 match event {
-                    SyncEvent::Service(ServiceOutput::PrependBlock(block)) => self.prepended.push(block),
+                    SyncEvent::Service(ServiceOutput::PrependBlock(block)) => {
+                        match self.prepended.get_mut((height - block.block.header.height) as usize) {
+                            Some(stored) => *stored = block,
+                            None => self.prepended.push(block),
+                        }
+                    }
                     SyncEvent::Service(ServiceOutput::Status(status)) => {
                         (self.blocker, self.is_only_archive) = (status.blocker, status.is_only_archive)
                     }
@@ -296,9 +309,8 @@ fn group_space_is_low_only_while_f_plus_one_peers_state_it() {
     }
 }
 
-/// Two of seven members are down, two have pruned the block, and two serve it. Its record needs three equal digests.
+/// Two of seven members are down, two have pruned the block, and two serve it.
 #[test]
-#[should_panic(expected = "the replica is not ready although a quorum runs")]
 fn becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block() {
     let mut history = History::new(7);
     history.append_blocks(1, 0, 0, 1);
@@ -309,11 +321,127 @@ fn becomes_ready_while_f_members_are_down_and_f_hold_the_next_retained_block() {
 
 /// Five of the six peers have pruned the block, and an archive serves it.
 #[test]
-#[should_panic(expected = "the replica lacks a block that an archive serves")]
 fn archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive() {
     let mut history = History::new(7);
     history.append_blocks(1, 2, 100, 1);
     let mut fixture = Fixture::from_snapshot(history, &[2, 2, 2, 2, 2, 1]);
     fixture.run_steps(100, |_, _, body| body);
     assert!(fixture.prepended.len() == 1, "the replica lacks a block that an archive serves");
+}
+
+#[test]
+fn confirms_the_blocks_of_one_holder_once_f_plus_one_respond() {
+    let mut fixture = Fixture::from_snapshot(create_history(), &[1; 6]);
+    fixture.run_steps(400, |peer, _, body| body.filter(|_| peer == 3));
+    assert!(fixture.catch_up.has_retained_history());
+    assert!(fixture.prepended.iter().all(|stored| stored.block.is_unconfirmed()));
+    for _ in 0..30 {
+        fixture.run_steps(1, |_, _, body| body);
+        assert!(fixture.catch_up.has_retained_history());
+    }
+    fixture.assert_history_is_restored();
+    assert!(fixture.blamed.is_empty());
+}
+
+/// One block, which delivers the message of its first batch.
+fn create_history_with_message() -> History {
+    let mut history = History::new(7);
+    history.append_blocks(1, 2, 100, 1);
+    let (block, batches) = &mut history.blocks[0];
+    let block = Arc::make_mut(block);
+    let id = Batch::decode(block.header.group_id, batches[0].clone()).unwrap().messages[0].get_id();
+    block.messages.push(DeliveredMessage { id, expires_at_ms: 0, batch_index: 0, entry_index: 0 });
+    (block.summary.message_count, block.summary.root) = (1, MerkleTree::from_leaves(vec![id]).get_root());
+    history
+}
+
+fn serve_body(history: &History, request: SyncRequest) -> Option<Bytes> {
+    let frame = build_history_response(history, 0, request, MAX_FRAME_BYTES);
+    Some(frame.slice(RESPONSE_PREFIX_BYTES..)).filter(|body| !body.is_empty())
+}
+
+#[test]
+fn refuses_a_false_record_of_one_holder_and_fetches_from_the_next() {
+    let edits: [fn(&mut FinalBlock, &mut Vec<Bytes>); 9] = [
+        |block, _| block.header.timestamp_ms += 1,
+        |block, _| block.summary.first_index += 1,
+        |block, _| block.messages.clear(),
+        |block, _| block.messages[0].batch_index = 1,
+        |block, _| block.messages[0].batch_index = u32::MAX,
+        |block, _| block.messages[0].expires_at_ms = 1,
+        |block, _| block.records.push((ReplicaId::from_index(1), Bytes::new())),
+        |block, _| block.next_epoch = Some(History::new(7).group.membership.epoch.clone()),
+        |block, batches| _ = (block.batches.pop(), batches.pop()),
+    ];
+    for (index, edit) in edits.into_iter().enumerate() {
+        let mut false_history = create_history_with_message();
+        let (block, batches) = &mut false_history.blocks[0];
+        // The certificate states the summary from before the message was added.
+        let expected = FinalBlock { certificate: None, ..block.to_unconfirmed() };
+        edit(Arc::make_mut(block), batches);
+        let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 1, 2, 2, 2, 2]);
+        fixture.run_steps(
+            150,
+            |peer, request, body| if peer == 1 { serve_body(&false_history, request) } else { body },
+        );
+        assert_eq!(*fixture.prepended[0].block, expected, "index={index}");
+        assert!(fixture.blamed.is_empty());
+    }
+}
+
+#[test]
+fn stops_fetching_a_record_that_exceeds_the_backlog_of_its_header() {
+    let mut block = FinalBlock::clone(&create_history_with_message().blocks[0].0);
+    block.records.push((ReplicaId::from_index(1), vec![0; 40 << 20].into()));
+    let (parts, max_index) = (record_parts::split_record(&block), std::cell::Cell::new(0));
+    let digests = RecordDigests {
+        digests: vec![record_parts::compute_record_digest(&block)],
+        certificates: Vec::new(),
+    };
+    let mut fixture = Fixture::from_snapshot(create_history_with_message(), &[1, 2, 2, 2, 2, 2]);
+    fixture.run_steps(200, |_, request, _| {
+        let SyncRequest::RetainedBlocks { height, first_item: index, .. } = request else {
+            return Some(encode(&digests).into());
+        };
+        max_index.set(max_index.get().max(index));
+        Some(
+            encode(&vec![RetainedItem { height, index, encoding: parts.get(index as usize)?.clone() }])
+                .into(),
+        )
+    });
+    assert_eq!((max_index.get(), fixture.prepended.len()), (64, 0));
+}
+
+#[test]
+fn bounds_the_proofs_if_one_holder_omits_every_certificate() {
+    let mut history = History::new(7);
+    history.append_blocks(1_100, 0, 0, 50);
+    let mut fixture = Fixture::from_snapshot(history, &[1]);
+    fixture.run_steps(200, |_, request, body| {
+        edit_digests(request, body?, |response| response.certificates.clear())
+    });
+    assert_eq!(fixture.prepended.len(), 1_024);
+    fixture.run_steps(200, |_, _, body| body);
+    assert_eq!(fixture.prepended.len(), 1_100);
+}
+
+#[test]
+fn serves_an_unconfirmed_record_only_if_the_request_allows_it() {
+    let (mut history, holder) = (create_history_with_message(), ReplicaId::from_index(1));
+    let create_requests = |allows_unconfirmed| {
+        [
+            SyncRequest::RecordDigests { last_height: 1, holder, allows_unconfirmed },
+            SyncRequest::RetainedBlocks { height: 1, first_item: 0, allows_unconfirmed },
+            HistoryRequest::FinalBlock { height: 1 }.into(),
+            HistoryRequest::RecordPart { height: 1, part_index: 0 }.into(),
+            HistoryRequest::Batches { height: 1, first_entry: 0, entry_count: 1 }.into(),
+        ]
+    };
+    assert!(create_requests(false).into_iter().all(|request| serve_body(&history, request).is_some()));
+    history.blocks[0].0 = Arc::new(history.blocks[0].0.to_unconfirmed());
+    for allows_unconfirmed in [false, true] {
+        let has_bodies =
+            create_requests(allows_unconfirmed).map(|request| serve_body(&history, request).is_some());
+        assert_eq!(has_bodies, [allows_unconfirmed, allows_unconfirmed, false, false, false]);
+    }
 }

@@ -88,14 +88,14 @@ impl History {
             height,
             parent: self.blocks.last().map_or(group_id, |(block, _)| block.summary.block),
             timestamp_ms: height,
-            backlog_bytes: 0,
+            backlog_bytes: chains.iter().flatten().map(|batch| batch.charge_bytes).sum(),
             cut: chains.iter().map(|chain| chain.last().unwrap().to_tip()).collect(),
             next_epoch: next_epoch.as_ref().map(Epoch::compute_digest),
         };
         header.cut.iter().for_each(|tip| self.lane_tips[tip.lane.to_index()] = *tip);
         let digest = header.compute_digest();
         let summary = DeliverySummary {
-            previous: Digest::ZERO,
+            previous: self.blocks.last().map_or(group_id, |(block, _)| block.summary.compute_digest()),
             height,
             block: digest,
             timestamp_ms: height,

@@ -55,10 +55,13 @@ impl Strategy for RequestFlood {
                 (Kind::History, 0) => Some(Artifact::Sync(SyncRequest::RecordDigests {
                     last_height: old_height,
                     holder: target,
+                    allows_unconfirmed: false,
                 })),
-                (Kind::History, 1) => {
-                    Some(Artifact::Sync(SyncRequest::RetainedBlocks { height: old_height, first_item: 0 }))
-                }
+                (Kind::History, 1) => Some(Artifact::Sync(SyncRequest::RetainedBlocks {
+                    height: old_height,
+                    first_item: 0,
+                    allows_unconfirmed: false,
+                })),
                 (Kind::History, _) => {
                     let request =
                         HistoryRequest::Batches { height: old_height, first_entry: 0, entry_count: 1_000 };
