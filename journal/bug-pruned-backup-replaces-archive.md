@@ -9,6 +9,6 @@ Found by a model tester of the operator's tools. Two of four members had no `ret
 
 **Cost.** A script that restores such a backup on purpose needs the option.
 
-**Open.** An empty archive restores a snapshot if no other archive answers at its start, and then has the same gap. That needs the [backfill from one holder](bug-ready-without-retained-history.md).
+**Sibling.** An empty archive restores a snapshot if no other archive answers at its start, and then had the same gap. The [backfill from one holder](bug-ready-without-retained-history.md) closes both gaps.
 
-**Tests.** `only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup`. `archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive` is expected to fail.
+**Tests.** `archive_that_restored_a_snapshot_fetches_the_earlier_blocks_from_one_archive`. `only_archive_is_named_by_a_drain_and_refuses_a_pruned_backup` replaces both archives in turn, on real processes.

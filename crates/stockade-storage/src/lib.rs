@@ -174,6 +174,7 @@ pub fn open_with_snapshots(
     let blocks = Arc::new(BlockStore::open(Disk::open_or_replace(config)?)?);
     let (recovered, replay, appender) = recovery::recover_log_with_snapshots(&blocks, config, read_snapshot)?;
     blocks.recover_unconfirmed_height();
+    blocks.disk.find_bad_sector()?;
     let shared = Arc::new(Shared::new(config.clone(), blocks, Box::new(on_event))?);
     shared.update_space();
     let writer = Writer::start(shared.clone(), appender, lock)?;

@@ -202,11 +202,11 @@ pub fn run_backup(arguments: BackupArguments) -> anyhow::Result<()> {
             let backup = open_backup(&backup, &member.known_epochs)?;
             let report = backup.verify()?;
             let (first_height, height) = (report.first_height, report.certified_height);
-            // An empty replica fetches the history from one holder, but blocks below a stored log need `f + 1`.
+            // An empty replica fetches the history from one holder, but those below a stored log then stay unconfirmed.
             ensure!(
                 first_height == 1 || member.retention_s.is_some() || allow_pruned,
                 "the backup starts at height {first_height}, but the replica has no snapshots.retention_s and must keep \
-                 every block; it could fetch the earlier ones only from f + 1 members. Restore a complete backup, or \
+                 every block; it would be ready before it has the earlier ones. Restore a complete backup, or \
                  start the replica on an empty directory while a member with the complete history runs. \
                  --allow-pruned accepts the gap"
             );
