@@ -130,7 +130,7 @@ pub(crate) fn replay_log(
 }
 
 /// Reads the replica's part of a snapshot up to its deduplication entries, and returns its height and their reader.
-/// Returns `None` unless a stored block follows the snapshot, so one of an abandoned log is never used.
+/// Returns `None` unless a confirmed block follows the snapshot, so one of an abandoned log is never used.
 fn open_snapshot_entries(
     state: impl io::Read,
     reader: &dyn HistoryReader,
@@ -139,8 +139,10 @@ fn open_snapshot_entries(
     let (version, LedgerState { head, .. }, _): (_, _, Governance) =
         borsh::BorshDeserialize::deserialize_reader(&mut unread).ok()?;
     let child = reader.read_final_block(head.height.checked_add(1)?)?;
-    (matches!(version, CHECKPOINT_VERSION) && child.summary.previous == head.summary)
-        .then_some((head.height, unread))
+    (matches!(version, CHECKPOINT_VERSION)
+        && child.summary.previous == head.summary
+        && !child.is_unconfirmed())
+    .then_some((head.height, unread))
 }
 
 /// Writes the replica's part of a snapshot: the ledger state and governance, then the deduplication
