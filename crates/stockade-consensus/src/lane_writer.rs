@@ -1,6 +1,6 @@
 //! Turns admitted messages into the signed batches of the replica's own lanes.
 //!
-//! Invariant: no batch is sealed beyond its lane's window, and no sequence is signed twice in an incarnation.
+//! Invariant: no batch is sealed beyond its lane's window, and no sequence is signed twice under one start id.
 //! Memory: the pending messages and the unordered batches together stay within one window, and large messages wait
 //! for their window within [`MAX_PENDING_LARGE_BYTES`].
 
@@ -180,6 +180,11 @@ impl LaneWriter {
     /// Like [`Self::seal_record`], in the bulk lane.
     pub fn seal_bulk_record(&mut self, record: Bytes) -> Arc<Batch> {
         self.seal_batch(1, BatchContent::Record(record))
+    }
+
+    /// Continues the bulk lane from `final_tip`, under a new start id, so that the two forks are no proof.
+    pub fn rewind_bulk_lane(&mut self, final_tip: LaneTip) {
+        (self.tips[1], self.start_id) = (final_tip, self.start_id.wrapping_add(1).max(1));
     }
 
     /// Drops the oldest large messages that wait for the window, if they expired before `block_time_ms`.

@@ -84,9 +84,13 @@ impl Voter {
     /// Records the incarnation in which this disk votes, and the newest signed batches of its lanes.
     pub fn record_lanes(&mut self, incarnation: u64, lane_tips: [LaneTip; 2]) {
         if self.state.incarnation.replace(incarnation) != Some(incarnation) {
-            self.state.rejoin_nonce = None;
+            (self.state.rejoin_nonce, self.state.lane_tips) = (None, Vec::new());
         }
-        (self.state.lane_tips, self.is_changed) = (lane_tips.to_vec(), true);
+        let highest_tip = self.state.lane_tips.iter().skip(1).copied().max_by_key(|tip| tip.sequence);
+        let abandoned_tip =
+            highest_tip.filter(|tip| *tip != lane_tips[1] && tip.sequence >= lane_tips[1].sequence);
+        (self.state.lane_tips, self.is_changed) =
+            (lane_tips.into_iter().chain(abandoned_tip).collect(), true);
     }
 
     /// Lets this disk vote in its incarnation, and then in the one that a rejoin request with `nonce` starts.

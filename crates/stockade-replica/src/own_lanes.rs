@@ -233,6 +233,22 @@ impl OwnLanes {
                 .is_none_or(|batch| batch.to_parent_tip() != tip)
     }
 
+    /// Abandons the unordered batches of the bulk lane if both lanes have a gap, because no member may have another lane
+    /// for the rejoin requests. Does so again if a block orders the abandoned fork past the end of the new one.
+    fn rewind_bulk_lane(&mut self, orderer: &Orderer, [main_tip, bulk_tip]: [LaneTip; 2]) {
+        let has_both_gaps = self.has_gap_after(main_tip) && self.has_gap_after(bulk_tip);
+        let Some(writer) = &mut self.writer else { return };
+        let signed_tip = writer.get_tips()[1];
+        if (has_both_gaps || (signed_tip != bulk_tip && signed_tip.sequence <= bulk_tip.sequence))
+            && orderer.get_signing_state().rejoin_nonce.is_some()
+            && orderer.get_proposed_tip(bulk_tip.lane) == bulk_tip
+            && self.synced_sequences[1] == signed_tip.sequence
+        {
+            writer.rewind_bulk_lane(bulk_tip);
+            (self.senders[1], self.synced_sequences[1]) = (LaneSender::default(), bulk_tip.sequence);
+        }
+    }
+
     pub fn get_facts(&self, context: &Context, orderer: &Orderer) -> LaneFacts {
         let [unordered_bytes, _] = self.get_unordered_bytes(context, orderer);
         LaneFacts {
@@ -358,6 +374,7 @@ impl OwnLanes {
         mut poll_record: impl FnMut() -> Option<Bytes>,
     ) -> Vec<Arc<Batch>> {
         let (now, [main_tip, bulk_tip]) = (context.now.instant, get_final_tips(context, orderer));
+        self.rewind_bulk_lane(orderer, [main_tip, bulk_tip]);
         let has_main_gap = self.has_gap_after(main_tip);
         let max_bulk_offset = match now < self.late_sealing_until {
             true => orderer.get_proposed_tip(bulk_tip.lane).offset + self.max_unproposed_bulk_bytes,

@@ -185,8 +185,8 @@ impl SigningGuard {
             block.epoch >= state.epoch.max(incarnation) && Some(block) > covered
         };
         let is_batch_uncovered = |batch: &BatchStatement| {
-            let covered_sequence =
-                state.lane_tips.iter().find(|tip| tip.lane == batch.lane).map_or(0, |tip| tip.sequence);
+            let tips = state.lane_tips.iter().filter(|tip| tip.lane == batch.lane);
+            let covered_sequence = tips.map(|tip| tip.sequence).max().unwrap_or(0);
             batch.incarnation >= incarnation
                 && (Some(batch.incarnation), batch.sequence) > (state.incarnation, covered_sequence)
         };
@@ -300,11 +300,16 @@ fn get_signed_tips(orderer: &Orderer, member: &Member) -> Option<[LaneTip; 2]> {
     let state = orderer.get_signing_state();
     let final_tips = LaneId::both_of(member.replica).map(|lane| orderer.get_final_tip(lane));
     if state.incarnation == Some(member.incarnation) {
-        let tips: [LaneTip; 2] = state.lane_tips.clone().try_into().ok()?;
+        let (&tips, abandoned_tips) = state.lane_tips.split_first_chunk()?;
+        let is_abandoned = |final_tip: &LaneTip| {
+            abandoned_tips.iter().any(|tip| tip.lane == final_tip.lane && tip.sequence >= final_tip.sequence)
+        };
         // A final batch that the state does not cover was signed by another copy of this disk.
         tips.iter()
             .zip(&final_tips)
-            .all(|(tip, final_tip)| tip.sequence > final_tip.sequence || tip == final_tip)
+            .all(|(tip, final_tip)| {
+                tip.sequence > final_tip.sequence || tip == final_tip || is_abandoned(final_tip)
+            })
             .then_some(tips)
     } else {
         // A disk that was just initialized has no nonce, like a member that an operator added.

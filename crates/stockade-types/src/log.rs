@@ -26,7 +26,8 @@ pub struct SigningState {
     pub prepared: Option<Arc<PrepareCertificate>>,
     /// The highest view of `epoch` for which a leave vote was signed.
     pub leave_view: Option<u64>,
-    /// The newest signed batch of each own lane that has one.
+    /// The newest signed batch of each own lane that has one. A third entry is the highest batch of an abandoned fork of
+    /// the bulk lane, until the lane has a higher one.
     pub lane_tips: Vec<LaneTip>,
 }
 

@@ -380,9 +380,55 @@ fn lanes_restart_although_every_member_lost_an_unordered_batch() -> TestResult {
 }
 
 #[test]
-#[should_panic(expected = "has no receipt")]
 fn lanes_restart_although_every_lane_lost_an_unordered_batch() {
     check_lost_batches(&[0, 1, 2, 3], 2).unwrap();
+}
+
+/// Every lane loses eight batches. The other members hold the last, which the rewound lanes do not reach.
+#[test]
+fn members_keep_their_votes_in_a_restart_after_rewinding_their_bulk_lanes() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    let get_state = |simulation: &Simulation, host| simulation.get_disk(host).signing_state.clone().unwrap();
+    for host in 0..4 {
+        let (mut state, mut records) = (get_state(&simulation, host), Vec::new());
+        for tip in &mut state.lane_tips {
+            let batch = seal_chain(&mut simulation, host, *tip, [16; 8]).pop().unwrap();
+            *tip = batch.to_tip();
+            records.push(LogRecord::Batch(batch.into()));
+        }
+        simulation.write_disk(host, Vec::new(), state);
+        for peer in (0..4).filter(|&peer| peer != host) {
+            simulation.write_disk(peer, records.clone(), get_state(&simulation, peer));
+        }
+    }
+    (0..4).try_for_each(|host| simulation.apply_fault(Fault::Restart(host)))?;
+    simulation.run_until(Duration::from_secs(30), |simulation| {
+        (0..4).filter(|&host| get_state(simulation, host).lane_tips.len() == 3).count() >= 2
+    })?;
+    assert_eq!(get_epoch_number(&simulation), 0);
+    cycle_power(&mut simulation, 0..4)?;
+    simulation.verify_recovery()?;
+    (0..4).try_for_each(|host| save_message(&mut simulation, host).map(drop))
+}
+
+#[test]
+fn member_keeps_its_vote_if_the_abandoned_fork_of_its_bulk_lane_is_final() -> TestResult {
+    let mut simulation = start_steady_group(create_idle_config(4))?;
+    let lane = stockade_types::LaneId::bulk_of(to_replica(2));
+    let parent = get_final_tip(&simulation, lane);
+    let message = simulation.create_message(100_000, LIFETIME);
+    simulation.submit_message(2, message);
+    simulation.run_until(TIMEOUT, |simulation| get_final_tip(simulation, lane) != parent)?;
+    simulation.run_for(Duration::from_secs(2))?;
+    [2, 3].into_iter().try_for_each(|host| simulation.apply_fault(Fault::Crash(host)))?;
+    let mut state = simulation.get_disk(2).signing_state.clone().unwrap();
+    state.lane_tips.insert(1, seal_chain(&mut simulation, 2, parent, [16])[0].to_tip());
+    state.rejoin_nonce = Some(Digest([1; 32]));
+    simulation.write_disk(2, Vec::new(), state);
+    simulation.apply_fault(Fault::Restart(2))?;
+    simulation.run_for(Duration::from_secs(10))?;
+    save_message(&mut simulation, 2).map(drop)
 }
 
 /// Only host 6 has the proposals that the copy lacks, and it is unreachable when the leader starts.
