@@ -25,6 +25,13 @@ const RESTORED_HEIGHT: u64 = 0;
 /// The key, the expiry, the lane's owner and the low 32 bits of the index.
 type SnapshotEntry = (Key, u64, ReplicaId, u32);
 
+/// The encoded size of a [`SnapshotEntry`].
+const SNAPSHOT_ENTRY_BYTES: u64 = 29;
+
+/// The peak memory per live message. A restore holds the old table, the new one and the encoded entries. Storing those,
+/// or reading them at a start, holds at most three such tables or encodings too.
+pub const PEAK_DEDUPLICATION_ENTRY_BYTES: u64 = 2 * crate::DEDUPLICATION_ENTRY_BYTES + SNAPSHOT_ENTRY_BYTES;
+
 /// The state after a block, on which its child builds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LedgerHead {

@@ -16,7 +16,7 @@ use crate::{
     earlier_log::EarlierLog,
     eviction::{self, EVICTION_INTERVAL_BYTES, REWRITE_DISTANCE_BYTES},
     height_index::HeightEntry,
-    manifest::{Manifest, get_batch_key},
+    manifest::{CheckpointLocation, CheckpointPrefix, Manifest, get_batch_key},
     record::{Location, MAX_RECORD_BODY_BYTES, RecordKind},
     segments::Segment,
 };
@@ -124,8 +124,11 @@ impl Appender {
             }
             LogRecord::Final(block) => self.append_final_block(block, false)?,
             LogRecord::Checkpoint(checkpoint) => {
-                let location = self.append_body(RecordKind::Checkpoint, &[&encode(&checkpoint)])?;
-                self.manifest.add_checkpoint(&checkpoint, location);
+                let Checkpoint { height, replay_from_height, ref state } = *checkpoint;
+                let prefix =
+                    encode(&CheckpointPrefix { height, replay_from_height, state_bytes: state.len() as u32 });
+                let location = self.append_body(RecordKind::Checkpoint, &[&prefix, state])?;
+                self.manifest.add_checkpoint(CheckpointLocation { height, replay_from_height, location });
             }
         }
         Ok(())

@@ -7,7 +7,7 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use stockade_types::{Batch, Checkpoint, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Proposal};
+use stockade_types::{Batch, Digest, EpochProof, FinalBlock, LaneId, LaneTip, Proposal};
 
 use crate::{
     block_store::StoredBlock,
@@ -29,6 +29,22 @@ pub struct CheckpointLocation {
     pub height: u64,
     pub replay_from_height: u64,
     pub location: Location,
+}
+
+/// The encoding of a [`stockade_types::Checkpoint`] up to its state, which can be too large to copy.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct CheckpointPrefix {
+    pub height: u64,
+    pub replay_from_height: u64,
+    pub state_bytes: u32,
+}
+
+impl CheckpointPrefix {
+    /// Returns the prefix and the state.
+    pub fn split_body(mut body: &[u8]) -> Option<(Self, &[u8])> {
+        let prefix = Self::deserialize(&mut body).ok()?;
+        (prefix.state_bytes as usize == body.len()).then_some((prefix, body))
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -93,16 +109,15 @@ impl Manifest {
         self.epoch_proofs.insert(proof.epoch.number, proof);
     }
 
-    pub fn add_checkpoint(&mut self, checkpoint: &Checkpoint, location: Location) {
-        let Checkpoint { height, replay_from_height, .. } = *checkpoint;
+    pub fn add_checkpoint(&mut self, checkpoint: CheckpointLocation) {
         if self.checkpoints.len() >= MAX_CHECKPOINTS {
             let mut indexes = 0..;
             self.checkpoints.retain(|_| {
                 indexes.next().is_some_and(|index| index % 2 == 0 || index >= MAX_CHECKPOINTS / 2)
             });
         }
-        self.checkpoints.retain(|other| other.height != height);
-        self.checkpoints.push(CheckpointLocation { height, replay_from_height, location });
+        self.checkpoints.retain(|other| other.height != checkpoint.height);
+        self.checkpoints.push(checkpoint);
         self.checkpoints.sort_unstable_by_key(|checkpoint| checkpoint.height);
     }
 
@@ -124,7 +139,11 @@ impl Manifest {
             RecordKind::Proposal => {
                 self.add_proposal(borsh::from_slice::<Proposal>(body).ok()?.header.height, location);
             }
-            RecordKind::Checkpoint => self.add_checkpoint(&borsh::from_slice(body).ok()?, location),
+            RecordKind::Checkpoint => {
+                let (CheckpointPrefix { height, replay_from_height, .. }, _) =
+                    CheckpointPrefix::split_body(body)?;
+                self.add_checkpoint(CheckpointLocation { height, replay_from_height, location });
+            }
             RecordKind::EpochProof => self.add_epoch_proof(borsh::from_slice(body).ok()?),
             RecordKind::Final => {
                 let stored = borsh::from_slice::<StoredBlock>(body).ok()?;

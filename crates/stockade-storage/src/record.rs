@@ -11,7 +11,7 @@ use std::ops::ControlFlow;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::disk::{AttachedFile, Disk};
+use crate::disk::{AttachedFile, Disk, SECTOR_BYTES};
 
 pub const RECORD_HEADER_BYTES: usize = 16;
 pub const MAX_RECORD_BODY_BYTES: usize = 1 << 30;
@@ -49,6 +49,8 @@ pub fn encode_record(
     parts: &[&[u8]],
 ) -> Location {
     let start = buffer.len();
+    // With room for the padding, a large record does not double the buffer.
+    buffer.reserve(RECORD_HEADER_BYTES + parts.iter().map(|part| part.len()).sum::<usize>() + SECTOR_BYTES);
     buffer.extend_from_slice(&[0; RECORD_HEADER_BYTES]);
     parts.iter().for_each(|part| buffer.extend_from_slice(part));
     let (header, body) = buffer[start..].split_at_mut(RECORD_HEADER_BYTES);

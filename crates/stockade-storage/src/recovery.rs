@@ -23,7 +23,7 @@ use crate::{
     error::IoContext,
     eviction,
     height_index::HeightEntry,
-    manifest::Manifest,
+    manifest::{CheckpointLocation, CheckpointPrefix, Manifest},
     record::RecordKind,
     segments::Segment,
 };
@@ -130,8 +130,7 @@ pub fn recover_log_with_snapshots(
     let unreplayed_headers = read_unreplayed_headers(blocks, &manifest, final_height);
     let unreplayed_checkpoints = (manifest.checkpoints.iter().rev())
         .take_while(|stored| stored.height > final_height)
-        .filter_map(|stored| blocks.segments.read_record(stored.location, RecordKind::Checkpoint))
-        .filter_map(|body| borsh::from_slice(&body).ok())
+        .filter_map(|stored| read_checkpoint(blocks, stored))
         .take(1)
         .collect();
     let batches = read_pending_batches(blocks, config, &mut manifest);
@@ -251,6 +250,12 @@ fn lacks_epoch_proof(blocks: &BlockStore, manifest: &Manifest, height: u64) -> b
     adjacent_blocks.any(|stored| !has_epoch_proofs(manifest, stored.block.header.epoch))
 }
 
+fn read_checkpoint(blocks: &BlockStore, stored: &CheckpointLocation) -> Option<Checkpoint> {
+    let body = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)?;
+    let (CheckpointPrefix { height, replay_from_height, .. }, state) = CheckpointPrefix::split_body(&body)?;
+    Some(Checkpoint { height, replay_from_height, state: body.slice_ref(state) })
+}
+
 /// Returns the newest checkpoint whose replay range is intact, and the height up to which its successors are.
 fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<Checkpoint>>, u64) {
     let mut final_height = manifest.stored_height;
@@ -272,8 +277,7 @@ fn choose_replay_range(blocks: &BlockStore, manifest: &Manifest) -> (Option<Arc<
         };
         if stored.height <= final_height
             && is_proven()
-            && let Some(body) = blocks.segments.read_record(stored.location, RecordKind::Checkpoint)
-            && let Ok(checkpoint) = borsh::from_slice(&body)
+            && let Some(checkpoint) = read_checkpoint(blocks, stored).map(Arc::new)
         {
             verify_from(stored.replay_from_height, &mut final_height);
             if stored.height <= final_height && !lacks_epoch_proof(blocks, manifest, stored.height) {

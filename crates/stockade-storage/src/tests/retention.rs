@@ -6,7 +6,10 @@ use bytes::Bytes;
 use stockade_types::{Checkpoint, LogRecord};
 
 use super::{fixture::*, history::History, run_seeds};
-use crate::{IdLookup, ReadError, StorageConfig, StorageEvent};
+use crate::{
+    IdLookup, ReadError, StorageConfig, StorageEvent, block_store::BlockStore, disk::Disk,
+    recovery::recover_log,
+};
 
 fn wait_for_space_signal(fixture: &Fixture) -> bool {
     match fixture.events.recv_timeout(TIMEOUT).unwrap() {
@@ -141,6 +144,26 @@ fn frees_space_although_segment_bytes_exceeds_the_available_space() {
         }
         wait_until("the oldest blocks are pruned", || fixture.reader.get_first_height() == 280);
     }
+}
+
+#[test]
+fn holds_one_copy_of_a_checkpoint_to_store_or_recover_it() {
+    let (history, directory) = (History::generate(1, 1), create_directory());
+    let config = create_config(directory.path(), &history);
+    let checkpoint =
+        Arc::new(Checkpoint { height: 0, replay_from_height: 1, state: vec![1; 8 << 20].into() });
+    crate::initialize(&config).unwrap();
+    let recover_log = || {
+        let blocks = BlockStore::open(Disk::open(&config).unwrap()).unwrap();
+        recover_log(&Arc::new(blocks), &config).unwrap()
+    };
+    let allocations = allocation_counter::measure(|| {
+        let (_, _, mut appender) = recover_log();
+        appender.append_record(LogRecord::Checkpoint(checkpoint.clone())).unwrap();
+        appender.sync_records(None).unwrap();
+        assert!(recover_log().0.checkpoint == Some(checkpoint.clone()));
+    });
+    assert!(allocations.bytes_max < 10 << 20, "{allocations:?}");
 }
 
 /// Without a checkpoint, nothing states the lanes and the live messages from which a replay could start.

@@ -77,7 +77,9 @@ impl PartialSnapshot {
     }
 
     fn read_replica_state(&self) -> io::Result<Bytes> {
-        let (replica_bytes, mut state) = (self.manifest.replica_bytes as usize, Vec::new());
+        let replica_bytes = self.manifest.replica_bytes as usize;
+        let stored_bytes = replica_bytes.min(self.file.metadata()?.len() as usize);
+        let mut state = Vec::with_capacity(stored_bytes + SNAPSHOT_CHUNK_BYTES);
         for index in 0..replica_bytes.div_ceil(SNAPSHOT_CHUNK_BYTES) as u32 {
             state.extend(self.read_chunk(index)?);
         }
