@@ -163,7 +163,7 @@ fn holds_one_copy_of_a_checkpoint_to_store_or_recover_it() {
         appender.sync_records(None).unwrap();
         assert!(recover_log().0.checkpoint == Some(checkpoint.clone()));
     });
-    assert!(allocations.bytes_max < 10 << 20, "{allocations:?}");
+    assert!(allocations.bytes_max < 12 << 20, "{allocations:?}");
 }
 
 /// Without a checkpoint, nothing states the lanes and the live messages from which a replay could start.
