@@ -12,9 +12,12 @@ It skips a snapshot with a damaged chunk in the replica's state, and one whose s
 
 **Tests.** `restored_ledger_stays_within_the_declared_deduplication_bytes`, `opens_the_intact_replica_states_below_a_height_newest_first`. The rolling replacement still passes on real processes.
 
-## Open: the peak while a checkpoint is loaded
+## The peak while a checkpoint is loaded
 
-As in `66b9789`, a restore reads the whole replica state into one buffer, builds the new table beside the old one, and encodes the buffer again as one log record.
-A restart reads that record whole. The buffers are then freed, but `MemoryBudget` does not count them.
-A fix needs `Checkpoint::state` to be streamed through state sync, storage and recovery; it was not attempted.
-`restore_peaks_within_the_declared_deduplication_bytes` is an expected failure. It measures one buffer and the table against that component, not a process against the whole cap.
+As in `66b9789`, a restore read the replica state into a growing buffer, built the new table beside the old one, and copied the buffer twice more to store it. A start could hold three such buffers and two tables. `MemoryBudget` counted one table.
+
+**Fix.** Storage writes and reads a checkpoint with one buffer, and a start frees the unreplayed checkpoints before it builds the table. At most three tables or buffers then exist together, and `deduplication_bytes` counts them: 97 bytes per live message.
+
+**Cost.** The declared cap grows by 120 MiB at the default `max_live_messages`, further from its target of 768 MiB; no replica uses more. Streaming the state through state sync, the log's record format and recovery would avoid that, and was not built.
+
+**Tests.** `restore_peaks_within_the_declared_deduplication_bytes`, which now includes the replaced table, and `holds_one_copy_of_a_checkpoint_to_store_or_recover_it`. They measure components, not a process.

@@ -45,21 +45,25 @@ pub(crate) fn create_snapshot_source(ledger: &Ledger, governance: &Governance) -
     SnapshotSource { height, state, replay_from_height }
 }
 
+/// Reads a checkpoint's state up to its deduplication entries.
+fn read_state(unread: &mut impl io::Read) -> Option<(LedgerState, Governance)> {
+    let (version, state, governance) = borsh::BorshDeserialize::deserialize_reader(unread).ok()?;
+    matches!(version, CHECKPOINT_VERSION).then_some((state, governance))
+}
+
 /// The checkpoint of a snapshot ends with the deduplication table.
 pub(crate) fn decode_checkpoint(checkpoint: &Checkpoint) -> Result<(Ledger, Governance), StartError> {
     let mut unread = &checkpoint.state[..];
-    match borsh::BorshDeserialize::deserialize(&mut unread) {
-        Ok((CHECKPOINT_VERSION, state, governance)) => {
-            Ledger::restore(state, Governance::has_current_rules(&governance), unread).zip(Some(governance))
-        }
-        _ => None,
-    }
-    .ok_or(StartError::Checkpoint(checkpoint.height))
+    read_state(&mut unread)
+        .and_then(|(state, governance)| {
+            Ledger::restore(state, governance.has_current_rules(), unread).zip(Some(governance))
+        })
+        .ok_or(StartError::Checkpoint(checkpoint.height))
 }
 
 fn decode_head(checkpoint: &Checkpoint) -> Option<CheckpointHead> {
-    let (ledger, governance) = decode_checkpoint(checkpoint).ok()?;
-    let (next_epoch, head) = (governance.build_proposal_report().epoch, ledger.get_head());
+    let (LedgerState { head, .. }, governance) = read_state(&mut &checkpoint.state[..])?;
+    let next_epoch = governance.build_proposal_report().epoch;
     Some(CheckpointHead {
         next_epoch,
         height: head.height,
@@ -80,9 +84,12 @@ pub(crate) struct ReplayedLog {
 
 pub(crate) fn replay_log(
     known_epochs: &EpochChain,
-    recovered: &RecoveredState,
+    recovered: &mut RecoveredState,
     blocks: impl Iterator<Item = Arc<FinalBlock>>,
 ) -> Result<ReplayedLog, StartError> {
+    // Their deduplication entries are freed before the table is built.
+    let heads: Vec<_> =
+        std::mem::take(&mut recovered.unreplayed_checkpoints).iter().filter_map(decode_head).collect();
     let genesis = known_epochs.get_genesis();
     let (mut ledger, governance) = match &recovered.checkpoint {
         Some(checkpoint) => decode_checkpoint(checkpoint)?,
@@ -119,7 +126,8 @@ pub(crate) fn replay_log(
     (recovered.unreplayed_headers.iter().try_for_each(|header| known_epochs.check_header(header)))
         .map_err(StartError::AbandonedLog)?;
     // Earlier releases left such files behind in a log that they had recovered, and that log must still open.
-    let unreplayed_heads: Vec<_> = (recovered.unreplayed_checkpoints.iter().filter_map(decode_head))
+    let unreplayed_heads: Vec<_> = heads
+        .into_iter()
         .filter(|head| {
             head.next_epoch >= epochs.get_newest().epoch.number && epochs.check_checkpoint_head(head).is_ok()
         })
@@ -136,13 +144,9 @@ fn open_snapshot_entries(
     reader: &dyn HistoryReader,
 ) -> Option<(u64, impl io::BufRead)> {
     let mut unread = io::BufReader::new(state);
-    let (version, LedgerState { head, .. }, _): (_, _, Governance) =
-        borsh::BorshDeserialize::deserialize_reader(&mut unread).ok()?;
+    let (LedgerState { head, .. }, _) = read_state(&mut unread)?;
     let child = reader.read_final_block(head.height.checked_add(1)?)?;
-    (matches!(version, CHECKPOINT_VERSION)
-        && child.summary.previous == head.summary
-        && !child.is_unconfirmed())
-    .then_some((head.height, unread))
+    (child.summary.previous == head.summary && !child.is_unconfirmed()).then_some((head.height, unread))
 }
 
 /// Writes the replica's part of a snapshot: the ledger state and governance, then the deduplication

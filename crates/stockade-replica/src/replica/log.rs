@@ -34,12 +34,12 @@ impl Replica {
     pub fn start(
         now: Now,
         config: ReplicaConfig,
-        recovered: RecoveredState,
+        mut recovered: RecoveredState,
         replay: impl Iterator<Item = Arc<FinalBlock>>,
     ) -> Result<Self, StartError> {
         let ReplicaConfig { replica: id, key, epochs: mut known_epochs, seed, is_first_start } = config;
         let ReplayedLog { ledger, governance, epochs, newest_certificates, unreplayed_heads } =
-            replay_log(&known_epochs, &recovered, replay)?;
+            replay_log(&known_epochs, &mut recovered, replay)?;
         epochs
             .get_proofs()
             .iter()

@@ -15,7 +15,9 @@ fn measure_restore() -> AllocationInfo {
             let (key, expires_at_ms) = (u128::from(index), u64::from(index % 10_000));
             encode(&(key, expires_at_ms, ReplicaId::from_index(0), index))
         };
-        let entries: Box<[u8]> = (0..ENTRY_COUNT).flat_map(encode_entry).collect();
+        // The server also allocates the buffer once.
+        let mut entries = Vec::with_capacity(ENTRY_COUNT as usize * encode_entry(0).len());
+        entries.extend((0..ENTRY_COUNT).flat_map(encode_entry));
         ledger = Ledger::restore(LedgerState::from_group_id(Digest::ZERO), true, &entries);
     });
     assert_eq!(ledger.unwrap().get_live_message_count(), u64::from(ENTRY_COUNT));
