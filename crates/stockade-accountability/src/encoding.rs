@@ -25,6 +25,7 @@ impl BorshSerialize for Governance {
             check_budgets,
             deadline_ms,
             liable_epochs,
+            signing_ids,
             limited: _,
         } = self;
         if self.has_current_rules() {
@@ -32,7 +33,8 @@ impl BorshSerialize for Governance {
         }
         (epoch, members, removed, sanctions, schedule, check_budgets, deadline_ms).serialize(writer)?;
         if self.has_current_rules() {
-            (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs).serialize(writer)?;
+            (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs, signing_ids)
+                .serialize(writer)?;
             schedule.proposals.values().try_for_each(|open| open.confirmations.serialize(writer))?;
         }
         Ok(())
@@ -58,11 +60,16 @@ impl BorshDeserialize for Governance {
             check_budgets,
             deadline_ms,
             liable_epochs: Default::default(),
+            signing_ids: Default::default(),
             limited,
         };
         if state.has_current_rules() {
-            (state.schedule.joins, state.schedule.newest_learner_proposal, state.liable_epochs) =
-                BorshDeserialize::deserialize_reader(reader)?;
+            (
+                state.schedule.joins,
+                state.schedule.newest_learner_proposal,
+                state.liable_epochs,
+                state.signing_ids,
+            ) = BorshDeserialize::deserialize_reader(reader)?;
             for open in state.schedule.proposals.values_mut() {
                 open.confirmations = BorshDeserialize::deserialize_reader(reader)?;
             }

@@ -2,13 +2,14 @@
 //!
 //! Invariant: the state depends only on the final blocks; the only clock is the block timestamp.
 //! Memory: three complaints per ordered pair of members, and O(1) proposals, requests and sanctions per replica id.
+//! Each recovery adds one signing id.
 
 use std::{cell::LazyCell, collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use stockade_types::{
-    BlockHeader, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, Member, MemberSet, Membership, PublicKey,
-    RULES_VERSION, Record, ReplicaId, Thresholds,
+    BlockHeader, Digest, Epoch, EpochChain, FORMAT_VERSION, KeptBlock, Member, MemberSet, Membership,
+    PublicKey, RULES_VERSION, Record, ReplicaId, Thresholds,
 };
 
 use crate::{
@@ -37,6 +38,9 @@ pub struct Governance {
     pub(crate) deadline_ms: u64,
     /// For a member that has rejoined under the current rules, the first epoch for whose proofs it is still liable.
     pub(crate) liable_epochs: BTreeMap<ReplicaId, u64>,
+    /// The signing id of each epoch that changed it. A checkpoint thereby names its history, although a recovery reuses
+    /// epoch numbers.
+    pub(crate) signing_ids: BTreeMap<u64, Digest>,
     /// Derived from the tallies, so it is not part of the stored format.
     pub(crate) limited: MemberSet,
 }
@@ -53,6 +57,7 @@ impl Governance {
             check_budgets: BTreeMap::new(),
             deadline_ms: u64::MAX,
             liable_epochs: BTreeMap::new(),
+            signing_ids: BTreeMap::new(),
             limited: MemberSet::EMPTY,
         }
     }
@@ -200,6 +205,14 @@ impl Governance {
         self.schedule.enter_epoch(next, departed, time_ms, self.has_current_rules());
         self.removed = (self.removed | departed) - next.members;
         (self.epoch, self.members) = (next.epoch.number, next.members);
+        if next.signing_id != previous.signing_id {
+            self.signing_ids.insert(next.epoch.number, next.signing_id);
+        }
+    }
+
+    /// Returns the signing id of each applied epoch that changed it.
+    pub fn get_signing_ids(&self) -> &BTreeMap<u64, Digest> {
+        &self.signing_ids
     }
 
     /// Returns the epoch that the next closing block must name. It does not change until that block is applied.

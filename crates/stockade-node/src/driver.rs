@@ -140,6 +140,7 @@ impl<P: Protocol> Driver<P> {
             while let Some(event) = self.transport.poll_event() {
                 self.handle_transport_event(now, event);
             }
+            self.transport.answer_notices(|notice| self.protocol.handle_notice(notice));
             if let Some(duration) = self.transport.get_backlog_duration() {
                 self.protocol.handle_input(now, Input::Backlog(duration));
             }
@@ -354,6 +355,7 @@ impl<P: Protocol> Driver<P> {
             public_key: member.public_key.0,
             address: member.peer_address.clone(),
         });
+        self.transport.set_dial_notice(self.protocol.create_dial_notice());
         self.transport.set_peers(&configs.collect::<Vec<_>>());
         for member in &peers {
             self.transport
@@ -403,6 +405,7 @@ impl<P: Protocol> Driver<P> {
         if let Some(waiting_share) = self.state.health.load_meter.get_new_waiting_share(now.instant) {
             self.protocol.handle_input(now, Input::CpuWait(waiting_share));
         }
+        self.transport.set_dial_notice(self.protocol.create_dial_notice());
         self.transport.adapt_tick(Duration::from_millis(snapshot.status.block_interval_ms));
         self.state.status_log.log_changes(now, &snapshot);
         let interval =

@@ -84,14 +84,6 @@ pub(crate) fn read_key_and_group(config: &NodeConfig) -> Result<(SecretKey, Epoc
     Ok((read_key_file(&config.key_file)?, epochs))
 }
 
-/// Returns whether any of `epochs` lists `public_key` for `replica`.
-pub(crate) fn has_member_key(epochs: &EpochChain, replica: ReplicaId, public_key: PublicKey) -> bool {
-    let later_epochs = epochs.get_proofs().iter().rev().map(|proof| &proof.epoch);
-    let mut members =
-        later_epochs.chain([&epochs.get_genesis().epoch]).filter_map(|epoch| epoch.get_member(replica));
-    members.any(|member| member.public_key == public_key)
-}
-
 pub(crate) fn check_member_key(
     config: &NodeConfig,
     key: &SecretKey,
@@ -99,7 +91,7 @@ pub(crate) fn check_member_key(
 ) -> Result<(), IdentityError> {
     let (public_key, replica) = (key.get_public_key(), config.replica);
     let is_learner = config.is_learner && !epochs.get_newest().members.contains(replica);
-    if is_learner || has_member_key(epochs, replica, public_key) {
+    if is_learner || epochs.has_member_key(replica, public_key) {
         return Ok(());
     }
     Err(IdentityError::WrongKey { path: config.key_file.clone(), public_key, replica })

@@ -29,7 +29,7 @@ use crate::{
     group_file_monitor::start_group_file_monitor,
     handle::create_handles,
     history_server::HistoryServer,
-    identity::{check_member_key, has_member_key, read_key_and_group, read_stored_membership},
+    identity::{check_member_key, read_key_and_group, read_stored_membership},
     latency::StageLatencies,
     memory::get_max_event_bytes,
     service::{
@@ -161,7 +161,7 @@ pub fn run_wrapped_service<P: Protocol>(
         })?;
     }
     check_member_key(config, &key, &epochs)?;
-    let learner_key = (!has_member_key(&epochs, config.replica, public_key)).then_some(public_key);
+    let learner_key = (!epochs.has_member_key(config.replica, public_key)).then_some(public_key);
     let memory = MemoryBudget::from_parts(config, epochs.get_newest(), has_service);
     memory.check_limit(config.max_memory_bytes)?;
 

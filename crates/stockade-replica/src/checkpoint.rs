@@ -65,6 +65,7 @@ fn decode_head(checkpoint: &Checkpoint) -> Option<CheckpointHead> {
         height: head.height,
         digest: head.digest,
         timestamp_ms: head.timestamp_ms,
+        signing_ids: governance.get_signing_ids().clone(),
     })
 }
 

@@ -183,6 +183,16 @@ pub trait Protocol {
 
     fn poll_output(&mut self) -> Option<Output>;
 
+    /// Returns the packet that accompanies each dial to a member without a link.
+    fn create_dial_notice(&self) -> Option<Vec<u8>> {
+        None
+    }
+
+    /// Handles an unauthenticated packet from outside the links, and returns the reply. The driver limits their rate.
+    fn handle_notice(&mut self, _notice: &[u8]) -> Option<Vec<u8>> {
+        None
+    }
+
     /// Returns when [`Self::make_progress`] is next due if no input arrives.
     fn get_deadline(&self) -> Instant;
 

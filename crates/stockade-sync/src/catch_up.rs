@@ -22,6 +22,7 @@ use crate::{
     SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
     history::Backfill,
     recovery_claims::RecoveryClaims,
+    recovery_notices::RecoveryNotices,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
@@ -59,6 +60,7 @@ pub struct CatchUp {
     peers: Vec<Peer>,
     linked: MemberSet,
     recoveries: RecoveryClaims,
+    notices: RecoveryNotices,
     /// See [`stockade_types::RecoveredState::unreplayed_headers`].
     unreplayed_headers: Vec<BlockHeader>,
     /// Of [`stockade_types::RecoveredState::unreplayed_checkpoints`].
@@ -92,6 +94,7 @@ impl CatchUp {
             peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
             linked: MemberSet::EMPTY,
             recoveries: RecoveryClaims::new(),
+            notices: RecoveryNotices::default(),
             unreplayed_headers: Vec::new(),
             unreplayed_heads: Vec::new(),
             highest_claim: 0,
@@ -228,6 +231,16 @@ impl CatchUp {
     /// Returns the value of [`Self::record_last_recovery`] on the current link.
     pub fn get_last_recovery(&self, peer: ReplicaId) -> Option<RecoveryId> {
         self.recoveries.get_claim(peer)
+    }
+
+    /// Returns the notice that asks a member without a link whether a recovery has abandoned the log.
+    pub fn create_dial_notice(&self, context: &SyncContext) -> Option<Vec<u8>> {
+        RecoveryNotices::create_query(context, self.replica)
+    }
+
+    /// Handles a notice, which anyone may have sent, and returns the reply.
+    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
+        self.notices.handle_notice(context, self.replica, notice)
     }
 
     /// Sets what the replica states about its own disk.
@@ -401,7 +414,9 @@ impl CatchUp {
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
 
         let is_log_contradicted = self.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
-        if self.recoveries.is_history_abandoned(context, is_log_contradicted) {
+        if self.recoveries.is_history_abandoned(context, is_log_contradicted)
+            || self.notices.is_history_abandoned(context)
+        {
             self.events.push_back(SyncEvent::HistoryAbandoned);
         }
 

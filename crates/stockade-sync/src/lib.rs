@@ -7,6 +7,7 @@ mod catch_up;
 mod history;
 mod protocol;
 mod recovery_claims;
+mod recovery_notices;
 mod service;
 mod state_sync;
 mod tuning;

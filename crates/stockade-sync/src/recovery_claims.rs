@@ -70,13 +70,36 @@ impl RecoveryClaims {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use std::time::Duration;
 
     use stockade_types::{testing::TestGroup, *};
 
     use super::*;
     use crate::HistoryPosition;
+
+    /// Returns the epochs of seven members after a recovery that closed epoch 0 at height 2.
+    pub fn create_recovered_epochs(timestamp_ms: u64) -> EpochChain {
+        let TestGroup { membership, mut epochs, .. } = TestGroup::new(7);
+        let epoch = Epoch { number: 1, previous: membership.epoch_digest, ..membership.epoch.clone() };
+        let closing_header = BlockHeader {
+            format_version: FORMAT_VERSION,
+            group_id: membership.group_id,
+            epoch: 0,
+            view: RECOVERY_VIEW,
+            height: 2,
+            parent: Digest::ZERO,
+            timestamp_ms,
+            backlog_bytes: 0,
+            cut: Vec::new(),
+            next_epoch: Some(epoch.compute_digest()),
+        };
+        let block =
+            BlockRef { epoch: 0, view: RECOVERY_VIEW, height: 2, digest: closing_header.compute_digest() };
+        let certificate = TestGroup::new(7).create_certificate(block, Digest::ZERO);
+        epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        epochs
+    }
 
     /// Returns whether replica 0 of seven, in epoch 1 after a recovery at time 100, stops once `claimant_count` peers
     /// state `claim`.
@@ -86,24 +109,7 @@ mod tests {
         is_proof_unusable: bool,
         is_log_contradicted: bool,
     ) -> bool {
-        let TestGroup { keys, membership, mut epochs } = TestGroup::new(7);
-        let epoch = Epoch { number: 1, previous: membership.epoch_digest, ..membership.epoch.clone() };
-        let closing_header = BlockHeader {
-            format_version: FORMAT_VERSION,
-            group_id: membership.group_id,
-            epoch: 0,
-            view: RECOVERY_VIEW,
-            height: 2,
-            parent: Digest::ZERO,
-            timestamp_ms: 100,
-            backlog_bytes: 0,
-            cut: Vec::new(),
-            next_epoch: Some(epoch.compute_digest()),
-        };
-        let block =
-            BlockRef { epoch: 0, view: RECOVERY_VIEW, height: 2, digest: closing_header.compute_digest() };
-        let certificate = TestGroup::new(7).create_certificate(block, Digest::ZERO);
-        epochs.append_proof(EpochProof { closing_header, certificate, epoch }.into()).unwrap();
+        let (TestGroup { keys, membership, .. }, epochs) = (TestGroup::new(7), create_recovered_epochs(100));
         let mut claims = RecoveryClaims::new();
         for peer in (1..=claimant_count).map(ReplicaId::from_index) {
             claims.record_claim(peer, Some(claim));

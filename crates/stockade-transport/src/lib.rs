@@ -57,6 +57,7 @@ mod feedback;
 mod link;
 mod live_share;
 mod memory;
+mod notice;
 mod pacing;
 mod packing;
 mod peer;

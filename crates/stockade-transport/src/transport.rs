@@ -17,6 +17,7 @@ use crate::{
     Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
     context::Context,
     link::{LINK_CHECK_INTERVAL, LinkError},
+    notice::NoticeExchange,
     packing::Packer,
     peer::Peer,
     poller::Poller,
@@ -61,6 +62,7 @@ pub struct Transport {
     poller: Poller,
     scheduler: Scheduler,
     encoder: ShardEncoder,
+    notices: NoticeExchange,
     listen_quota: ReadQuota,
     resume_listening_at: Option<Instant>,
     next_link_check_at: Instant,
@@ -106,6 +108,7 @@ impl Transport {
             poller,
             scheduler: Scheduler::new(&limits, now),
             encoder: ShardEncoder::default(),
+            notices: NoticeExchange::new(now),
             listen_quota: ReadQuota::new(&limits, true, now),
             resume_listening_at: None,
             next_link_check_at: now,
@@ -246,6 +249,17 @@ impl Transport {
         self.context.events.pop_front()
     }
 
+    /// Sets the packet, of at most 256 bytes, that accompanies each dial to a member without a link.
+    pub fn set_dial_notice(&mut self, notice: Option<Vec<u8>>) {
+        self.notices.set_dial_notice(notice);
+    }
+
+    /// Passes each notice of the last [`wait`](Self::wait) to `create_reply`. Anyone may have sent it, so a reply that is
+    /// larger than the notice is dropped.
+    pub fn answer_notices(&mut self, create_reply: impl FnMut(&[u8]) -> Option<Vec<u8>>) {
+        self.notices.answer_notices(&self.context.listen_socket, create_reply);
+    }
+
     /// Runs timers and sends what is due. Call it before every [`wait`](Self::wait), with a fresh `now`.
     pub fn flush(&mut self, now: Instant) {
         if now >= self.next_link_check_at {
@@ -280,6 +294,7 @@ impl Transport {
             self.poller.wait(deadline.min(self.next_flush_at), is_immediate, &mut ready_tokens);
         let (polled_at, now) = (self.iteration_due_at, Instant::now());
         self.resume_reading(now);
+        self.notices.start_pass();
         self.last_pass_bytes = 0;
         for _ in 0..MAX_TURNS_PER_PASS {
             ready_tokens.retain(|token| self.read_socket(*token, now).unwrap_or(false));
@@ -340,6 +355,7 @@ impl Transport {
                 Some(index) => self.peers[index].account.charge_read(received),
                 None => self.listen_quota.charge_packets(received.get_packet_count(), received.size_bytes),
             }
+            self.notices.collect_notices(token, received, packets, now);
             // Coalesced packets have one source, and therefore one sender.
             if let Some(index) = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()])
             {
@@ -382,7 +398,9 @@ impl Transport {
         for index in 0..self.peers.len() {
             if let Some(remote) = self.peers[index].poll_earlier_address(self.local_address, now) {
                 // The member's socket stays with its advertised address, from which it may be dialing.
-                self.peers[index].dial_peer(Route { local_ip: None, remote }, &mut self.context, now);
+                let route = Route { local_ip: None, remote };
+                self.notices.send_dial_notice(&self.context.listen_socket, route);
+                self.peers[index].dial_peer(route, &mut self.context, now);
             } else if let Some(address) = self.peers[index].poll_dial_address(self.local_address, now) {
                 let route = Route { local_ip: None, remote: address };
                 // A probe uses the listen socket, so that the link keeps its own.
@@ -390,6 +408,7 @@ impl Transport {
                     // A socket keeps its first source address, and the host's addresses may have changed since.
                     self.close_socket(index);
                     self.connect_socket(index, route, false, now);
+                    self.notices.send_dial_notice(&self.context.listen_socket, route);
                 }
                 self.peers[index].dial_peer(route, &mut self.context, now);
             }

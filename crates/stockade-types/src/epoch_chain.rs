@@ -9,7 +9,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, MemberSet, Membership, ReceiptError,
+    BlockHeader, BlockRef, Certificate, Digest, Epoch, EpochError, MemberSet, Membership, PublicKey,
+    ReceiptError, ReplicaId,
 };
 
 /// The lowest view of a recovery's votes. No group reaches it, so they conflict with no earlier vote.
@@ -32,13 +33,15 @@ pub struct RecoveryId {
 }
 
 /// The block after which a checkpoint was taken.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct CheckpointHead {
     /// The epoch of the next block.
     pub next_epoch: u64,
     pub height: u64,
     pub digest: Digest,
     pub timestamp_ms: u64,
+    /// The signing id of each epoch up to `next_epoch` that changed it.
+    pub signing_ids: BTreeMap<u64, Digest>,
 }
 
 /// Proves that the previous epoch's members adopted `epoch`.
@@ -99,6 +102,13 @@ impl EpochChain {
     /// Returns the proofs of epochs 1 and later, in order.
     pub fn get_proofs(&self) -> &[Arc<EpochProof>] {
         &self.proofs
+    }
+
+    /// Returns whether any epoch lists `public_key` for `replica`.
+    pub fn has_member_key(&self, replica: ReplicaId, public_key: PublicKey) -> bool {
+        let mut members =
+            self.memberships.iter().rev().filter_map(|membership| membership.epoch.get_member(replica));
+        members.any(|member| member.public_key == public_key)
     }
 
     /// Appends the next epoch. A proof of an epoch that is already known is a no-op.
@@ -192,9 +202,15 @@ impl EpochChain {
 
     /// Fails if a known epoch proof shows that `head` is not on this chain's history.
     pub fn check_checkpoint_head(&self, head: &CheckpointHead) -> Result<(), ReceiptError> {
-        // A recovery reuses the numbers of abandoned epochs, but closes at its plan's time, and block time never decreases.
+        // A recovery reuses the numbers of abandoned epochs, so the newest epoch that both sides know is compared.
+        let common = self.get_membership(head.next_epoch).unwrap_or(self.get_newest());
+        let last_change = head.signing_ids.range(..=common.epoch.number).next_back();
+        let signing_id = last_change.map_or(common.group_id, |(_, &signing_id)| signing_id);
+        // A recovery of an earlier release kept the signing id. It closed at its plan's time, and block time never decreases.
         let last_proof = self.proofs.iter().rfind(|proof| proof.epoch.number <= head.next_epoch);
-        if last_proof.is_some_and(|proof| head.timestamp_ms < proof.closing_header.timestamp_ms) {
+        if signing_id != common.signing_id
+            || last_proof.is_some_and(|proof| head.timestamp_ms < proof.closing_header.timestamp_ms)
+        {
             return Err(ReceiptError::AbandonedBlock { height: head.height, epoch: head.next_epoch });
         }
         let proof = head.next_epoch.checked_sub(1).and_then(|index| self.proofs.get(index as usize));

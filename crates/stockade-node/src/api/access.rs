@@ -10,7 +10,6 @@ use hyper::{
 use stockade_client::proto::ErrorCode;
 
 use super::{Api, error::ApiError};
-use crate::identity::has_member_key;
 
 /// Each role includes the lower ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -63,7 +62,7 @@ impl Api {
     fn is_learner(&self) -> bool {
         self.learner_key.is_some_and(|key| {
             let snapshot = self.node.get_snapshot();
-            !has_member_key(&snapshot.epochs, snapshot.status.replica, key)
+            !snapshot.epochs.has_member_key(snapshot.status.replica, key)
         })
     }
 

@@ -1,5 +1,7 @@
 //! Which blocks a plan keeps, and who may sign it.
 
+use std::collections::BTreeMap;
+
 use stockade_types::*;
 
 use super::fixture::*;
@@ -288,6 +290,11 @@ fn signs_no_second_plan_with_a_group_file_whose_recovery_reused_a_discarded_epoc
     assert!(matches!(result, Err(RecoveryError::AlreadyRecovered { epoch: 1 })), "{result:?}");
 }
 
+/// Returns the signing ids in a checkpoint of epoch 1 of `epochs`, which a recovery started.
+fn list_signing_ids(epochs: &EpochChain) -> BTreeMap<u64, Digest> {
+    [(1, epochs.get_newest().signing_id)].into()
+}
+
 #[test]
 fn refuses_only_the_checkpoints_of_abandoned_blocks() {
     let fixture = Fixture::new();
@@ -302,6 +309,11 @@ fn refuses_only_the_checkpoints_of_abandoned_blocks() {
             height: block.header.height,
             digest: block.summary.block,
             timestamp_ms: block.header.timestamp_ms,
+            signing_ids: if next_epoch == 0 {
+                BTreeMap::new()
+            } else {
+                list_signing_ids(recovery.get_epochs())
+            },
         };
         recovery.get_epochs().check_checkpoint_head(&head).is_ok()
     };
@@ -321,7 +333,13 @@ fn refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses()
     let closing_ms = epochs.get_proofs()[0].closing_header.timestamp_ms;
     for next_epoch in [1, 2] {
         let results = [19_999, closing_ms].map(|timestamp_ms| {
-            let head = CheckpointHead { next_epoch, height: 600, digest: Digest::ZERO, timestamp_ms };
+            let head = CheckpointHead {
+                next_epoch,
+                height: 600,
+                digest: Digest::ZERO,
+                timestamp_ms,
+                signing_ids: list_signing_ids(epochs),
+            };
             epochs.check_checkpoint_head(&head).is_ok()
         });
         assert_eq!(results, [false, true], "next_epoch {next_epoch}");
@@ -330,7 +348,6 @@ fn refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses()
 
 /// Two plans from one backup give two histories of epoch 1. The abandoned one has the later block time.
 #[test]
-#[should_panic(expected = "the checkpoint of the abandoned epoch is accepted")]
 fn refuses_a_checkpoint_of_an_abandoned_epoch_that_is_later_than_the_plan() {
     let [abandoned, kept] = [20_000, 15_000].map(|timestamp_ms| {
         let fixture = Fixture::new();
@@ -341,8 +358,28 @@ fn refuses_a_checkpoint_of_an_abandoned_epoch_that_is_later_than_the_plan() {
     });
     let closing = &abandoned.get_proofs()[0].closing_header;
     let (height, timestamp_ms) = (closing.height + 100, closing.timestamp_ms + 1_000);
-    let head = CheckpointHead { next_epoch: 1, height, digest: Digest::ZERO, timestamp_ms };
+    let head = CheckpointHead {
+        next_epoch: 1,
+        height,
+        digest: Digest::ZERO,
+        timestamp_ms,
+        signing_ids: list_signing_ids(&abandoned),
+    };
     assert!(kept.check_checkpoint_head(&head).is_err(), "the checkpoint of the abandoned epoch is accepted");
+    assert_eq!(abandoned.check_checkpoint_head(&head), Ok(()));
+
+    // `kept` ends with epoch 1, so a recovery in epoch 3 is valid only on top of its own.
+    let (kept_recovery, later_recovery) = ((1, kept.get_newest().signing_id), (3, Digest([3; 32])));
+    for (next_epoch, signing_ids, is_accepted) in [
+        (1, vec![], false),
+        (3, vec![], false),
+        (3, vec![later_recovery], false),
+        (3, vec![kept_recovery], true),
+        (3, vec![kept_recovery, later_recovery], true),
+    ] {
+        let head = CheckpointHead { next_epoch, signing_ids: BTreeMap::from_iter(signing_ids), ..head };
+        assert_eq!(kept.check_checkpoint_head(&head).is_ok(), is_accepted, "{head:?}");
+    }
 }
 
 /// Completes a plan at 20 s, and then one from the same backup whose planner knows it and has the time `timestamp_ms`.

@@ -728,6 +728,14 @@ impl Protocol for Replica {
             .or_else(|| self.gossip.poll_transmit().map(to_output))
     }
 
+    fn create_dial_notice(&self) -> Option<Vec<u8>> {
+        self.catch_up.create_dial_notice(&self.group.to_sync_context(&self.orderer))
+    }
+
+    fn handle_notice(&mut self, notice: &[u8]) -> Option<Vec<u8>> {
+        self.catch_up.handle_notice(&self.group.to_sync_context(&self.orderer), notice)
+    }
+
     fn get_deadline(&self) -> Instant {
         self.group.deadline.get()
     }

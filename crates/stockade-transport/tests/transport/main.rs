@@ -5,6 +5,7 @@ mod connection;
 mod delivery;
 mod group;
 mod live_share;
+mod notices;
 mod quota;
 mod relay;
 mod reordering;

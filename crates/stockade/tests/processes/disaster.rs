@@ -428,17 +428,23 @@ fn member_of_a_lost_epoch_stops_although_damage_sets_it_back_to_a_kept_height() 
 }
 
 /// Replica 3 misses a recovery, and its log is put back to a prefix of the recovered one. Its snapshots remain.
-#[test]
-fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks() {
+fn check_abandoned_snapshot(is_of_later_epoch: bool) {
     let mut group = Group::start("--parameter block_interval_ms=10 --set snapshots.interval_blocks=16");
     let path = group.get_path().to_owned();
     let get_status = |group: &Group, key: &str| group.get(3, "/v1/status").1[key].as_u64();
     group.save_message(3, &create_request(b"kept"));
-    let kept_height = back_up_replica(&group, 3, "old")["certified_height"].as_u64().unwrap();
+    let mut base_height = back_up_replica(&group, 3, "old")["certified_height"].as_u64().unwrap();
+    // The plan precedes the block time of the snapshots.
+    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
+    if is_of_later_epoch {
+        group.adopt_changes("--parameter block_interval_ms=11", 3);
+        wait_until("replica 3 is in epoch 1", || get_status(&group, "epoch") == Some(1));
+        base_height = get_status(&group, "height").unwrap();
+    }
     // The prepared blocks and the recovery's own blocks follow the backup's.
     wait_until("a snapshot is above the heights of the recovery", || {
         group.save_message(3, &create_request(b"lost"));
-        get_status(&group, "certified_snapshot_height") > Some(kept_height + 40)
+        get_status(&group, "certified_snapshot_height") > Some(base_height + 40)
     });
     stop_all(&mut group);
     fs::rename(path.join("replica-3/data/snapshots"), path.join("snapshots")).unwrap();
@@ -448,7 +454,6 @@ fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandon
     fs::rename(path.join("snapshots"), path.join("replica-3/data/snapshots")).unwrap();
 
     fs::copy(path.join("group.toml"), path.join("old.toml")).unwrap();
-    run_command(&path, &format!("recovery plan --group group.toml {PLAN_OPTIONS} old"));
     for step in ["sign", "sign", "apply"] {
         (0..3).for_each(|replica| drop(run_command(&path, &format_step(step, replica, "old"))));
     }
@@ -462,6 +467,16 @@ fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandon
 
     fs::remove_file(marker_path).and_then(|()| fs::write(&config_path, config)).unwrap();
     assert_command_fails(&path, "run --config replica-3/config.toml", "abandoned the stored log");
+}
+
+#[test]
+fn member_that_missed_a_recovery_stops_if_only_a_snapshot_remains_of_the_abandoned_blocks() {
+    check_abandoned_snapshot(false);
+}
+
+#[test]
+fn member_that_missed_a_recovery_stops_if_its_snapshot_of_an_abandoned_epoch_is_later_than_the_plan() {
+    check_abandoned_snapshot(true);
 }
 
 #[test]
@@ -653,7 +668,6 @@ fn learner_serves_no_message_that_a_recovery_abandoned() {
 }
 
 #[test]
-#[should_panic(expected = "the replaced member serves an abandoned message")]
 fn member_that_a_recovery_replaced_serves_no_abandoned_message() {
     let (mut group, lost) = start_group_with_old_backup();
     wait_until("replica 3 has the message", || serves_message(&group, 3, &lost));
@@ -662,6 +676,8 @@ fn member_that_a_recovery_replaced_serves_no_abandoned_message() {
     for number in 0..20 {
         group.save_message(0, &create_request(&[number]));
     }
+    // The members reply to its next dial.
+    wait_until("replica 3 stops", || group.get_path().join("replica-3/data/abandoned").exists());
     assert!(!serves_message(&group, 3, &lost), "the replaced member serves an abandoned message");
 }
 

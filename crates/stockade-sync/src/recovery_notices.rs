@@ -1,0 +1,202 @@
+//! Tells a replica without links that a recovery has abandoned its newest block.
+//!
+//! The members do not link with a key that a recovery has dropped. A replica therefore names its newest block with each
+//! dial, and a member whose epochs contradict that block replies with its signature.
+//! Invariant: the log counts as abandoned only if `f + 1` members of the newest known epoch, and so a correct one, have
+//! signed for that very block and for the newest known recovery. A replayed signature is thus true or invalid.
+//! Memory: one statement and its signers.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use stockade_types::{Digest, EpochChain, MemberSet, RecoveryId, ReplicaId, Signature, Statement, encode};
+
+use crate::SyncContext;
+
+/// The signer knows a recovery later than `known_recovery`, on whose history the block is not. It is signed under the
+/// group id, since the two histories share no other signing id.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct AbandonedStatement {
+    group_id: Digest,
+    epoch: u64,
+    height: u64,
+    digest: Digest,
+    /// The newest recovery before `epoch`, on the block's history.
+    last_recovery: Option<RecoveryId>,
+    known_recovery: Option<RecoveryId>,
+}
+
+impl Statement for AbandonedStatement {
+    const DOMAIN: &'static str = "stockade/abandoned";
+}
+
+impl AbandonedStatement {
+    /// Describes the newest delivered block, or returns `None` for an empty log.
+    fn from_log_end(context: &SyncContext) -> Option<Self> {
+        let (position, delivered) = (&context.position, context.delivered_epochs);
+        let epoch =
+            delivered.get_proofs().partition_point(|proof| proof.closing_header.height < position.height)
+                as u64;
+        (position.height > 0).then_some(Self {
+            group_id: delivered.get_group_id(),
+            epoch,
+            height: position.height,
+            digest: position.digest,
+            last_recovery: delivered.get_membership(epoch)?.last_recovery,
+            known_recovery: position.epochs.get_newest().last_recovery,
+        })
+    }
+
+    fn is_proven_by(&self, epochs: &EpochChain) -> bool {
+        let membership = epochs.get_membership(self.epoch).unwrap_or(epochs.get_newest());
+        self.group_id == epochs.get_group_id()
+            && epochs.get_newest().last_recovery > self.known_recovery
+            && (membership.last_recovery != self.last_recovery
+                || epochs.check_block(self.epoch, self.height, self.digest).is_err())
+    }
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Notice {
+    Query(AbandonedStatement),
+    Reply { signer: ReplicaId, signature: Signature },
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct RecoveryNotices {
+    /// What `signers` have signed, and the epoch whose members they are.
+    subject: Option<(AbandonedStatement, u64)>,
+    signers: MemberSet,
+}
+
+impl RecoveryNotices {
+    /// Returns `None` for an empty log and for a learner, neither of which serves a message.
+    pub fn create_query(context: &SyncContext, replica: ReplicaId) -> Option<Vec<u8>> {
+        let statement = AbandonedStatement::from_log_end(context)?;
+        let is_listed = context.position.epochs.has_member_key(replica, context.key.get_public_key());
+        is_listed.then(|| encode(&Notice::Query(statement)))
+    }
+
+    /// Returns the reply to the unauthenticated `notice`. It creates or verifies at most one signature.
+    pub fn handle_notice(
+        &mut self,
+        context: &SyncContext,
+        replica: ReplicaId,
+        notice: &[u8],
+    ) -> Option<Vec<u8>> {
+        match borsh::from_slice(notice).ok()? {
+            Notice::Query(statement) => statement.is_proven_by(context.position.epochs).then(|| {
+                let signature = context.key.sign_statement(statement.group_id, &statement);
+                encode(&Notice::Reply { signer: replica, signature })
+            }),
+            Notice::Reply { signer, signature } => {
+                let (statement, newest) =
+                    (AbandonedStatement::from_log_end(context)?, context.position.epochs.get_newest());
+                if newest.verify_signature(&(
+                    signer,
+                    &statement.to_signed_bytes(statement.group_id),
+                    signature,
+                )) {
+                    let subject = (statement, newest.epoch.number);
+                    if self.subject.replace(subject) != Some(subject) {
+                        self.signers = MemberSet::EMPTY;
+                    }
+                    self.signers.insert(signer);
+                }
+                None
+            }
+        }
+    }
+
+    pub fn is_history_abandoned(&self, context: &SyncContext) -> bool {
+        let newest = context.position.epochs.get_newest();
+        self.signers.len() >= newest.thresholds.one_honest
+            && self.subject == AbandonedStatement::from_log_end(context).zip(Some(newest.epoch.number))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use stockade_types::testing::TestGroup;
+
+    use super::*;
+    use crate::{HistoryPosition, recovery_claims::tests::create_recovered_epochs};
+
+    /// The epochs of a log, and the height and digest of its newest block.
+    type LogEnd<'a> = (&'a EpochChain, u64, Digest);
+
+    /// The parent of the closing block in [`create_recovered_epochs`], at height 1.
+    const KEPT_DIGEST: Digest = Digest::ZERO;
+    const LOST_DIGEST: Digest = Digest([1; 32]);
+
+    fn create_context<'a>(group: &'a TestGroup, index: usize, log_end: LogEnd<'a>) -> SyncContext<'a> {
+        let (epochs, height, digest) = log_end;
+        SyncContext {
+            now: stockade_types::Instant(0),
+            key: &group.keys[index],
+            position: HistoryPosition { height, digest, lane_tips: &[], epochs },
+            delivered_epochs: epochs,
+            signing_epoch: 0,
+            peers: MemberSet::EMPTY,
+            former_members: MemberSet::EMPTY,
+            round_trip: Duration::ZERO,
+        }
+    }
+
+    /// Returns the replies of `signers`, which know `epochs`, to the query of replica 0 of seven.
+    fn collect_replies(log_end: LogEnd, epochs: &EpochChain, signers: &[usize]) -> Vec<Vec<u8>> {
+        let group = TestGroup::new(7);
+        let query =
+            RecoveryNotices::create_query(&create_context(&group, 0, log_end), ReplicaId::from_index(0))
+                .unwrap();
+        let create_reply = |&index| {
+            let context = create_context(&group, index, (epochs, 0, Digest::ZERO));
+            RecoveryNotices::default().handle_notice(&context, ReplicaId::from_index(index), &query)
+        };
+        signers.iter().filter_map(create_reply).inspect(|reply| assert!(reply.len() <= query.len())).collect()
+    }
+
+    fn is_abandoned(log_end: LogEnd, replies: &[Vec<u8>]) -> bool {
+        let (group, mut notices) = (TestGroup::new(7), RecoveryNotices::default());
+        let context = create_context(&group, 0, log_end);
+        for reply in replies {
+            assert_eq!(notices.handle_notice(&context, ReplicaId::from_index(0), reply), None);
+        }
+        notices.is_history_abandoned(&context)
+    }
+
+    #[test]
+    fn member_signs_only_for_a_block_that_a_later_recovery_abandoned() {
+        let genesis = TestGroup::new(7).epochs;
+        let [earlier, recovered, later] = [50, 100, 200].map(create_recovered_epochs);
+        for (case, (log_end, expected_count)) in [
+            ((&genesis, 1, KEPT_DIGEST), 0),
+            ((&genesis, 1, LOST_DIGEST), 1),
+            ((&genesis, 9, LOST_DIGEST), 1),
+            ((&earlier, 9, LOST_DIGEST), 1),
+            ((&recovered, 9, LOST_DIGEST), 0),
+            ((&later, 9, LOST_DIGEST), 0),
+        ]
+        .into_iter()
+        .enumerate()
+        {
+            assert_eq!(collect_replies(log_end, &recovered, &[1]).len(), expected_count, "case {case}");
+        }
+    }
+
+    #[test]
+    fn log_is_abandoned_only_if_f_plus_one_members_signed_for_its_newest_block() {
+        let (genesis, recovered) = (TestGroup::new(7).epochs, create_recovered_epochs(100));
+        let lost_end = (&genesis, 9, LOST_DIGEST);
+        let mut replies = collect_replies(lost_end, &recovered, &[1, 2, 2, 3]);
+        assert!(is_abandoned(lost_end, &replies));
+        assert!(!is_abandoned(lost_end, &replies[..3]));
+        assert!(!is_abandoned((&genesis, 1, KEPT_DIGEST), &replies));
+        assert!(!is_abandoned((&recovered, 9, LOST_DIGEST), &replies));
+        // The second byte is the signer.
+        replies[2][1] = 4;
+        replies[3][1] = 100;
+        replies.push(vec![1, 255]);
+        assert!(!is_abandoned(lost_end, &replies));
+    }
+}
