@@ -18,6 +18,16 @@ A model tester of disks found that such a member kept running if the abandoned h
 A checkpoint names its epoch only by number, which the recovery reuses. It now also counts as abandoned if its block is older than the closing block of an earlier
 epoch. A recovery closes at its plan's time and block time never decreases, so no valid checkpoint is refused.
 
-**Open.** A snapshot whose block time is later than the plan's still passes, as when block time was ahead of the planner's clock. An exact check needs the epoch's digest in the snapshot.
-
 **Test.** `refuses_a_checkpoint_of_an_abandoned_epoch_whose_number_the_recovery_reuses`.
+
+## A snapshot that is later than the plan
+
+That check passed a snapshot whose block time was later than the plan's, as when block time was ahead of the planner's clock.
+
+**Fix.** The governance state, and so each checkpoint and snapshot, lists the signing id of every recovery on its history. The check compares the signing id of the newest epoch that both sides know.
+The time check remains for the recoveries of `66b9789`, which kept the signing id.
+
+**Cost.** 4 bytes per checkpoint of rules version 2, and 40 more per recovery.
+
+**Test.** `refuses_a_checkpoint_of_an_abandoned_epoch_that_is_later_than_the_plan` and, on real processes,
+`member_that_missed_a_recovery_stops_if_its_snapshot_of_an_abandoned_epoch_is_later_than_the_plan`. Both fail without the comparison.

@@ -12,9 +12,18 @@ group file or data directory has its epoch.
 
 **Test.** `learner_serves_no_message_that_a_recovery_abandoned`.
 
-## Open: a member that the plan removes or replaces
+## A member that the plan removes or replaces
 
-If it keeps running, it has no links either, and cannot distinguish the recovery from a partition. Refusing reads without links would end them in every outage, and on a
-removed archive. A fix needs a notice from the members to keys outside their epoch, and was not attempted.
+If it kept running, it had no links either, and could not distinguish the recovery from a partition. Refusing reads without links would end them in every outage, and on a
+removed archive.
 
-**Test.** `member_that_a_recovery_replaced_serves_no_abandoned_message`, an expected failure.
+**Fix.** Each dial is accompanied by a packet that names the dialer's newest block and newest known recovery. A member that knows a later recovery, and whose epochs contradict the block,
+replies with a signature. With `f + 1` of them, the dialer stops and marks its data directory, as a linked member does. The signature covers the block, so a replay stops no replica with
+another log, and a removed archive whose log was kept goes on serving. The reply is smaller than the query, and each socket has a quota. The member keeps no state, so it also answers a
+key that only an abandoned epoch listed.
+
+**Cost.** One packet of at most 117 bytes per dial, and at most 100 signatures or checks per second for strangers and 4 for each member. The replica serves its log until its next dial, up to 1.2 s after the
+members start. Like any member that missed a recovery, it learns nothing while it reaches fewer than `f + 1` members, as when the plan changed the keys or addresses of all others.
+
+**Test.** `member_that_a_recovery_replaced_serves_no_abandoned_message`, which now waits for that dial, `member_signs_only_for_a_block_that_a_later_recovery_abandoned`,
+`log_is_abandoned_only_if_f_plus_one_members_signed_for_its_newest_block` and `notices_of_a_stranger_are_rate_limited_and_get_no_larger_reply`.
