@@ -22,6 +22,7 @@ use crate::{
     SyncContext, SyncEvent, SyncFrame, SyncRequest, SyncResponse, SyncStatus, SyncedBlock,
     history::Backfill,
     recovery_claims::RecoveryClaims,
+    recovery_notices::RecoveryNotices,
     service::{ArtifactPool, Certifier, DivergenceMonitor},
     state_sync::StateSync,
 };
@@ -59,6 +60,7 @@ pub struct CatchUp {
     peers: Vec<Peer>,
     linked: MemberSet,
     recoveries: RecoveryClaims,
+    notices: RecoveryNotices,
     /// See [`stockade_types::RecoveredState::unreplayed_headers`].
     unreplayed_headers: Vec<BlockHeader>,
     /// Of [`stockade_types::RecoveredState::unreplayed_checkpoints`].
@@ -92,6 +94,7 @@ impl CatchUp {
             peers: (0..MAX_MEMBERS).map(|_| Peer::default()).collect(),
             linked: MemberSet::EMPTY,
             recoveries: RecoveryClaims::new(),
+            notices: RecoveryNotices::default(),
             unreplayed_headers: Vec::new(),
             unreplayed_heads: Vec::new(),
             highest_claim: 0,
@@ -230,6 +233,16 @@ impl CatchUp {
         self.recoveries.get_claim(peer)
     }
 
+    /// Returns the notice that asks a member without a link whether a recovery has abandoned the log.
+    pub fn create_dial_notice(&self, context: &SyncContext) -> Option<Vec<u8>> {
+        RecoveryNotices::create_query(context, self.replica)
+    }
+
+    /// Handles a notice, which anyone may have sent, and returns the reply.
+    pub fn handle_notice(&mut self, context: &SyncContext, notice: &[u8]) -> Option<Vec<u8>> {
+        self.notices.handle_notice(context, self.replica, notice)
+    }
+
     /// Sets what the replica states about its own disk.
     pub fn set_space_low(&mut self, is_space_low: bool) {
         self.certifier.set_space_low(is_space_low);
@@ -339,11 +352,8 @@ impl CatchUp {
                 .or_else(|| self.repair.handle_response(now, position.epochs, peer, request, &body))
                 .or_else(|| Some(self.history.as_mut()?.handle_response(position, peer, request, body)))
                 .unwrap_or(Outcome::Missing),
-            SyncRequest::RecordDigests { last_height, .. } => {
-                self.backfill.handle_digests(context, peer, last_height, &body)
-            }
-            SyncRequest::RetainedBlocks { height, first_item } => {
-                self.backfill.handle_blocks(context, peer, (height, first_item), &body)
+            SyncRequest::RecordDigests { .. } | SyncRequest::RetainedBlocks { .. } => {
+                self.backfill.handle_response(context, peer, request, &body)
             }
             SyncRequest::EpochProof { epoch } => self.accept_epoch_proof(context, peer, epoch, &body),
             SyncRequest::Artifact { slot, digest } => {
@@ -401,11 +411,15 @@ impl CatchUp {
         self.vouched_claim = heights.get(newest.thresholds.max_faulty).copied().unwrap_or(0);
 
         let is_log_contradicted = self.history.as_ref().is_some_and(HistorySync::is_log_contradicted);
-        if self.recoveries.is_history_abandoned(context, is_log_contradicted) {
+        if self.recoveries.is_history_abandoned(context, is_log_contradicted)
+            || self.notices.is_history_abandoned(context)
+        {
             self.events.push_back(SyncEvent::HistoryAbandoned);
         }
 
-        self.certifier.set_first_height(self.backfill.get_first_height());
+        let first_confirmed_height = self.backfill.get_first_confirmed_height();
+        self.certifier.set_first_height(first_confirmed_height);
+        self.certifier.set_unconfirmed_count(first_confirmed_height - self.backfill.get_first_height());
         let charge_check = |peer: ReplicaId| self.peers[peer.to_index()].signature_quota.try_consume(now, 1);
         let outputs = self.certifier.update_certificates(newest, (self.replica, context.key), charge_check);
         let output = self.state_sync.select_snapshot(context, &self.certifier, &self.backfill);
@@ -424,13 +438,13 @@ impl CatchUp {
         let availability = self.certifier.get_availability(self.backfill.get_first_height());
         // Two replicas without snapshots or pruned blocks exchange no inventories.
         let holders = if self.certifier.is_unused() {
-            self.linked - availability.non_holders
+            self.linked - availability.pruners
         } else {
-            availability.holders
+            availability.get_all_holders()
         };
         holders.iter().any(|peer| {
             let next_height = self.peers[peer.to_index()].height.saturating_add(1);
-            self.certifier.get_availability(next_height).non_holders.is_empty()
+            self.certifier.get_availability(next_height).pruners.is_empty()
         })
     }
 
