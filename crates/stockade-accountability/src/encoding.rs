@@ -35,6 +35,7 @@ impl BorshSerialize for Governance {
         if self.has_current_rules() {
             (&schedule.joins, &schedule.newest_learner_proposal, liable_epochs, signing_ids)
                 .serialize(writer)?;
+            schedule.rejoin_quota.serialize(writer)?;
             schedule.proposals.values().try_for_each(|open| open.confirmations.serialize(writer))?;
         }
         Ok(())
@@ -70,6 +71,7 @@ impl BorshDeserialize for Governance {
                 state.liable_epochs,
                 state.signing_ids,
             ) = BorshDeserialize::deserialize_reader(reader)?;
+            state.schedule.rejoin_quota = BorshDeserialize::deserialize_reader(reader)?;
             for open in state.schedule.proposals.values_mut() {
                 open.confirmations = BorshDeserialize::deserialize_reader(reader)?;
             }

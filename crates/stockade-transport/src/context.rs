@@ -6,6 +6,7 @@ use stockade_types::ReplicaId;
 
 use crate::{
     Event, Limits, PeerStats,
+    dial_tag::DialTagKey,
     packing::Packer,
     quota::{ReadQuota, SendQuota},
     socket::{Received, Route, Socket},
@@ -18,6 +19,7 @@ const LINK_OVERHEAD_BYTES: usize = 66;
 pub(crate) struct Context {
     pub local_id: ReplicaId,
     pub wire_version: u32,
+    pub dial_tag_key: DialTagKey,
     pub limits: Limits,
     /// Receives from, and sends to, addresses that have no connected socket.
     pub listen_socket: Socket,

@@ -56,7 +56,8 @@ impl ListenQuota {
     pub fn poll_resume_time(&mut self, now: Instant) -> Option<Instant> {
         if self.resume_at.is_none_or(|time| time <= now) {
             let quota = &mut self.read_quota;
-            self.resume_at = (!quota.is_available(now)).then(|| quota.get_resume_time(now).max(now + MIN_PAUSE));
+            self.resume_at =
+                (!quota.is_available(now)).then(|| quota.get_resume_time(now).max(now + MIN_PAUSE));
         }
         self.resume_at
     }
@@ -226,7 +227,12 @@ mod tests {
     }
 
     fn create_rule(index: u8, addresses: Vec<SocketAddr>, is_admitted: bool) -> MemberRule {
-        MemberRule { id: ReplicaId::from_index(index.into()), tag: DialTag([index; 8]), addresses, is_admitted }
+        MemberRule {
+            id: ReplicaId::from_index(index.into()),
+            tag: DialTag([index; 8]),
+            addresses,
+            is_admitted,
+        }
     }
 
     #[test]

@@ -126,7 +126,7 @@ impl Peer {
             authenticated_route: None,
             listen_quota: ListenQuota::new(&context.limits, now),
             public_key: config.public_key,
-            endpoint: PeerEndpoint::new(identity, context.local_id, config),
+            endpoint: PeerEndpoint::new(identity, &context.dial_tag_key, context.local_id, config),
             resolver: Resolver::new(config.address.clone()),
             earlier_addresses: Vec::new(),
             dial_count: 0,

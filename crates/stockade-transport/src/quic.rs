@@ -29,7 +29,7 @@ use stockade_types::ReplicaId;
 use crate::{
     Limits, PeerConfig,
     config::{MAX_UDP_PAYLOAD_BYTES, MIN_UDP_PAYLOAD_BYTES},
-    dial_tag::{DIAL_TAG_BYTES, DialTag},
+    dial_tag::{DIAL_TAG_BYTES, DialTag, DialTagKey},
     link::{LinkError, check_limit},
     sequencer::SEQUENCE_BYTES,
     socket::Route,
@@ -138,7 +138,12 @@ pub(crate) struct PeerEndpoint {
 }
 
 impl PeerEndpoint {
-    pub fn new(identity: &Identity, local_id: ReplicaId, peer: &PeerConfig) -> Self {
+    pub fn new(
+        identity: &Identity,
+        dial_tag_key: &DialTagKey,
+        local_id: ReplicaId,
+        peer: &PeerConfig,
+    ) -> Self {
         let offered_version = Arc::<OfferedVersion>::default();
         let client_tls = identity.create_client_config(&peer.public_key).try_into();
         let server_tls = identity.create_server_config(&peer.public_key, offered_version.clone()).try_into();
@@ -153,7 +158,7 @@ impl PeerEndpoint {
         config.max_udp_payload_size(MAX_UDP_PAYLOAD_BYTES).expect("the size is a valid UDP payload");
         let server_config = Arc::new(ServerConfig::with_crypto(server_tls.clone()));
         let endpoint = Endpoint::new(Arc::new(config), Some(server_config), true, None);
-        let [local_tag, peer_tag] = identity.dial_tag_key.derive_tags(&peer.public_key, [local_id, peer.id]);
+        let [local_tag, peer_tag] = dial_tag_key.derive_tags(&peer.public_key, [local_id, peer.id]);
         Self { endpoint, local_id, local_tag, peer_tag, client_tls, server_tls, offered_version }
     }
 

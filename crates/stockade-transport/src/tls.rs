@@ -20,7 +20,7 @@ use quinn_proto::rustls::{
     sign::CertifiedKey,
 };
 
-use crate::{TransportConfig, dial_tag::DialTagKey};
+use crate::TransportConfig;
 
 /// DER encodings of RFC 8410, up to the 32 key bytes.
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
@@ -29,7 +29,6 @@ const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\
 const ALPN_PREFIX: &[u8] = b"stockade/1/";
 
 pub(crate) struct Identity {
-    pub dial_tag_key: DialTagKey,
     provider: Arc<CryptoProvider>,
     key: Arc<CertifiedKey>,
     alpn: Vec<u8>,
@@ -48,7 +47,6 @@ impl Identity {
         let signing_key = ring::sign::any_eddsa_type(&private_key).expect("any 32 bytes are an Ed25519 seed");
         let public_key = signing_key.public_key().expect("an Ed25519 key has a public key").to_vec();
         Self {
-            dial_tag_key: DialTagKey::new(config),
             provider: Arc::new(provider),
             key: Arc::new(CertifiedKey::new(vec![public_key.into()], signing_key)),
             alpn: [ALPN_PREFIX, &config.wire_version.to_be_bytes(), &config.group_id].concat(),

@@ -1,7 +1,8 @@
 //! The public interface: membership, the read pass and the flush.
 //!
 //! Invariant: a packet is charged to the socket from which it was read before it is parsed. A socket whose quota
-//! is exhausted is not read, so a flood overflows only its own kernel queue and costs the event loop nothing.
+//! is exhausted is not read, so a flood overflows only its own kernel queue and costs the event loop nothing. The listen
+//! socket has several quotas, which [`crate::listen_filter`] enforces.
 
 use std::{
     collections::VecDeque,
@@ -16,13 +17,15 @@ use stockade_types::{Channel, MAX_MEMBERS, ReplicaId};
 use crate::{
     Event, PeerConfig, PeerStats, TransportConfig, TransportError, Waker,
     context::Context,
+    dial_tag::DialTagKey,
     link::{LINK_CHECK_INTERVAL, LinkError},
+    listen_filter::{FilterRules, ListenFilter, ListenQuota},
     notice::NoticeExchange,
     packing::Packer,
     peer::Peer,
     poller::Poller,
     quic::parse_sender,
-    quota::{ReadQuota, SendQuota, create_duplicate_quota, create_handshake_quota},
+    quota::{SendQuota, create_duplicate_quota, create_handshake_quota},
     scheduler::{Scheduler, create_budget},
     shard::ShardEncoder,
     socket::{ReadBatch, Route, Socket},
@@ -63,7 +66,10 @@ pub struct Transport {
     scheduler: Scheduler,
     encoder: ShardEncoder,
     notices: NoticeExchange,
-    listen_quota: ReadQuota,
+    /// For the packets that belong to no member, or for all without a `listen_filter`.
+    listen_quota: ListenQuota,
+    /// `None` once the kernel has refused a filter. The listen socket is then paused like a member's.
+    listen_filter: Option<ListenFilter>,
     resume_listening_at: Option<Instant>,
     next_link_check_at: Instant,
     next_flush_at: Instant,
@@ -92,6 +98,7 @@ impl Transport {
     fn open_sockets(config: TransportConfig) -> io::Result<Self> {
         let now = Instant::now();
         let identity = Identity::new(&config);
+        let dial_tag_key = DialTagKey::new(&config);
         let limits = config.limits;
         let listen_socket = Socket::listen(config.listen_address, limits.socket_buffer_bytes)?;
         let queue_bytes = limits.throttled_bytes_per_s as f64 * MAX_LISTEN_QUEUE_DELAY.as_secs_f64();
@@ -109,7 +116,8 @@ impl Transport {
             scheduler: Scheduler::new(&limits, now),
             encoder: ShardEncoder::default(),
             notices: NoticeExchange::new(now),
-            listen_quota: ReadQuota::new(&limits, true, now),
+            listen_quota: ListenQuota::new(&limits, now),
+            listen_filter: Some(ListenFilter::default()),
             resume_listening_at: None,
             next_link_check_at: now,
             next_flush_at: now,
@@ -122,6 +130,7 @@ impl Transport {
             context: Context {
                 local_id: config.local_id,
                 wire_version: config.wire_version,
+                dial_tag_key,
                 listen_socket,
                 events: VecDeque::new(),
                 packet_buffer: Vec::new(),
@@ -268,6 +277,8 @@ impl Transport {
             self.connect_link_sockets(now);
         }
         self.start_dials(now);
+        // The filter must admit the replies to this flush.
+        let filter_expiry = self.update_listen_filter(now);
         let has_queued_frames = self.scheduler.serve_queues(&mut self.peers, &mut self.context, now);
         let spare_bytes = self.context.uplink.get_tokens(now) as usize / self.peers.len().max(1);
         let mut timeout = if has_queued_frames { now } else { self.next_link_check_at };
@@ -275,7 +286,7 @@ impl Transport {
             timeout =
                 timeout.min(peer.transmit_packets(spare_bytes, &mut self.context, now).unwrap_or(timeout));
         }
-        timeout = timeout.min(self.resume_listening_at.unwrap_or(timeout));
+        timeout = timeout.min(self.resume_listening_at.or(filter_expiry).unwrap_or(timeout));
         self.next_flush_at = timeout.max(now + self.context.limits.tick);
     }
 
@@ -335,11 +346,16 @@ impl Transport {
             if token == LISTEN_TOKEN { None } else { Some(usize::from(self.peer_indexes[token]?)) };
         let (socket, quota, resume_at) = match owner_index.map(|index| &mut self.peers[index]) {
             Some(Peer { account, resume_reading_at, .. }) => {
-                (account.socket.as_mut()?, &mut account.read_quota, resume_reading_at)
+                (account.socket.as_mut()?, Some(&mut account.read_quota), resume_reading_at)
             }
-            None => (&mut self.context.listen_socket, &mut self.listen_quota, &mut self.resume_listening_at),
+            None => {
+                let quota = self.listen_filter.is_none().then_some(&mut self.listen_quota.read_quota);
+                (&mut self.context.listen_socket, quota, &mut self.resume_listening_at)
+            }
         };
-        if !quota.is_available(now) {
+        if let Some(quota) = quota
+            && !quota.is_available(now)
+        {
             self.poller.deregister_socket(socket);
             *resume_at = Some(quota.get_resume_time(now));
             self.peers[owner_index?].account.stats.read_pauses += 1;
@@ -351,14 +367,20 @@ impl Transport {
             // The kernel's timestamp follows the wall clock, so this limits the effect of a step.
             received.arrived_at = received.arrived_at.max(self.drained_at);
             self.last_pass_bytes += received.size_bytes + READ_COST_BYTES;
+            // Coalesced packets have one source, and therefore one sender.
+            let sender_index = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()]);
             match owner_index {
                 Some(index) => self.peers[index].account.charge_read(received),
-                None => self.listen_quota.charge_packets(received.get_packet_count(), received.size_bytes),
+                None => (sender_index.map(|index| &mut self.peers[usize::from(index)]))
+                    .filter(|peer| {
+                        self.listen_filter.is_some()
+                            && peer.matches_listen_rule(received.route.remote, packets)
+                    })
+                    .map_or(&mut self.listen_quota, |peer| &mut peer.listen_quota)
+                    .charge_read(received),
             }
             self.notices.collect_notices(token, received, packets, now);
-            // Coalesced packets have one source, and therefore one sender.
-            if let Some(index) = parse_sender(packets).and_then(|sender| self.peer_indexes[sender.to_index()])
-            {
+            if let Some(index) = sender_index {
                 let peer = &mut self.peers[usize::from(index)];
                 peer.handle_packets(received, packets, &mut self.context, now);
                 authenticated_routes
@@ -369,6 +391,22 @@ impl Transport {
             .into_iter()
             .for_each(|(index, route)| self.connect_socket(index, route, true, now));
         Some(has_more)
+    }
+
+    /// Makes the listen socket drop the packets of the exhausted quotas, and returns when the first of those resumes.
+    fn update_listen_filter(&mut self, now: Instant) -> Option<Instant> {
+        let filter = self.listen_filter.as_mut()?;
+        let quotas = self.peers.iter_mut().map(|peer| &mut peer.listen_quota).chain([&mut self.listen_quota]);
+        let expiry = quotas.filter_map(|quota| quota.poll_resume_time(now)).min();
+        let rules = expiry.map(|_| FilterRules {
+            members: self.peers.iter().map(Peer::create_listen_rule).collect(),
+            admits_others: self.listen_quota.is_admitted(),
+        });
+        if let Err(error) = filter.apply_rules(&self.context.listen_socket, rules) {
+            tracing::warn!(%error, "cannot filter the listen socket, so a flood can block dials from unadvertised addresses");
+            self.listen_filter = None;
+        }
+        expiry
     }
 
     /// Continues with the sockets and streams that a read quota stopped.
