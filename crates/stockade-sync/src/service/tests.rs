@@ -329,6 +329,38 @@ fn learner_does_not_vouch_for_an_artifact_until_it_is_a_member() {
 }
 
 #[test]
+fn promotion_of_a_learner_makes_it_restate_its_artifacts() {
+    let (mut member, mut learner) = (create_pool(), ArtifactPool::new(to_id(7)));
+    learner.register_kinds(ArtifactKinds::new(vec![KIND]).unwrap());
+    learner.set_members((0..7).map(to_id).collect(), 3);
+    learner.publish_artifact(KIND.id, 0, Some("share".into()));
+    member.reset_link(Instant(0), to_id(7), true);
+    learner.reset_link(Instant(0), to_id(0), true);
+    let send_frames = |now, source: &mut ArtifactPool, destination: &mut ArtifactPool, ids: [usize; 2]| {
+        let [source_id, destination_id] = ids.map(to_id);
+        source.send_adverts(now, |peer, frame| {
+            match frame {
+                _ if peer != destination_id => {}
+                SyncFrame::Subscription(kinds) => destination.handle_subscription(now, source_id, &kinds),
+                SyncFrame::Adverts(adverts) => destination.handle_adverts(now, source_id, &adverts),
+                _ => panic!("unexpected frame {frame:?}"),
+            }
+            true
+        });
+    };
+    let mut now = Instant(0);
+    for (member_count, expected_count) in [(7, 0), (8, 1)] {
+        member.set_members((1..member_count).map(to_id).collect(), 3);
+        for _ in 0..5 {
+            now = now + Duration::from_millis(200);
+            send_frames(now, &mut member, &mut learner, [0, 7]);
+            send_frames(now, &mut learner, &mut member, [7, 0]);
+        }
+        assert_eq!(member.collect_needs(now).len(), expected_count, "member_count={member_count}");
+    }
+}
+
+#[test]
 fn artifact_that_returns_to_its_earlier_content_is_fetched_again() {
     let (mut pool, slot, later) = (create_pool(), get_slot(1), Instant(1_000));
     advertise_body(&mut pool, Instant(0), 1, slot, Some(b"first"));

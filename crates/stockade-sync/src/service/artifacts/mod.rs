@@ -135,8 +135,11 @@ impl ArtifactPool {
         }
     }
 
-    /// Drops the artifacts of members that have left `members`.
+    /// Drops the artifacts of members that have left `members`, and asks for the ignored adverts of those that have joined.
     pub fn set_members(&mut self, members: MemberSet, threshold: usize) {
+        if !(members - self.members).is_empty() {
+            self.peers.values_mut().for_each(PeerState::renew_subscription);
+        }
         let (departed, is_changed) = (self.members - members, self.members != members);
         (self.members, self.threshold) = (members, threshold);
         if is_changed {
