@@ -27,6 +27,7 @@ With the spare fraction fixed, from 3 to 12 s after the onset:
 | 0.42, the whole capacity | 63% | 201 to 207 ms |
 
 So on these links every larger share for host 1, which the fillers get too, breaks the bound for the others. That holds for this protocol's cost per byte, and is no proof for others.
+Serving the lowest demand first was built too. Host 1 then gets 70% instead of 28%, which still fails. It was not kept, because fillers that keep shorter queues than an honest lane would take all of its turns.
 
 **`replaces_a_leader_that_chooses_who_can_decode`.** The leader withholds data from `f` honest members. The other `f + 1` honest members receive the same frames as under an honest
 leader whose `f` hostile members claim to lack the data, and a missing frame has no proof. If they replace the first, `f` members can replace the second.
@@ -57,12 +58,16 @@ From 3 s after the onset, p99 is 161 ms as it is.
 | Half | 1,579 | 0 | 360 |
 
 Half passes the test, but refuses more messages in total and does not remove the later refusals.
+Releasing the quarter at a constant rate, one table per lifetime, leaves 2 refusals in the test and none in the next 20 s. It then refuses everything for 40 s, and 1,034 messages in all against 1,106. It was not kept.
+No schedule of releases helps: the burst's 2,664 entries and the later load's 1,900 per lifetime exceed the table of 4,000.
 
 **The two tests of a starving leader.** Its large messages switch recoding off, and p99 is 663 ms, or 1,109 with distant colluders, against a bound of 315. Requiring measured queues
 for that switch gives 622 and 980 ms. Recoding under any load gives 326 and 580 ms, which still fails, and lets `f` members add traffic to full links under an honest leader.
 
 **`replaces_a_leader_that_holds_every_lane_at_the_overdue_rate`.** A correct leader can hold the new load of fewer than half of the members at the least spare rate, 533 kB/s for all of them, and a hostile
-one can imitate the late commits that justify it. The test's leader stays below even that. A check like `BulkWait` for the main lane was considered and not built. It would raise the
+one can imitate the late commits that justify it. The test's leader stays below even that. A check like `BulkWait` for the main lane would raise the
 floor only two to four times, and one timely batch would restart it, since admission keeps a throttled lane's queue short.
 A deficit that never restarts would avoid that, but the leader can pay it with its colluders' filler. A lane is then owed only its share of 533 kB/s:
 41 kB/s at 13 members and 13 kB/s at 40, against the 30 kB/s of the test. Only a higher least spare rate would help, and twice that rate already takes p99 to 160 ms in the table above.
+That deficit was then built, with `1 / n` of the least spare rate and a tolerance of three batches. It passes the test. The same leader, at 34 kB/s per lane, lasts 24 s with 13 members, and is still there after 40 s with 22.
+A correct leader guarantees only half of that share while every bulk lane waits too, and half would miss it at 13 members as well. So it adds a ground for accusing honest leaders and protects only small groups, and was not kept.

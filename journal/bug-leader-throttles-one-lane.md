@@ -20,6 +20,7 @@ A first version told a forwarded batch from a chain by its sequence. A relay tha
 
 ## Open: the leader also drops forwarded batches
 
-A forwarded batch has one witness, and one accuser cannot replace a leader. A higher rate of chains, which have all members as witnesses, was not built: it
-costs the owner `n - 1` copies, and the leader can still answer it by claiming contention. The expected failure is
+A forwarded batch has one witness, and one accuser cannot replace a leader. A higher rate of chains, which have all members as witnesses, was built and not kept.
+With a full chain per 200 ms, the burst takes 7 s instead of 21 with 4 and with 13 members, which is within the test's limit. A leader that also claims contention
+stretches it to 37 and 45 s, against 57 and 54 s now. So a hostile leader loses little, while `f` hostile owners could send every member four times as many chains under an honest one. The expected failure is
 `saves_a_burst_within_10_seconds_although_the_leader_also_drops_forwarded_batches`.

@@ -29,5 +29,11 @@ Admitting would postpone the refusals by the reserve, about 4 minutes at 2 MB/s,
 
 A second model tried to refute the argument about the claim, and could not: the hostile member can really fill its disk, and `f + 1` full disks leave no quorum. The filler's case is open, and not impossible to improve.
 
+A third model built one rule for each case, and kept neither:
+
+- Requiring a quorum of claims passes both tests of false claims. With `f + 1` correct members low, the group then orders 15 MB of filler in 5 s instead of under 0.2, which fails both tests of the limit.
+- Ordering no client message from a limited lane passes the test of filler. A lane is a hash chain, so one admitted message then blocks every later record of its owner. With seven members whose batches
+  were delayed for 2 s as the space became low, six of seven admitted messages stayed unsaved, and an approved change had not taken effect after 60 s. The present code saves all and applies it.
+
 **Tests.** `correct_leader_stays_if_only_the_voters_get_a_claim_of_low_space` and `correct_leader_stays_if_it_alone_gets_a_claim_of_low_space`.
-`admits_messages_while_only_one_correct_member_has_low_space` is expected to fail.
+`admits_messages_while_only_one_correct_member_has_low_space` and `saves_messages_beside_one_low_disk_and_f_false_claims_of_low_space` are expected to fail.

@@ -59,6 +59,8 @@ pub enum CheckPurpose {
     Evidence,
     /// The frames without which a view, an epoch or a restart cannot complete.
     Consensus,
+    /// The batches that a member hands to the leader. It accuses a leader that drops an overdue one.
+    Relay,
 }
 
 #[derive(Debug)]
@@ -89,7 +91,7 @@ impl Link {
 struct Quotas {
     responses: TokenBucket,
     /// Indexed by [`CheckPurpose`].
-    signature_checks: [TokenBucket; 2],
+    signature_checks: [TokenBucket; 3],
     symbol_count: u64,
 }
 
@@ -98,7 +100,7 @@ impl Quotas {
         let rate = limits.assured_response_bytes_per_s;
         Self {
             responses: TokenBucket::new(rate, rate / 2),
-            signature_checks: [(); 2]
+            signature_checks: [(); 3]
                 .map(|()| TokenBucket::new(SIGNATURE_CHECKS_PER_S, SIGNATURE_CHECK_BURST)),
             symbol_count: 0,
         }

@@ -110,17 +110,17 @@ impl OverdueBatches {
         self.drop_proposed_batches(context, orderer);
         let proposed = orderer.get_proposed_tip(last.lane);
         let held = self.chains.get(&owner).and_then(|chain| chain.batches.last());
+        let is_leader = orderer.get_leader(membership) == context.id;
         let is_expected = last.sequence > held.map_or(proposed.sequence, |batch| batch.header.sequence)
             && (context.peers.members - context.limited_members).contains(owner)
             && membership
                 .epoch
                 .get_member(owner)
                 .is_some_and(|member| member.incarnation == last.incarnation)
-            && (orderer.get_leader(membership) == context.id
+            && (is_leader
                 || (peer == owner && held.is_none() && now >= self.next_chain_at[owner.to_index()]));
-        if !is_expected
-            || !gossip.charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_CHAIN)
-        {
+        let purpose = if is_leader { CheckPurpose::Relay } else { CheckPurpose::Evidence };
+        if !is_expected || !gossip.charge_signature_checks(now, peer, purpose, CHECKS_PER_CHAIN) {
             return None;
         }
         let (mut tip, mut batches) = (proposed, Vec::new());
@@ -170,9 +170,7 @@ impl OverdueBatches {
         let owner = lane.get_owner();
         (context.peers.members - context.limited_members).contains(owner).then_some(())?;
         if leader == context.id {
-            gossip
-                .charge_signature_checks(now, peer, CheckPurpose::Evidence, CHECKS_PER_CHAIN)
-                .then_some(())?;
+            gossip.charge_signature_checks(now, peer, CheckPurpose::Relay, CHECKS_PER_CHAIN).then_some(())?;
             let batch = Batch::decode(context.membership.group_id, encoding).ok()?;
             return batch.verify_signature(context.membership).then_some(batch);
         }
@@ -182,7 +180,7 @@ impl OverdueBatches {
             let owner_count = 1 + next_forward_at.iter().filter(|&&due_at| due_at > now).count();
             next_forward_at[owner.to_index()] =
                 now + OVERDUE_INTERVAL.mul_f64(ENFORCED_CHAIN_INTERVAL_SHARE * owner_count as f64);
-            if gossip.charge_signature_checks(now, context.id, CheckPurpose::Evidence, 2 * CHECKS_PER_CHAIN) {
+            if gossip.charge_signature_checks(now, context.id, CheckPurpose::Relay, 2 * CHECKS_PER_CHAIN) {
                 gossip.send_batch(leader, Channel::Batch, &encode_forwarded_batch(&encoding), true);
             }
         }
@@ -226,7 +224,7 @@ impl OverdueBatches {
             } else if gossip.charge_signature_checks(
                 now,
                 context.id,
-                CheckPurpose::Evidence,
+                CheckPurpose::Relay,
                 2 * CHECKS_PER_CHAIN,
             ) && gossip.send_batch(leader, channel, &encoding, true)
             {

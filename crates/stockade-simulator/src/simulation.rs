@@ -200,6 +200,11 @@ impl Simulation {
         }
     }
 
+    /// Tells the replica of `host` that its event loop has waited for a core for `waiting_share` of the last second.
+    pub fn report_cpu_wait(&mut self, host: HostId, waiting_share: f64) {
+        self.push_input(host, Input::CpuWait(waiting_share));
+    }
+
     /// Exempts `host` from the checkers, because the script uses its key.
     pub fn mark_hostile(&mut self, host: HostId) {
         self.hosts[host].is_honest = false;

@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
-use stockade_replica::{Admission, wire::Frame};
+use stockade_consensus::{Phase, Vote};
+use stockade_replica::{
+    Admission,
+    wire::{Control, Frame},
+};
 use stockade_simulator::{Fault, adversaries::create_overdue_frame};
-use stockade_types::Batch;
+use stockade_types::{Batch, Digest, Signature};
 
 use crate::script::*;
 
@@ -78,5 +82,38 @@ fn relays_a_backlog_beside_f_silent_relays_only_until_the_link_to_the_leader_ret
     run_load(&mut simulation, &[1], 1_000, 50)?;
     assert!(!frames.has_frame(|_, frame| matches!(frame, Frame::OverdueBatch(_))));
     assert_eq!(get_highest_view(&simulation), 0);
+    Ok(())
+}
+
+/// A correct member forwards one unverified dissenting vote per hostile member and second, and the receiver charges it
+/// for the verification. The script sends them in host 1's name, since only a large group has enough hostile members.
+#[test]
+fn accuses_no_leader_at_which_forwarded_votes_have_exhausted_its_signature_quota() -> TestResult {
+    let mut simulation = start_steady_group(create_wide_area_config(4))?;
+    FrameLog::install(&mut simulation, |sender, _, frame| {
+        get_status_mut(frame).filter(|_| sender == 3).into_iter().for_each(|status| status.batch = None);
+        sender != 3 || !matches!(frame, Frame::Batch(_) | Frame::OverdueBatch(_))
+    });
+    let tip = get_main_tip(&simulation, 3);
+    let chain = seal_chain(&mut simulation, 3, tip, [16]);
+    for step in 0..300 {
+        let height = get_final_header(&simulation).height;
+        let vote = Vote {
+            phase: Phase::Prepare,
+            height,
+            digest: Digest::ZERO,
+            summary: None,
+            signature: Signature([0; 64]),
+        };
+        let frame = create_control_frame(Control::Dissent { epoch: 0, view: 0, signer: to_replica(3), vote });
+        (0..if step < 25 { 6 } else { 1 }).for_each(|_| simulation.misattribute_frame(1, 0, frame.encode()));
+        if step == 25 {
+            simulation.inject_frame(3, 1, create_overdue_frame(&chain).encode());
+        }
+        offer_payload(&mut simulation, 2, 16);
+        simulation.run_for(Duration::from_millis(10))?;
+        assert_eq!(simulation.get_status(1).unwrap().suspicion, None, "step={step}");
+    }
+    assert_eq!(get_main_tip(&simulation, 3), chain[0].to_tip());
     Ok(())
 }
